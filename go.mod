@@ -1,0 +1,3 @@
+module woodhaven.example/escrowdb
+
+go 1.26.8

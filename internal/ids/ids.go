@@ -1,0 +1,45 @@
+// Package ids defines the syntax of account and payment IDs, and maps accounts to shards.
+package ids
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// MaxNameLength is the limit on the part of an ID after its region prefix.
+const MaxNameLength = 64
+
+// Split returns the region prefix and the name of id.
+func Split(id string) (region, name string) {
+	region, name, _ = strings.Cut(id, ".")
+	return region, name
+}
+
+// ValidateName checks the part of an ID after its region prefix.
+func ValidateName(name string) error {
+	if name == "" {
+		return errors.New("expected <region>.<name>")
+	}
+	if len(name) > MaxNameLength {
+		return fmt.Errorf("name has %d bytes, the limit is %d", len(name), MaxNameLength)
+	}
+	for _, character := range name {
+		switch {
+		case character >= 'a' && character <= 'z', character >= 'A' && character <= 'Z':
+		case character >= '0' && character <= '9', character == '.', character == '_', character == '-':
+		default:
+			return fmt.Errorf("name contains %q, expected only A-Za-z0-9._-", character)
+		}
+	}
+	return nil
+}
+
+// GetShard returns the shard of accountID, which is the same in every region.
+func GetShard(accountID string, shardCount int) int {
+	shard, _ := bits.Mul64(xxhash.Sum64String(accountID), uint64(shardCount))
+	return int(shard)
+}
