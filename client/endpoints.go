@@ -1,0 +1,105 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// Endpoints is the content of an endpoints file: the addresses of a cluster's nodes and the credentials to call them.
+type Endpoints struct {
+	// Token is the API's bearer token.
+	Token   string                     `json:"token"`
+	Regions map[string]RegionEndpoints `json:"regions"`
+	// CACertificate is the PEM certificate of the authority that signed the nodes' certificates. If it is empty, the
+	// system's roots apply. TLS is used for every address that is not a loopback address.
+	CACertificate string `json:"ca_certificate,omitempty"`
+}
+
+// RegionEndpoints lists the nodes of one region that serve the API.
+type RegionEndpoints struct {
+	Nodes []NodeEndpoint `json:"nodes"`
+}
+
+// NodeEndpoint holds the addresses of one node.
+type NodeEndpoint struct {
+	Name string `json:"name"`
+	// HTTP is the base URL of the JSON API.
+	HTTP string `json:"http"`
+	// GRPC is the host:port of the gRPC API.
+	GRPC string `json:"grpc"`
+	// DataDir is the node's data directory. Only development clusters set it.
+	DataDir string `json:"data_dir,omitempty"`
+}
+
+// LoadEndpoints reads and validates the endpoints file at path.
+func LoadEndpoints(path string) (*Endpoints, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read endpoints: %w", err)
+	}
+	endpoints, err := parseEndpoints(content)
+	if err != nil {
+		return nil, fmt.Errorf("endpoints file %s: %w", path, err)
+	}
+	return endpoints, nil
+}
+
+func parseEndpoints(content []byte) (*Endpoints, error) {
+	var endpoints Endpoints
+	if err := json.Unmarshal(content, &endpoints); err != nil {
+		return nil, err
+	}
+	if err := endpoints.validate(); err != nil {
+		return nil, err
+	}
+	return &endpoints, nil
+}
+
+func (e *Endpoints) validate() error {
+	if len(e.Regions) == 0 {
+		return errors.New("regions is empty, expected at least one region")
+	}
+	for _, region := range e.ListRegions() {
+		nodes := e.Regions[region].Nodes
+		if len(nodes) == 0 {
+			return fmt.Errorf("regions.%s.nodes is empty, expected at least one node", region)
+		}
+		for index, node := range nodes {
+			if _, _, err := net.SplitHostPort(node.GRPC); err != nil {
+				return fmt.Errorf("regions.%s.nodes[%d].grpc is %q, expected host:port", region, index, node.GRPC)
+			}
+		}
+	}
+	return nil
+}
+
+// ListRegions returns the names of the regions in lexical order.
+func (e *Endpoints) ListRegions() []string {
+	return slices.Sorted(maps.Keys(e.Regions))
+}
+
+// Save atomically replaces the file at path. The file has mode 0600, because it contains the token.
+func (e *Endpoints) Save(path string) error {
+	content, err := json.MarshalIndent(e, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode endpoints: %w", err)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return fmt.Errorf("save endpoints to %s: %w", path, err)
+	}
+	_, err = file.Write(append(content, '\n'))
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("save endpoints to %s: %w", path, errors.Join(err, os.Remove(file.Name())))
+	}
+	return nil
+}
