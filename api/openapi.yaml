@@ -1,0 +1,55 @@
+# The parts of the OpenAPI document that ledger.proto does not express. List every new route under method.
+openapiOptions:
+  file:
+    - file: api/escrowdb/v1/ledger.proto
+      option:
+        info:
+          title: EscrowDB
+          version: "1"
+          description: A payment ledger that clears each payment in the region where it arrives.
+        securityDefinitions:
+          security:
+            bearer:
+              type: TYPE_API_KEY
+              in: IN_HEADER
+              name: Authorization
+              description: "`Bearer TOKEN`"
+        security:
+          - securityRequirement:
+              bearer: {}
+        responses:
+          default:
+            description: >-
+              400, 401, 403, 413: not executed. 404: not found (reads only). 409: the ID was used with another body.
+              429, 503, 504: the outcome is unknown; retry with the same ID.
+            schema:
+              jsonSchema:
+                ref: .escrowdb.v1.OperationError
+  method:
+    - method: escrowdb.v1.Ledger.GetAccount
+      option: &read
+        parameters: &headers
+          headers:
+            - name: Consistency-Token
+              type: STRING
+              description: The consistency_token of an earlier write. A read waits until it reflects that write.
+            - name: Request-Timeout
+              type: STRING
+              description: A duration such as 500ms. Default 2s, at most 60s.
+    - method: escrowdb.v1.Ledger.CreateAccount
+      option: &write
+        parameters: *headers
+        responses:
+          "402":
+            description: Refused. The outcome is final for this ID; see reason.
+            schema:
+              jsonSchema:
+                ref: .escrowdb.v1.WriteResponse
+    - {method: escrowdb.v1.Ledger.Deposit, option: *write}
+    - {method: escrowdb.v1.Ledger.Withdraw, option: *write}
+    - {method: escrowdb.v1.Ledger.Transfer, option: *write}
+    - {method: escrowdb.v1.Ledger.BatchGetAccounts, option: *read}
+    - {method: escrowdb.v1.Ledger.GetPayment, option: *read}
+    - {method: escrowdb.v1.Ledger.ListEntries, option: *read}
+    - {method: escrowdb.v1.Ledger.GetAudit, option: *read}
+    - {method: escrowdb.v1.Ledger.GetStatus, option: *read}
