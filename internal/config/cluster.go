@@ -1,8 +1,20 @@
 // Package config defines the cluster configuration file that every node reads.
 package config
 
-// MaxRegions is the limit on regions in a cluster.
-const MaxRegions = 16
+import (
+	"iter"
+	"net"
+	"net/netip"
+)
+
+const (
+	// MaxRegions is the limit on regions in a cluster.
+	MaxRegions = 16
+	// MaxShardCount is the limit on Cluster.ShardCount.
+	MaxShardCount = 4096
+	// ReplicaCount is the number of replicas in a Raft group.
+	ReplicaCount = 3
+)
 
 // Cluster is the configuration file. Stored data refers to regions by their index in Regions, to nodes by their
 // index in Region.Nodes, and to accounts by shard, so neither the order of those lists nor ShardCount may change.
@@ -11,6 +23,7 @@ type Cluster struct {
 	ID         string   `json:"id"`
 	ShardCount int      `json:"shard_count"`
 	Regions    []Region `json:"regions"`
+	Tokens     []Token  `json:"tokens"`
 }
 
 // Region lists the nodes of one region.
@@ -66,4 +79,50 @@ func (c *Cluster) FindRegion(name string) (index int, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// FindNode returns the ID of the node with the given name.
+func (c *Cluster) FindNode(name string) (NodeID, bool) {
+	for id, node := range c.IterateNodes() {
+		if node.Name == name {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// IterateNodes yields every node of every region, witnesses included, in ID order.
+func (c *Cluster) IterateNodes() iter.Seq2[NodeID, *Node] {
+	return func(yield func(NodeID, *Node) bool) {
+		for region := range c.Regions {
+			for index := range c.Regions[region].Nodes {
+				if !yield(NewNodeID(region, index), &c.Regions[region].Nodes[index]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetDialAddress returns the address at which nodes of fromRegion reach this node.
+func (n *Node) GetDialAddress(fromRegion string) string {
+	if address, found := n.PeerAddressFrom[fromRegion]; found {
+		return address
+	}
+	return n.PeerAddress
+}
+
+// UsesAPITLS reports whether the node's HTTP and gRPC listeners use TLS. They do unless both are on loopback.
+func (n *Node) UsesAPITLS() bool {
+	return !IsLoopback(n.HTTPAddress) || !IsLoopback(n.GRPCAddress)
+}
+
+// IsLoopback reports whether the host of a host:port address is "localhost" or a loopback IP address.
+func IsLoopback(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return false
+	}
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
 }

@@ -1,0 +1,91 @@
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+const formatVersion = 1
+
+type clusterFile struct {
+	FormatVersion int `json:"format_version"`
+	Cluster
+}
+
+// Load reads and validates a configuration file. Unknown fields are errors.
+func Load(path string) (*Cluster, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster configuration: %w", err)
+	}
+	cluster, err := parseCluster(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return cluster, nil
+}
+
+func parseCluster(content []byte) (*Cluster, error) {
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	var file clusterFile
+	if err := decoder.Decode(&file); err != nil {
+		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+			line := 1 + bytes.Count(content[:min(int(syntaxError.Offset), len(content))], []byte("\n"))
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		return nil, fmt.Errorf("decode JSON: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("unexpected data after the JSON object")
+	}
+	if file.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, formatVersion)
+	}
+	if err := file.Validate(); err != nil {
+		return nil, err
+	}
+	return &file.Cluster, nil
+}
+
+// Save validates the configuration and writes it to path with WriteFile.
+func (c *Cluster) Save(path string) error {
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	content, err := json.MarshalIndent(clusterFile{FormatVersion: formatVersion, Cluster: *c}, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode the cluster configuration: %w", err)
+	}
+	return WriteFile(path, append(content, '\n'))
+}
+
+// WriteFile atomically and durably replaces a configuration or credential file. The file's mode is 0600.
+func WriteFile(path string, content []byte) error {
+	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	_, err = temporary.Write(content)
+	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(temporary.Name())))
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the entries of a directory durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

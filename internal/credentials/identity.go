@@ -1,0 +1,89 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"woodhaven.example/escrowdb/internal/config"
+)
+
+// Identity is one node's certificate and the authority that it trusts.
+type Identity struct {
+	cluster     *config.Cluster
+	node        config.NodeID
+	certificate tls.Certificate
+	roots       *x509.CertPool
+}
+
+// Load reads a node's credentials from directory, and checks that the cluster's authority issued them to that node.
+func Load(directory string, cluster *config.Cluster, node config.NodeID) (*Identity, error) {
+	authorityPEM, err := ReadCACertificate(directory)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authorityPEM) {
+		return nil, fmt.Errorf("%s in %s contains no PEM certificate", caCertificateFile, directory)
+	}
+	name := cluster.GetNode(node).Name
+	path := getNodePath(directory, name)
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate of node %q from %s: %w", name, path, err)
+	}
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: getPeerServerName(name)}); err != nil {
+		return nil, fmt.Errorf("%s is not a valid certificate for node %q: %w", path, name, err)
+	}
+	return &Identity{cluster: cluster, node: node, certificate: certificate, roots: roots}, nil
+}
+
+func (i *Identity) newPeerConfig() *tls.Config {
+	return &tls.Config{
+		Certificates:           []tls.Certificate{i.certificate},
+		MinVersion:             tls.VersionTLS13,
+		SessionTicketsDisabled: true,
+		// Small initial records only add system calls: a frame is unusable until all of it has arrived.
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// NewPeerServerConfig returns the configuration of the peer listener. It accepts only nodes of the cluster file.
+func (i *Identity) NewPeerServerConfig() *tls.Config {
+	result := i.newPeerConfig()
+	result.ClientAuth, result.ClientCAs = tls.RequireAndVerifyClientCert, i.roots
+	result.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := i.IdentifyPeer(state)
+		return err
+	}
+	return result
+}
+
+// NewPeerClientConfig returns the configuration for dialing peer. It accepts only that node's certificate.
+func (i *Identity) NewPeerClientConfig(peer config.NodeID) *tls.Config {
+	result := i.newPeerConfig()
+	result.RootCAs, result.ServerName = i.roots, getPeerServerName(i.cluster.GetNode(peer).Name)
+	return result
+}
+
+// IdentifyPeer returns the node that the verified certificate of a peer connection names.
+func (i *Identity) IdentifyPeer(state tls.ConnectionState) (config.NodeID, error) {
+	if len(state.VerifiedChains) == 0 {
+		return 0, errors.New("the peer has no verified certificate")
+	}
+	name := state.VerifiedChains[0][0].Subject.CommonName
+	peer, found := i.cluster.FindNode(name)
+	if !found {
+		return 0, fmt.Errorf("the peer's certificate names node %q, which is not in the cluster configuration", name)
+	}
+	return peer, nil
+}
+
+// NewAPIConfig returns the configuration of the HTTP and gRPC listeners, or nil (plaintext) if both are on loopback.
+func (i *Identity) NewAPIConfig() *tls.Config {
+	if !i.cluster.GetNode(i.node).UsesAPITLS() {
+		return nil
+	}
+	return &tls.Config{Certificates: []tls.Certificate{i.certificate}, MinVersion: tls.VersionTLS12}
+}
