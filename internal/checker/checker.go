@@ -1,0 +1,166 @@
+// Package checker verifies EscrowDB's promises from what clients sent and received.
+//
+// It knows only the public API, and has no goroutine, clock or socket. A caller records its traffic with the Record
+// methods, calls Verify once the load has stopped and the faults are healed, and then calls Check for the report.
+//
+// All times are offsets on one monotonic clock. A send time must be taken before the request leaves and an answer
+// time after the answer arrives; a wider interval only weakens the checks. Records may arrive out of time order.
+// Amounts are summed in 64 bits, so the turnover of one account must stay below 2^63.
+package checker
+
+import (
+	"fmt"
+	"time"
+)
+
+// AccountIndex identifies an account of this run. The caller assigns indexes densely from 0.
+type AccountIndex uint32
+
+// WriteIndex identifies a recorded write. Indexes are consecutive from 1; 0 means no write.
+type WriteIndex uint32
+
+// maxRegionCount is the width of a regionMask.
+const maxRegionCount = 16
+
+type regionMask uint16
+
+// Options configures a Checker.
+type Options struct {
+	// Regions lists at most 16 region names. Everywhere else a region is an index into it.
+	Regions []string
+	// GetAccountID returns the ID of an account. The checker stores no account IDs.
+	GetAccountID func(AccountIndex) string
+	// DeadlineSlack is the time past a request's timeout that is allowed for transport and scheduling.
+	DeadlineSlack time.Duration
+	// Exclusive states that the cluster holds only this run's accounts, so that the final audit's counts
+	// are known exactly.
+	Exclusive bool
+}
+
+// Checker holds the record of one run. It is not safe for concurrent use.
+//
+// Recording appends pointer-free records, 48 bytes per write and 40 per read, and applies the checks that need no
+// other record. Check then groups the records by account and sweeps each account's events in time order.
+type Checker struct {
+	options Options
+
+	writes     chunkedList[writeRecord]
+	legs       []Leg
+	repeats    []repeatRecord
+	pendingIDs map[WriteIndex]string
+	// openings is indexed by AccountIndex.
+	openings []WriteIndex
+
+	reads          chunkedList[readRecord]
+	accountSets    []accountSet
+	listings       []listingRecord
+	audits         []auditRecord
+	healthyPeriods []period
+
+	// violations holds what recording and Verify found. Check adds its findings to a copy.
+	violations violationList
+}
+
+type period struct{ start, end time.Duration }
+
+// New returns an empty Checker. It panics if options.Regions has no entry or more than 16.
+func New(options Options) *Checker {
+	if len(options.Regions) == 0 || len(options.Regions) > maxRegionCount {
+		panic(fmt.Sprintf("checker: Regions has %d entries, expected 1 to %d", len(options.Regions), maxRegionCount))
+	}
+	return &Checker{options: options, pendingIDs: map[WriteIndex]string{}}
+}
+
+// RecordHealthyPeriod states that all links and shards worked from start to end. A false rights_unavailable for a
+// debit that was sent and answered within one such period is a violation, unless it set local_only.
+func (c *Checker) RecordHealthyPeriod(start, end time.Duration) {
+	c.healthyPeriods = append(c.healthyPeriods, period{start, end})
+}
+
+// Rule names one check.
+type Rule string
+
+// The rules that a Violation can name.
+const (
+	RuleSingleOutcome Rule = "single_outcome"
+	RuleConflict      Rule = "conflict"
+	RuleDeadline      Rule = "deadline"
+	RuleValidAnswer   Rule = "valid_answer"
+	RuleOverdraft     Rule = "overdraft"
+	RuleNegative      Rule = "negative_amount"
+	RuleReadBounds    Rule = "read_bounds"
+	RuleFalseNotFound Rule = "false_not_found"
+	RuleFalseRefusal  Rule = "false_refusal"
+	RuleLiveness      Rule = "liveness"
+	RuleConservation  Rule = "conservation"
+	RuleAuditCount    Rule = "audit_count"
+	RuleHistory       Rule = "history"
+	RuleConvergence   Rule = "convergence"
+	RuleFinalBalance  Rule = "final_balance"
+	RuleFinalRights   Rule = "final_rights"
+)
+
+// Violation is one broken promise.
+type Violation struct {
+	Rule    Rule   `json:"rule"`
+	Message string `json:"message"`
+}
+
+// String returns the rule and the message.
+func (v Violation) String() string { return string(v.Rule) + ": " + v.Message }
+
+// maxViolationExamples bounds the memory of a run in which everything fails.
+const maxViolationExamples = 100
+
+type violationList struct {
+	count    int
+	examples []Violation
+}
+
+func (l *violationList) addf(rule Rule, format string, arguments ...any) {
+	l.count++
+	if len(l.examples) < maxViolationExamples {
+		l.examples = append(l.examples, Violation{rule, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+// Report is the result of Check.
+type Report struct {
+	ViolationCount int
+	// Violations holds the first 100.
+	Violations []Violation
+	// The counts below are of deposits, withdrawals and transfers, by Class.
+	ConfirmedCount, JustifiedRefusalCount, FalseRefusalCount, UnknownCount int
+}
+
+// Class is the verdict on one write.
+type Class uint8
+
+// A refusal for lack of funds or rights is false if the opening balance, plus the credits confirmed before the first
+// attempt, less every other debit sent before the answer and not refused, covered the debit.
+const (
+	ClassUnknown Class = iota
+	ClassConfirmed
+	ClassJustifiedRefusal
+	ClassFalseRefusal
+)
+
+const chunkBits = 12
+
+// chunkedList is an append-only list that never copies its items, so growth needs no second copy of the record.
+type chunkedList[T any] struct {
+	chunks []*[1 << chunkBits]T
+	length int
+}
+
+func (l *chunkedList[T]) append(item T) {
+	if l.length>>chunkBits == len(l.chunks) {
+		l.chunks = append(l.chunks, new([1 << chunkBits]T))
+	}
+	*l.get(l.length) = item
+	l.length++
+}
+
+func (l *chunkedList[T]) get(index int) *T {
+	return &l.chunks[index>>chunkBits][index&(1<<chunkBits-1)]
+}

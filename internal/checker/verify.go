@@ -1,0 +1,351 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// Cluster is the blocking client that Verify uses. Each call is one attempt; Verify retries.
+type Cluster interface {
+	// Execute sends at most VerifyBatchSize operations to a region concurrently, and returns one result for each, in
+	// their order. It may overwrite their tags. A nil result means that no answer arrived.
+	Execute(region int, operations []*pb.Operation) []*pb.Result
+	ListEntries(region int, request *pb.ListEntriesRequest) (*pb.ListEntriesResponse, error)
+	GetAudit(region int) (*pb.Audit, error)
+	// Now returns the time on the clock of the record.
+	Now() time.Duration
+	Sleep(duration time.Duration)
+}
+
+// VerifyBatchSize is the limit on operations in one call of Cluster.Execute.
+const VerifyBatchSize = 1000
+
+const (
+	retryInterval      = 50 * time.Millisecond
+	entryPageSize      = 1000
+	defaultSampleCount = 100
+	defaultStepTimeout = 30 * time.Second
+)
+
+// VerifyOptions configures Verify.
+type VerifyOptions struct {
+	// SampleCount is the number of accounts that are read in every region, listed and emptied. Default 100.
+	// Half are drawn uniformly and half in proportion to their payments.
+	SampleCount int
+	// BalanceCount limits how many further accounts are read, each in one region. Default: all.
+	BalanceCount int
+	// MaxHistoryLength skips the listing of accounts with more entries. Default: no limit.
+	MaxHistoryLength int
+	// StepTimeout bounds the retries of one request, and the wait for convergence. Default 30 s.
+	StepTimeout time.Duration
+	Seed        uint64
+}
+
+type verifier struct {
+	*Checker
+	VerifyOptions
+	cluster Cluster
+	// balances and entryCounts are indexed by AccountIndex.
+	balances    []int64
+	entryCounts []uint32
+}
+
+// Verify is the final verification. Call it when no other client writes to the cluster and all faults are healed.
+// It resolves unknown outcomes, waits for convergence, and compares balances and history with the record. A lost grant
+// leaves those intact, so it then withdraws each sampled account's balance outside its home region, and requires one
+// more cent to be refused in every region. These withdrawals join the record, and Check reports the violations.
+//
+// It returns the time at which all regions were first seen equal, and whether they were.
+func (c *Checker) Verify(cluster Cluster, options VerifyOptions) (convergedAt time.Duration, converged bool) {
+	options.SampleCount = cmp.Or(options.SampleCount, defaultSampleCount)
+	options.StepTimeout = cmp.Or(options.StepTimeout, defaultStepTimeout)
+	v := verifier{Checker: c, VerifyOptions: options, cluster: cluster}
+	if !v.resolvePendingWrites() {
+		return 0, false
+	}
+	audit := v.waitForConvergence()
+	if audit == nil {
+		return 0, false
+	}
+	convergedAt = cluster.Now()
+	v.replayRecord(audit)
+	sample := v.drawSample()
+	v.verifyAllBalances()
+	for region := range c.options.Regions {
+		v.verifyBalances(region, sample)
+		for _, account := range sample {
+			v.verifyHistory(region, account)
+		}
+	}
+	v.verifyRights(sample)
+	if audit = v.waitForConvergence(); audit != nil {
+		v.replayRecord(audit)
+	}
+	return convergedAt, true
+}
+
+// retryUntil calls try until it returns true or StepTimeout has passed.
+func (v *verifier) retryUntil(try func() bool) bool {
+	for deadline := v.cluster.Now() + v.StepTimeout; !try(); v.cluster.Sleep(retryInterval) {
+		if v.cluster.Now() > deadline {
+			return false
+		}
+	}
+	return true
+}
+
+// executeAll sends an operation per item, retrying each until its outcome is not Unknown.
+func executeAll[T any](v *verifier, region int, items []T, build func(T) *pb.Operation, handle func(T, Attempt, *pb.Result)) bool {
+	for chunk := range slices.Chunk(items, VerifyBatchSize) {
+		var lastResult *pb.Result
+		done := v.retryUntil(func() bool {
+			operations := make([]*pb.Operation, len(chunk))
+			for index, item := range chunk {
+				operations[index] = build(item)
+			}
+			attempt := Attempt{Region: region, SentAt: v.cluster.Now()}
+			results := v.cluster.Execute(region, operations)
+			attempt.AnsweredAt = v.cluster.Now()
+			var remaining []T
+			for index, item := range chunk {
+				if ParseResult(results[index]) == Unknown {
+					remaining, lastResult = append(remaining, item), results[index]
+				} else {
+					handle(item, attempt, results[index])
+				}
+			}
+			chunk = remaining
+			return len(chunk) == 0
+		})
+		if !done {
+			v.violations.addf(RuleLiveness, "%d operations in %s have no final answer after %v, among them {%v}: %v",
+				len(chunk), v.options.Regions[region], v.StepTimeout, build(chunk[len(chunk)-1]), lastResult)
+			return false
+		}
+	}
+	return true
+}
+
+// resolvePendingWrites retries every write without a final answer in its owner region.
+func (v *verifier) resolvePendingWrites() bool {
+	byOwner := make([][]WriteIndex, len(v.options.Regions))
+	for _, index := range slices.Sorted(maps.Keys(v.pendingIDs)) {
+		owner := v.getWrite(index).owner
+		byOwner[owner] = append(byOwner[owner], index)
+	}
+	for region, indexes := range byOwner {
+		resolved := executeAll(v, region, indexes,
+			func(index WriteIndex) *pb.Operation { return v.BuildOperation(v.getPendingWrite(index)) },
+			func(index WriteIndex, attempt Attempt, result *pb.Result) {
+				v.RecordAnswer(index, attempt, ParseResult(result))
+			})
+		if !resolved {
+			return false
+		}
+	}
+	return len(v.pendingIDs) == 0
+}
+
+// waitForConvergence returns the audit on which all regions agree, or nil.
+func (v *verifier) waitForConvergence() *pb.Audit {
+	var first *pb.Audit
+	var difference string
+	converged := v.retryUntil(func() bool {
+		for region, name := range v.options.Regions {
+			attempt := Attempt{Region: region, SentAt: v.cluster.Now()}
+			audit, err := v.cluster.GetAudit(region)
+			if err != nil {
+				difference = fmt.Sprintf("audit in %s: %v", name, err)
+				return false
+			}
+			attempt.AnsweredAt = v.cluster.Now()
+			v.RecordAudit(attempt, audit)
+			if region == 0 {
+				first = audit
+			} else if !proto.Equal(first, audit) {
+				difference = fmt.Sprintf("%s has {%v}, %s has {%v}", v.options.Regions[0], first, name, audit)
+				return false
+			}
+		}
+		return true
+	})
+	if !converged {
+		v.violations.addf(RuleConvergence, "after %v: %s", v.StepTimeout, difference)
+		return nil
+	}
+	return first
+}
+
+// replayRecord computes the expected state, and compares the converged audit with it.
+func (v *verifier) replayRecord(audit *pb.Audit) {
+	v.balances, v.entryCounts = make([]int64, len(v.openings)), make([]uint32, len(v.openings))
+	var accountCount, paymentCount uint64
+	for index := range v.writes.length {
+		write := v.writes.get(index)
+		if write.outcome != Confirmed {
+			continue
+		}
+		if write.getKind() == pb.PaymentKind_opening {
+			accountCount++
+		} else {
+			paymentCount++
+		}
+		v.visitPostings(write, func(account AccountIndex, amount int64) {
+			v.balances[account] += amount
+			if amount != 0 {
+				v.entryCounts[account]++
+			}
+		})
+	}
+	tooFew := audit.GetAccountCount() < accountCount || audit.GetPaymentCount() < paymentCount
+	tooMany := audit.GetAccountCount() > accountCount || audit.GetPaymentCount() > paymentCount
+	if tooFew || tooMany && v.options.Exclusive {
+		v.violations.addf(RuleAuditCount, "final audit has %d accounts and %d payments, the record has %d and %d",
+			audit.GetAccountCount(), audit.GetPaymentCount(), accountCount, paymentCount)
+	}
+}
+
+func (v *verifier) isOpen(account AccountIndex) bool {
+	opening := v.getOpening(account)
+	return opening != nil && opening.outcome == Confirmed
+}
+
+func (v *verifier) drawSample() []AccountIndex {
+	random := rand.New(rand.NewPCG(v.Seed, 0))
+	sample := map[AccountIndex]bool{}
+	for draw := range min(v.SampleCount, len(v.openings)) {
+		account := AccountIndex(draw)
+		if v.SampleCount < len(v.openings) {
+			account = AccountIndex(random.IntN(len(v.openings)))
+			if draw%2 == 0 && v.writes.length > 0 {
+				account = v.writes.get(random.IntN(v.writes.length)).account
+			}
+		}
+		if v.isOpen(account) {
+			sample[account] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(sample))
+}
+
+// verifyAllBalances reads each account in one region. Equal digests extend the result to the other regions.
+func (v *verifier) verifyAllBalances() {
+	stride := 1
+	if v.BalanceCount > 0 {
+		stride = max(1, len(v.openings)/v.BalanceCount)
+	}
+	for region := range v.options.Regions {
+		var accounts []AccountIndex
+		for index := region * stride; index < len(v.openings); index += stride * len(v.options.Regions) {
+			if v.isOpen(AccountIndex(index)) {
+				accounts = append(accounts, AccountIndex(index))
+			}
+		}
+		v.verifyBalances(region, accounts)
+	}
+}
+
+func (v *verifier) verifyBalances(region int, accounts []AccountIndex) {
+	executeAll(v, region, accounts,
+		func(account AccountIndex) *pb.Operation {
+			request := &pb.GetAccountRequest{Id: v.options.GetAccountID(account)}
+			return &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: request}}
+		},
+		func(account AccountIndex, attempt Attempt, result *pb.Result) {
+			state := result.GetAccount()
+			if state != nil {
+				v.RecordRead(account, attempt, state)
+			}
+			if state.GetBalance() != strconv.FormatInt(v.balances[account], 10) {
+				v.violations.addf(RuleFinalBalance, "%s in %s: expected balance %d, got {%v}",
+					v.options.GetAccountID(account), v.options.Regions[region], v.balances[account], result)
+			}
+		})
+}
+
+// verifyHistory requires the expected number of entries. Check shows that they are distinct confirmed writes.
+func (v *verifier) verifyHistory(region int, account AccountIndex) {
+	expectedCount := int(v.entryCounts[account])
+	if v.MaxHistoryLength > 0 && expectedCount > v.MaxHistoryLength {
+		return
+	}
+	attempt := Attempt{Region: region, SentAt: v.cluster.Now()}
+	request := &pb.ListEntriesRequest{AccountId: v.options.GetAccountID(account), PageSize: entryPageSize}
+	var entries []*pb.Entry
+	for len(entries) <= expectedCount {
+		var page *pb.ListEntriesResponse
+		var err error
+		if !v.retryUntil(func() bool { page, err = v.cluster.ListEntries(region, request); return err == nil }) {
+			v.violations.addf(RuleLiveness, "entries of %s in %s: %v", request.GetAccountId(), v.options.Regions[region], err)
+			return
+		}
+		for _, entry := range page.GetEntries() {
+			if entry.GetAmount() != 0 {
+				entries = append(entries, entry)
+			}
+		}
+		if request.PageToken = page.GetNextPageToken(); request.GetPageToken() == "" {
+			break
+		}
+	}
+	attempt.AnsweredAt = v.cluster.Now()
+	v.RecordEntries(account, attempt, entries)
+	if len(entries) != expectedCount {
+		v.violations.addf(RuleHistory, "%s has %d entries in %s, expected %d",
+			request.GetAccountId(), len(entries), v.options.Regions[region], expectedCount)
+	}
+}
+
+func (v *verifier) verifyRights(sample []AccountIndex) {
+	regionCount := len(v.options.Regions)
+	for region := range regionCount {
+		var writes []Write
+		for _, account := range sample {
+			offset := 1 + int(account)%max(1, regionCount-1)
+			if (int(v.getOpening(account).owner)+offset)%regionCount == region && v.balances[account] > 0 {
+				writes = append(writes, v.newWithdrawal(region, "balance", account, v.balances[account]))
+			}
+		}
+		if !v.requireOutcome(region, writes, Confirmed) {
+			return
+		}
+	}
+	for region := range regionCount {
+		var writes []Write
+		for _, account := range sample {
+			writes = append(writes, v.newWithdrawal(region, "excess", account, 1))
+		}
+		if !v.requireOutcome(region, writes, InsufficientFunds) {
+			return
+		}
+	}
+}
+
+func (v *verifier) newWithdrawal(region int, purpose string, account AccountIndex, amount int64) Write {
+	id := fmt.Sprintf("%s.verify-%s-%d", v.options.Regions[region], purpose, v.writes.length)
+	return Write{Kind: pb.PaymentKind_withdrawal, ID: id, Account: account, Amount: amount}
+}
+
+// requireOutcome executes writes, and reports whether all of them got a final answer.
+func (v *verifier) requireOutcome(region int, writes []Write, expected Outcome) bool {
+	first := WriteIndex(v.writes.length + 1)
+	for _, write := range writes {
+		v.RecordWrite(write, v.cluster.Now())
+	}
+	resolved := v.resolvePendingWrites()
+	for index := first; index < first+WriteIndex(len(writes)); index++ {
+		if outcome := v.GetOutcome(index); outcome != expected && outcome != Unknown {
+			v.violations.addf(RuleFinalRights, "%s: expected %s in %s", v.describeWrite(index), expected, v.options.Regions[region])
+		}
+	}
+	return resolved
+}
