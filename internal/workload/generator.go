@@ -1,0 +1,240 @@
+package workload
+
+import (
+	"container/heap"
+	"fmt"
+	"math"
+	"time"
+)
+
+// Kind is what an operation does.
+type Kind string
+
+// The kinds of operation.
+const (
+	Transfer   Kind = "transfer"
+	Deposit    Kind = "deposit"
+	Withdrawal Kind = "withdrawal"
+	Read       Kind = "read"
+)
+
+// IsPayment reports whether the kind moves money.
+func (k Kind) IsPayment() bool { return k == Transfer || k == Deposit || k == Withdrawal }
+
+// Operation is one request of a workload.
+type Operation struct {
+	// At is the scheduled time, from the start of the run.
+	At   time.Duration
+	Kind Kind
+	// Sequence numbers the payments of all parts together. A retry or a read has the number of its payment.
+	Sequence uint64
+	// Class indexes Workload.ListClassNames.
+	Class int
+	// Account is the index of the account that is debited, deposited to or read.
+	Account int
+	// Payee is the index of the account that a transfer credits.
+	Payee  int
+	Amount int64
+	// Region is the index of the region that receives the request.
+	Region int
+	// Owner is the index of the region that owns the payment's ID. It differs from Region only in a retry.
+	Owner int
+	// IsRetry marks a duplicate of the earlier payment with the same Sequence. It must be sent with the same ID.
+	IsRetry bool
+}
+
+// Part selects one of Count disjoint subsets of a workload's operations. The zero value selects all operations.
+// A class's payments are divided by customer, and a hot account's by sequence number.
+type Part struct {
+	Index, Count int
+}
+
+// Generator produces an endless sequence of operations with Poisson arrivals, ordered by time.
+//
+// Every part draws all the arrivals and drops those of the other parts. The parts' union is therefore exactly the
+// undivided workload, and all parts agree on when a hot account is depleted, without communicating.
+type Generator struct {
+	workload *Workload
+	part     Part
+	random   source
+	// rates holds the payments per second of each class, and then of each hot account group.
+	rates       []float64
+	rateSum     float64
+	classes     []classState
+	hotGroups   []hotGroupState
+	nextArrival float64 // Seconds.
+	sequence    uint64
+	pending     operationQueue
+}
+
+type classState struct {
+	payer, payee selector
+	regions      []float64
+}
+
+// selector draws account indexes for a Selection.
+type selector struct {
+	firstIndex int
+	ranks      zipf
+}
+
+func (w *Workload) newSelector(selection Selection) selector {
+	if selection == (Selection{}) {
+		return selector{}
+	}
+	group := w.groups[w.spec.findPopulation(selection.Population)]
+	return selector{firstIndex: group.firstIndex, ranks: newZipf(group.count, selection.Zipf)}
+}
+
+func (s *selector) drawAccount(random *source) int { return s.firstIndex + s.ranks.drawRank(random) }
+
+// NewGenerator returns a generator of the given part's operations, from time 0.
+func (w *Workload) NewGenerator(part Part) (*Generator, error) {
+	if part == (Part{}) {
+		part.Count = 1
+	}
+	if part.Index < 0 || part.Index >= part.Count {
+		return nil, fmt.Errorf("part index is %d, expected 0 to %d", part.Index, part.Count-1)
+	}
+	g := &Generator{workload: w, part: part, random: w.trafficSeed}
+	var weightSum float64
+	for _, class := range w.spec.Classes {
+		weightSum += class.Weight
+	}
+	for _, class := range w.spec.Classes {
+		g.rates = append(g.rates, w.classRate*(class.Weight/weightSum))
+		g.classes = append(g.classes, classState{
+			payer: w.newSelector(class.Payer), payee: w.newSelector(class.Payee),
+			regions: resolveWeights(class.Regions, w.options.Regions),
+		})
+	}
+	for index, rate := range w.hotRates {
+		g.rates = append(g.rates, rate)
+		g.hotGroups = append(g.hotGroups, w.newHotGroupState(index))
+	}
+	for _, rate := range g.rates {
+		g.rateSum += rate
+	}
+	g.nextArrival = g.random.drawExponential() / g.rateSum
+	return g, nil
+}
+
+// GenerateOperation returns the next operation.
+func (g *Generator) GenerateOperation() Operation {
+	for {
+		const maxSeconds = math.MaxInt64 / 2 / float64(time.Second)
+		at := time.Duration(min(g.nextArrival, maxSeconds) * float64(time.Second))
+		if len(g.pending.entries) > 0 && g.pending.entries[0].operation.At <= at {
+			return g.pending.popOperation()
+		}
+		g.nextArrival += g.random.drawExponential() / g.rateSum
+		if index := g.random.drawWeightedIndex(g.rates); index < len(g.classes) {
+			g.generateClassPayment(index, at)
+		} else {
+			g.generateHotPayment(index-len(g.classes), at)
+		}
+	}
+}
+
+func (g *Generator) generateClassPayment(classIndex int, at time.Duration) {
+	class, state := &g.workload.spec.Classes[classIndex], &g.classes[classIndex]
+	payment := Operation{At: at, Kind: class.Kind, Class: classIndex, Amount: class.Amount.drawAmount(&g.random)}
+	if class.Kind == Deposit {
+		payment.Account = state.payee.drawAccount(&g.random)
+	} else {
+		payment.Account = state.payer.drawAccount(&g.random)
+	}
+	if class.Kind == Transfer {
+		for payment.Payee = payment.Account; payment.Payee == payment.Account; {
+			payment.Payee = state.payee.drawAccount(&g.random)
+		}
+	}
+	switch {
+	case class.Regions != nil:
+		payment.Region = g.random.drawWeightedIndex(state.regions)
+	case g.random.drawBool(class.AwayShare):
+		payment.Region = g.random.drawOtherIndex(len(state.regions), g.workload.GetHome(payment.Account))
+	default:
+		payment.Region = g.workload.getLocation(payment.Account, at)
+	}
+	g.schedulePayment(payment, class.Reads, class.Retries, uint64(payment.Account))
+}
+
+// schedulePayment numbers payment and queues it with its reads and its retry, if partKey belongs to this part.
+func (g *Generator) schedulePayment(payment Operation, reads Reads, retries Retries, partKey uint64) {
+	payment.Sequence, payment.Owner = g.sequence, payment.Region
+	g.sequence++
+	if partKey%uint64(g.part.Count) != uint64(g.part.Index) {
+		return
+	}
+	// A source per payment keeps g.random identical in all parts.
+	random := deriveSource(g.workload.trafficSeed, payment.Sequence)
+	drawRegion := func(otherRegionShare float64) int {
+		if random.drawBool(otherRegionShare) {
+			return random.drawOtherIndex(len(g.workload.options.Regions), payment.Region)
+		}
+		return payment.Region
+	}
+	scheduleRead := func(at time.Duration) {
+		g.pending.pushOperation(Operation{
+			At: at, Kind: Read, Sequence: payment.Sequence, Class: payment.Class, Account: payment.Account,
+			Region: drawRegion(reads.OtherRegionShare),
+		})
+	}
+	if random.drawBool(reads.BeforeShare) {
+		scheduleRead(payment.At)
+		payment.At += reads.Delay
+	}
+	g.pending.pushOperation(payment)
+	if random.drawBool(reads.AfterShare) {
+		scheduleRead(payment.At + reads.Delay)
+	}
+	if random.drawBool(retries.Share) {
+		retry := payment
+		retry.IsRetry, retry.Region = true, drawRegion(retries.OtherRegionShare)
+		retry.At += time.Duration(random.drawFloat() * float64(retries.MaxDelay))
+		g.pending.pushOperation(retry)
+	}
+}
+
+// operationQueue is a heap ordered by time and then by insertion. It changes length itself and calls heap.Fix, because
+// heap.Push and heap.Pop allocate for every element.
+type operationQueue struct {
+	entries   []queueEntry
+	pushCount uint64
+}
+
+type queueEntry struct {
+	operation Operation
+	order     uint64
+}
+
+func (q *operationQueue) pushOperation(operation Operation) {
+	q.entries = append(q.entries, queueEntry{operation, q.pushCount})
+	q.pushCount++
+	heap.Fix(q, len(q.entries)-1)
+}
+
+func (q *operationQueue) popOperation() Operation {
+	operation, lastIndex := q.entries[0].operation, len(q.entries)-1
+	q.entries[0] = q.entries[lastIndex]
+	if q.entries = q.entries[:lastIndex]; lastIndex > 0 {
+		heap.Fix(q, 0)
+	}
+	return operation
+}
+
+func (q *operationQueue) Len() int       { return len(q.entries) }
+func (q *operationQueue) Swap(i, j int)  { q.entries[i], q.entries[j] = q.entries[j], q.entries[i] }
+func (q *operationQueue) Push(entry any) { q.entries = append(q.entries, entry.(queueEntry)) }
+
+func (q *operationQueue) Pop() any {
+	entry := q.entries[len(q.entries)-1]
+	q.entries = q.entries[:len(q.entries)-1]
+	return entry
+}
+
+func (q *operationQueue) Less(i, j int) bool {
+	a, b := &q.entries[i], &q.entries[j]
+	return a.operation.At < b.operation.At || (a.operation.At == b.operation.At && a.order < b.order)
+}
