@@ -1,0 +1,180 @@
+// Package client is the Go SDK of EscrowDB.
+//
+// A [Client] talks to the nodes of one region. It batches concurrent calls, and retries them with the same ID on other
+// nodes until their deadline. A write has one of three outcomes: a response with the status [Confirmed], a response
+// with the status [Refused] and a reason, or an error. After an [UnknownOutcomeError], repeat the write with its ID.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/ids"
+)
+
+// Defaults of [Options].
+const (
+	DefaultTimeout              = 10 * time.Second
+	DefaultAttemptTimeout       = 2 * time.Second
+	DefaultSilenceTimeout       = 200 * time.Millisecond
+	DefaultMaxPendingOperations = 1 << 20
+)
+
+// Options configures a [Client]. The zero value of a field selects its default.
+type Options struct {
+	// Region is the region whose nodes the client calls, and the prefix of the IDs that it mints. It may be empty if
+	// the endpoints list one region.
+	Region string
+	// Timeout limits a call, retries included, whose context has no deadline.
+	Timeout time.Duration
+	// AttemptTimeout limits the time that one node works on one attempt.
+	AttemptTimeout time.Duration
+	// SilenceTimeout is how long a node with pending operations may send nothing, not even the answer to a probe,
+	// before those operations move to other nodes. Twice the measured round trip is added to it.
+	SilenceTimeout time.Duration
+	// MaxPendingOperations limits the operations that are submitted and not complete. More fail with [ErrQueueFull].
+	MaxPendingOperations int
+	// BatchDelay is how long an operation waits for others to share its message. It saves CPU on client and server
+	// at thousands of calls per second, and is off because it adds to every call's latency. Set it to about 1 ms in
+	// a process that is short of CPU. See journal/sdk-batching.md.
+	BatchDelay time.Duration
+	// DisableLeaderRouting spreads operations over all nodes instead of sending each to its shard's leader. That costs
+	// a hop inside the region and saves polling the nodes' status, so it suits short-lived processes.
+	DisableLeaderRouting bool
+	// DisableConsistencyToken stops the client from keeping and sending a token of its own. Reads still see the writes
+	// that were confirmed in this region.
+	DisableConsistencyToken bool
+}
+
+func (o *Options) applyDefaults(endpoints *Endpoints) error {
+	regions := endpoints.ListRegions()
+	if o.Region == "" && len(regions) == 1 {
+		o.Region = regions[0]
+	}
+	if _, found := endpoints.Regions[o.Region]; !found {
+		return fmt.Errorf("region is %q, expected one of %s", o.Region, strings.Join(regions, ", "))
+	}
+	for name, duration := range map[string]time.Duration{
+		"Timeout": o.Timeout, "AttemptTimeout": o.AttemptTimeout, "SilenceTimeout": o.SilenceTimeout, "BatchDelay": o.BatchDelay,
+	} {
+		if duration < 0 {
+			return fmt.Errorf("option %s is %s, expected 0 or more", name, duration)
+		}
+	}
+	if o.MaxPendingOperations < 0 {
+		return fmt.Errorf("option MaxPendingOperations is %d, expected 0 or more", o.MaxPendingOperations)
+	}
+	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
+	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, DefaultAttemptTimeout)
+	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, DefaultSilenceTimeout)
+	o.MaxPendingOperations = cmp.Or(o.MaxPendingOperations, DefaultMaxPendingOperations)
+	return nil
+}
+
+// Client is a connection to the nodes of one region. It is safe for concurrent use; share one per region and process.
+type Client struct {
+	options Options
+	nodes   []*node
+	token   sessionToken
+	retries retryQueue
+
+	pendingCount atomic.Int64
+	// rotation spreads the operations that have no preferred node.
+	rotation atomic.Uint32
+	// leaders is indexed by shard. An element is nil while the leader is unknown.
+	leaders      atomic.Pointer[[]*node]
+	staleLeaders signal
+
+	// lifetime ends at Close.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+}
+
+// New returns a client of options.Region. It connects in the background, so it succeeds while nodes are down.
+func New(endpoints *Endpoints, options Options) (*Client, error) {
+	if endpoints == nil {
+		return nil, errors.New("endpoints is nil")
+	}
+	if err := endpoints.validate(); err != nil {
+		return nil, fmt.Errorf("endpoints: %w", err)
+	}
+	if err := options.applyDefaults(endpoints); err != nil {
+		return nil, err
+	}
+	c := &Client{options: options, staleLeaders: newSignal(), retries: retryQueue{nodeRecovered: newSignal()}}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.rotation.Store(rand.Uint32())
+	for index, endpoint := range endpoints.Regions[options.Region].Nodes {
+		connection, err := newConnection(endpoint.GRPC, endpoints)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("node %s: %w", endpoint.Name, err), c.Close())
+		}
+		c.nodes = append(c.nodes, newNode(c, index, endpoint.Name, connection))
+	}
+	for _, node := range c.nodes {
+		c.goroutines.Go(node.maintainStream)
+	}
+	c.goroutines.Go(c.runMonitor)
+	if !options.DisableLeaderRouting && len(c.nodes) > 1 {
+		c.goroutines.Go(c.trackLeaders)
+	}
+	return c, nil
+}
+
+// Close fails the pending calls with [ErrClosed] and releases the connections. It must not be called from a callback
+// of [Client.Submit].
+func (c *Client) Close() (err error) {
+	c.closeOnce.Do(func() {
+		c.cancel()
+		for _, node := range c.nodes {
+			err = errors.Join(err, node.connection.close())
+		}
+		c.goroutines.Wait()
+		for _, operation := range c.retries.close() {
+			c.giveUp(operation, ErrClosed)
+		}
+	})
+	return err
+}
+
+// GetRegion returns the client's region.
+func (c *Client) GetRegion() string { return c.options.Region }
+
+// MintID returns a new payment ID that the client's region owns. Store it before the write to be able to retry
+// after a crash.
+func (c *Client) MintID() string { return c.mintIDAt(time.Now()) }
+
+func (c *Client) mintIDAt(now time.Time) string {
+	return ids.MintOrdered(c.options.Region, now, rand.Uint64)
+}
+
+// signal wakes one goroutine. Notifications that arrive before it wakes count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// waitFor returns true after duration, or false when ctx ends first.
+func waitFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+const (
+	reconnectInterval    = 50 * time.Millisecond
+	maxReconnectInterval = 250 * time.Millisecond
+	connectTimeout       = 3 * time.Second
+	windowSize           = 16 << 20
+	socketBufferSize     = 256 << 10
+	maxResponseSize      = 64 << 20
+)
+
+// connection is the gRPC channel to one node.
+type connection struct {
+	escrowdbv1.LedgerClient
+	channel *grpc.ClientConn
+	socket  atomic.Pointer[net.Conn]
+}
+
+func newConnection(address string, endpoints *Endpoints) (*connection, error) {
+	transport, err := newTransportCredentials(address, endpoints.CACertificate)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{}
+	c.channel, err = grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(transport),
+		grpc.WithPerRPCCredentials(bearerToken(endpoints.Token)),
+		grpc.WithContextDialer(c.dialSocket),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: reconnectInterval, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectInterval},
+			MinConnectTimeout: connectTimeout,
+		}),
+		grpc.WithStaticStreamWindowSize(windowSize),
+		grpc.WithStaticConnWindowSize(windowSize),
+		grpc.WithReadBufferSize(socketBufferSize),
+		grpc.WithWriteBufferSize(socketBufferSize),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
+	)
+	if err != nil {
+		return nil, err
+	}
+	c.LedgerClient = escrowdbv1.NewLedgerClient(c.channel)
+	return c, nil
+}
+
+func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		c.socket.Store(&socket)
+	}
+	return socket, err
+}
+
+// resetSocket makes gRPC dial again. After a power loss, TCP would take minutes to give up on the old socket, and
+// gRPC's keepalive interval is at least 10 s.
+func (c *connection) resetSocket() {
+	if socket := c.socket.Swap(nil); socket != nil {
+		_ = (*socket).Close() // It fails only if gRPC has closed the socket already.
+	}
+}
+
+func (c *connection) close() error {
+	// A graceful close would wait for a node that has stopped reading.
+	c.resetSocket()
+	return c.channel.Close()
+}
+
+func newTransportCredentials(address, caCertificate string) (credentials.TransportCredentials, error) {
+	if isLoopback(address) {
+		return insecure.NewCredentials(), nil
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS13}
+	if caCertificate != "" {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM([]byte(caCertificate)) {
+			return nil, errors.New("ca_certificate contains no PEM certificate")
+		}
+	}
+	return credentials.NewTLS(config), nil
+}
+
+func isLoopback(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return false
+	}
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// bearerToken adds the Authorization header to every call.
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+// RequireTransportSecurity is false because loopback connections have no TLS; all others always do.
+func (bearerToken) RequireTransportSecurity() bool { return false }

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+const (
+	// MaxBatchOperations is the limit on the operations in one message. Submit splits larger slices.
+	MaxBatchOperations = 8192
+	// maxBatchBytes limits the operations of one message, and one operation. Exceeding the server's message size
+	// limit would break the stream for every call.
+	maxBatchBytes = 1 << 20
+)
+
+// Field numbers of OperationBatch and Operation.
+const (
+	batchOperationsField = 1
+	batchTokenField      = 2
+	batchTimeoutField    = 3
+	operationTagField    = 1
+)
+
+// encodeOperation encodes request at the start of buffer, and returns the encoding and the rest of buffer.
+func encodeOperation(request *escrowdbv1.Operation, buffer []byte) (body, rest []byte, err error) {
+	size := request.SizeVT()
+	if request.GetRequest() == nil {
+		return nil, buffer, errors.New("request is not set")
+	}
+	if size > maxBatchBytes {
+		return nil, buffer, fmt.Errorf("request has %d bytes, the limit is %d", size, maxBatchBytes)
+	}
+	_, err = request.MarshalToSizedBufferVT(buffer[:size])
+	return buffer[:size], buffer[size:], err
+}
+
+// encodedBatch is an OperationBatch in wire format. The empty value is the probe.
+type encodedBatch []byte
+
+// countBatch returns how many leading attempts fit in one message, and the size of their bodies.
+func countBatch(attempts []attempt) (count, bodySize int) {
+	token := attempts[0].operation.call.token
+	for _, next := range attempts[:min(len(attempts), MaxBatchOperations)] {
+		if next.operation.call.token != token || bodySize+len(next.operation.body) > maxBatchBytes {
+			break
+		}
+		count++
+		bodySize += len(next.operation.body)
+	}
+	return count, bodySize
+}
+
+// encodeBatch joins the encoded operations. Each attempt's tag follows the body, where it overrides the caller's
+// tag, since the last value of a protobuf field wins.
+func encodeBatch(attempts []attempt, bodySize int, token string, timeout time.Duration) encodedBatch {
+	const maxFramingSize = 16
+	batch := make([]byte, 0, bodySize+len(token)+(len(attempts)+1)*maxFramingSize)
+	for _, next := range attempts {
+		size := len(next.operation.body) + protowire.SizeTag(operationTagField) + protowire.SizeVarint(next.tag)
+		batch = protowire.AppendTag(batch, batchOperationsField, protowire.BytesType)
+		batch = protowire.AppendVarint(batch, uint64(size))
+		batch = append(batch, next.operation.body...)
+		batch = protowire.AppendTag(batch, operationTagField, protowire.VarintType)
+		batch = protowire.AppendVarint(batch, next.tag)
+	}
+	batch = protowire.AppendTag(batch, batchTokenField, protowire.BytesType)
+	batch = protowire.AppendString(batch, token)
+	batch = protowire.AppendTag(batch, batchTimeoutField, protowire.VarintType)
+	// A timeout_ms of 0 would select the server's default.
+	return protowire.AppendVarint(batch, uint64(max(timeout.Milliseconds(), 1)))
+}
+
+// streamCodec is the gRPC codec of the Execute stream: it sends an encodedBatch and receives a ResultBatch.
+type streamCodec struct{}
+
+func (streamCodec) Name() string { return "proto" }
+
+func (streamCodec) Marshal(message any) (mem.BufferSlice, error) {
+	batch, ok := message.(encodedBatch)
+	if !ok {
+		return nil, fmt.Errorf("message has type %T, expected an encoded batch", message)
+	}
+	return mem.BufferSlice{mem.SliceBuffer(batch)}, nil
+}
+
+func (streamCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	batch, ok := message.(*escrowdbv1.ResultBatch)
+	if !ok {
+		return fmt.Errorf("message has type %T, expected a ResultBatch", message)
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return batch.UnmarshalVT(buffer.ReadOnlyData())
+}

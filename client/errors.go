@@ -1,0 +1,95 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Test for these with [errors.Is].
+var (
+	// ErrUnknownOutcome matches every [UnknownOutcomeError].
+	ErrUnknownOutcome = errors.New("outcome unknown")
+	// ErrUnavailable means that a read got no answer in time. It can be repeated.
+	ErrUnavailable = errors.New("no answer")
+	// ErrConflict means that the ID was used before with another body. The call was not executed.
+	ErrConflict = errors.New("conflict")
+	// ErrNotFound means that the account or payment of a read does not exist.
+	ErrNotFound = errors.New("not found")
+	// ErrInvalid means that a field is malformed. The call was not executed.
+	ErrInvalid = errors.New("invalid request")
+	// ErrUnauthorized means that the bearer token is wrong or does not permit the call, which was not executed.
+	ErrUnauthorized = errors.New("unauthorized")
+	// ErrQueueFull means that the call was not sent, because it would exceed [Options.MaxPendingOperations].
+	ErrQueueFull = errors.New("too many pending operations")
+	// ErrClosed is the cause of the failure of calls during and after [Client.Close].
+	ErrClosed = errors.New("client is closed")
+)
+
+// UnknownOutcomeError reports a write that may or may not take effect. Repeat it with the same ID and body, in any
+// region, to get its outcome. Repeating it with another ID makes a second payment.
+type UnknownOutcomeError struct {
+	// ID is the ID of the payment, or of the account for CreateAccount.
+	ID string
+	// Cause is why the client stopped retrying, for example [context.DeadlineExceeded].
+	Cause error
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("outcome unknown, retry with ID %s: %v", e.ID, e.Cause)
+}
+
+// Unwrap returns [ErrUnknownOutcome] and the cause.
+func (e *UnknownOutcomeError) Unwrap() []error { return []error{ErrUnknownOutcome, e.Cause} }
+
+// finalErrors lists the status codes after which a call is known not to have been executed.
+var finalErrors = map[codes.Code]error{
+	codes.InvalidArgument:  ErrInvalid,
+	codes.OutOfRange:       ErrInvalid,
+	codes.Unimplemented:    ErrInvalid,
+	codes.AlreadyExists:    ErrConflict,
+	codes.NotFound:         ErrNotFound,
+	codes.Unauthenticated:  ErrUnauthorized,
+	codes.PermissionDenied: ErrUnauthorized,
+}
+
+// attemptError is the failure of one attempt on one node.
+type attemptError struct {
+	node    string
+	code    codes.Code
+	message string
+}
+
+func newAttemptError(node string, err error) *attemptError {
+	converted := status.Convert(err)
+	return &attemptError{node: node, code: converted.Code(), message: converted.Message()}
+}
+
+func (e *attemptError) Error() string {
+	if final := e.Unwrap(); final != nil {
+		return fmt.Sprintf("%v: %s", final, e.message)
+	}
+	return fmt.Sprintf("node %s: %s: %s", e.node, e.code, e.message)
+}
+
+func (e *attemptError) Unwrap() error { return finalErrors[e.code] }
+
+func (e *attemptError) isRetryable() bool { return e.Unwrap() == nil }
+
+// withLastAttempt adds the failure of the last attempt, if there was one, to the text of cause.
+func withLastAttempt(cause error, last *attemptError) error {
+	if last == nil {
+		return cause
+	}
+	return fmt.Errorf("%w (last error: %s)", cause, last.Error())
+}
+
+// newNoAnswerError returns the error of a write with the given ID, or of a read if writeID is empty.
+func newNoAnswerError(writeID string, cause error) error {
+	if writeID == "" {
+		return fmt.Errorf("%w: %w", ErrUnavailable, cause)
+	}
+	return &UnknownOutcomeError{ID: writeID, Cause: cause}
+}

@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+const (
+	// resultGracePeriod is how long after an attempt's timeout the client waits for the node to report it.
+	resultGracePeriod = time.Second
+	// resetTimeout is how long a node stays silent past the silence timeout before its socket is replaced.
+	resetTimeout = 3 * time.Second
+	// maxRoundTrip bounds the measured round trip, which is too high if the node stalled during the measurement.
+	maxRoundTrip = 500 * time.Millisecond
+)
+
+// node is the client's state for one server process.
+//
+// A node takes operations only while it is responsive: it has answered on the current stream, and has not been silent
+// since. A slow operation looks the same as a paused process or a lost machine, so a silent node with pending work is
+// sent a probe, an empty batch, which a running server answers at once. Without an answer the work moves to other
+// nodes; the stream stays open, and the next message on it makes the node responsive again. Silence is counted in
+// ticks, not measured by the clock, so that a stall of the client's own process does not condemn every node.
+type node struct {
+	client     *Client
+	index      int
+	name       string
+	connection *connection
+	hasWork    signal
+	// failure is why the node takes no operations, or nil. It changes under mutex.
+	failure                        atomic.Pointer[attemptError]
+	notConnected, silent, timedOut *attemptError
+
+	mutex    sync.Mutex
+	attempts attemptTable
+	// unsent is the subset of attempts that the sender has yet to take.
+	unsent     []attempt
+	unaryCalls map[*call]context.CancelFunc
+	// streamStart is zero while there is no stream.
+	streamStart time.Time
+	// roundTrip is the time until the stream's first message, and zero before that.
+	roundTrip                    time.Duration
+	silence                      time.Duration
+	isProbeUnsent, isProbeActive bool
+}
+
+func newNode(client *Client, index int, name string, connection *connection) *node {
+	n := &node{
+		client: client, index: index, name: name, connection: connection, hasWork: newSignal(),
+		notConnected: &attemptError{node: name, code: codes.Unavailable, message: "not connected yet"},
+		silent:       &attemptError{node: name, code: codes.Unavailable, message: "no answer to a probe"},
+		timedOut:     &attemptError{node: name, code: codes.DeadlineExceeded, message: "no result within the attempt timeout"},
+		unaryCalls:   make(map[*call]context.CancelFunc),
+	}
+	n.failure.Store(n.notConnected)
+	return n
+}
+
+func (n *node) isResponsive() bool { return n.failure.Load() == nil }
+
+// enqueue takes ownership of operations, unless the node is not responsive.
+func (n *node) enqueue(operations []*operation, now time.Time) bool {
+	dueTime := now.Add(n.client.options.BatchDelay + n.client.options.AttemptTimeout + resultGracePeriod)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.isResponsive() {
+		return false
+	}
+	if len(n.unsent) == 0 {
+		n.hasWork.notify()
+	}
+	for _, pending := range operations {
+		pending.dueTime = dueTime
+		n.unsent = append(n.unsent, n.attempts.add(pending))
+	}
+	return true
+}
+
+// takeUnsent exchanges the unsent attempts for buffer, which must be empty.
+func (n *node) takeUnsent(buffer []attempt) (attempts []attempt, needsProbe bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	attempts, needsProbe = n.unsent, n.isProbeUnsent
+	n.unsent, n.isProbeUnsent = buffer, false
+	return attempts, needsProbe
+}
+
+// takeAnswered records that the node is responsive. It appends to buffer, for each result, its operation or nil.
+func (n *node) takeAnswered(results []*escrowdbv1.Result, buffer []*operation) []*operation {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.silence, n.isProbeActive = 0, false
+	if n.roundTrip == 0 {
+		n.roundTrip = min(time.Since(n.streamStart), maxRoundTrip)
+	}
+	if !n.isResponsive() {
+		n.failure.Store(nil)
+		n.client.retries.nodeRecovered.notify()
+		n.client.staleLeaders.notify()
+	}
+	for _, result := range results {
+		buffer = append(buffer, n.attempts.remove(result.GetTag()))
+	}
+	return buffer
+}
+
+// getFailure returns the error that result reports, or nil.
+func (n *node) getFailure(result *escrowdbv1.Result) *attemptError {
+	switch response := result.GetResponse().(type) {
+	case nil:
+		return &attemptError{node: n.name, code: codes.Internal, message: "result has no response"}
+	case *escrowdbv1.Result_Error:
+		return &attemptError{node: n.name, code: codes.Code(response.Error.GetCode()), message: response.Error.GetMessage()}
+	default:
+		return nil
+	}
+}
+
+func (n *node) handleStreamStart() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.streamStart, n.roundTrip, n.silence = time.Now(), 0, 0
+	n.requestProbeLocked()
+}
+
+func (n *node) handleStreamEnd(failure *attemptError) {
+	n.mutex.Lock()
+	n.streamStart = time.Time{}
+	n.failure.Store(failure)
+	n.mutex.Unlock()
+	n.abandonWork(failure)
+}
+
+func (n *node) requestProbeLocked() {
+	n.isProbeUnsent, n.isProbeActive = true, true
+	n.hasWork.notify()
+}
+
+// checkSilence runs once per tick.
+func (n *node) checkSilence() {
+	n.mutex.Lock()
+	if n.streamStart.IsZero() || n.attempts.isEmpty() && len(n.unaryCalls) == 0 && !n.isProbeActive {
+		n.silence = 0
+		n.mutex.Unlock()
+		return
+	}
+	n.silence += tickInterval
+	timeout := n.client.options.SilenceTimeout + 2*n.roundTrip
+	if n.silence >= timeout/4 && !n.isProbeActive {
+		n.requestProbeLocked()
+	}
+	isSilent, needsReset := n.silence >= timeout, n.silence >= timeout+resetTimeout
+	if isSilent && n.roundTrip != 0 {
+		n.failure.Store(n.silent)
+	}
+	n.mutex.Unlock()
+
+	if needsReset {
+		n.connection.resetSocket()
+	} else if isSilent && n.client.hasResponsiveNode() {
+		n.abandonWork(n.silent)
+	}
+}
+
+// abandonWork moves all pending work to other nodes.
+func (n *node) abandonWork(failure *attemptError) {
+	n.mutex.Lock()
+	for _, cancel := range n.unaryCalls {
+		cancel()
+	}
+	n.mutex.Unlock()
+	if abandoned := n.removeOperations(func(*operation) bool { return true }); len(abandoned) > 0 {
+		n.client.retry(abandoned, n, failure)
+	}
+}
+
+// expireOperations ends the attempts that are overdue, or whose call has expired.
+func (n *node) expireOperations(now time.Time) {
+	expired := n.removeOperations(func(pending *operation) bool {
+		return now.After(pending.dueTime) || pending.call.checkExpiry(now) != nil
+	})
+	for index, pending := range expired {
+		if cause := pending.call.checkExpiry(now); cause != nil {
+			n.client.giveUp(pending, cause)
+		} else {
+			n.client.retry(expired[index:index+1], n, n.timedOut)
+		}
+	}
+}
+
+func (n *node) removeOperations(matches func(*operation) bool) []*operation {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	removed := n.attempts.removeFunc(matches)
+	if len(removed) > 0 {
+		n.unsent = slices.DeleteFunc(n.unsent, func(next attempt) bool { return !n.attempts.contains(next.tag) })
+	}
+	return removed
+}
+
+// watchUnaryCall makes the node's silence cancel an attempt of a unary call, until stop is called.
+func (n *node) watchUnaryCall(key *call, cancel context.CancelFunc) (stop func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.unaryCalls[key] = cancel
+	return func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.unaryCalls, key)
+	}
+}

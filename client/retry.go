@@ -1,0 +1,153 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+)
+
+const (
+	// tickInterval is the resolution of back-off and silence detection. Deadlines are checked on every second tick.
+	tickInterval = 10 * time.Millisecond
+
+	initialBackoff     = 20 * time.Millisecond
+	maxBackoff         = 250 * time.Millisecond
+	maxOverloadBackoff = time.Second
+)
+
+// computeBackoff returns the delay after the failureCount-th failure of a call. The first failure is retried at
+// once, since another node probably works. Overload is not: the other nodes forward to the same shard leader.
+func computeBackoff(failureCount int, code codes.Code) time.Duration {
+	limit := maxBackoff
+	if code == codes.ResourceExhausted {
+		limit = maxOverloadBackoff
+	} else if failureCount--; failureCount == 0 {
+		return 0
+	}
+	ceiling := min(initialBackoff<<min(failureCount, 10), limit)
+	return ceiling/2 + rand.N(ceiling/2)
+}
+
+// retryQueue holds the operations that wait for their back-off to end, or for any node to answer.
+type retryQueue struct {
+	nodeRecovered signal
+
+	mutex      sync.Mutex
+	operations []*operation
+	isClosed   bool
+}
+
+func (q *retryQueue) add(operations []*operation) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isClosed {
+		q.operations = append(q.operations, operations...)
+	}
+	return !q.isClosed
+}
+
+// takeDue removes the expired operations and, if canSend, those whose back-off has ended.
+func (q *retryQueue) takeDue(now time.Time, canSend bool) (due []*operation) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.operations = slices.DeleteFunc(q.operations, func(pending *operation) bool {
+		isDue := canSend && !now.Before(pending.dueTime) || pending.call.checkExpiry(now) != nil
+		if isDue {
+			due = append(due, pending)
+		}
+		return isDue
+	})
+	return due
+}
+
+func (q *retryQueue) close() []*operation {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	remaining := q.operations
+	q.operations, q.isClosed = nil, true
+	return remaining
+}
+
+// retry schedules the next attempt of operations that failed on source.
+func (c *Client) retry(operations []*operation, source *node, failure *attemptError) {
+	now := time.Now()
+	for _, pending := range operations {
+		pending.failureCount++
+		pending.lastError, pending.lastNode = failure, source
+		pending.dueTime = now.Add(computeBackoff(pending.failureCount, failure.code))
+	}
+	if failure.code != codes.ResourceExhausted {
+		c.staleLeaders.notify()
+	}
+	c.addToRetryQueue(operations)
+}
+
+// deferUntilNodeRecovers parks operations that no node can take, unless the nodes reject the credentials.
+func (c *Client) deferUntilNodeRecovers(operations []*operation) {
+	if rejection := c.findRejection(); rejection != nil {
+		for _, pending := range operations {
+			c.reject(pending, rejection)
+		}
+		return
+	}
+	c.addToRetryQueue(operations)
+}
+
+func (c *Client) addToRetryQueue(operations []*operation) {
+	if !c.retries.add(operations) {
+		for _, pending := range operations {
+			c.giveUp(pending, ErrClosed)
+		}
+	}
+}
+
+// findRejection returns a node's refusal of the credentials, if no node has accepted them or is still to be asked.
+func (c *Client) findRejection() (rejection *attemptError) {
+	for _, node := range c.nodes {
+		failure := node.failure.Load()
+		if failure == nil || failure == node.notConnected {
+			return nil
+		}
+		if errors.Is(failure, ErrUnauthorized) {
+			rejection = failure
+		}
+	}
+	return rejection
+}
+
+// explainDelay returns last or, for a call without a failed attempt, the reason why no node can take calls.
+func (c *Client) explainDelay(last *attemptError) *attemptError {
+	if last != nil || c.hasResponsiveNode() {
+		return last
+	}
+	return c.nodes[0].failure.Load()
+}
+
+// runMonitor is the client's only timer. It detects silent nodes, enforces deadlines and starts retries.
+func (c *Client) runMonitor() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for tickCount := 0; ; {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case <-c.retries.nodeRecovered:
+		case <-ticker.C:
+			tickCount++
+			for _, node := range c.nodes {
+				node.checkSilence()
+				if tickCount%2 == 0 {
+					node.expireOperations(time.Now())
+				}
+			}
+		}
+		now := time.Now()
+		if due := c.retries.takeDue(now, c.hasResponsiveNode() || c.findRejection() != nil); len(due) > 0 {
+			c.dispatch(due, now)
+		}
+	}
+}

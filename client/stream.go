@@ -1,0 +1,114 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// maintainStream keeps one Execute stream open until the client is closed.
+func (n *node) maintainStream() {
+	for {
+		failure := newAttemptError(n.name, n.runStream())
+		n.handleStreamEnd(failure)
+		delay := reconnectInterval
+		if !failure.isRetryable() {
+			delay = maxReconnectInterval
+		}
+		if !waitFor(n.client.lifetime, delay) {
+			return
+		}
+	}
+}
+
+// runStream opens a stream and delivers its results until it breaks.
+func (n *node) runStream() error {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(n.client.lifetime)
+	defer cancel()
+	stream, err := n.connection.Execute(ctx, grpc.ForceCodecV2(streamCodec{}))
+	if err != nil {
+		return err
+	}
+	n.handleStreamStart()
+	sender.Go(func() { n.runSender(ctx, stream) })
+
+	var answered []*operation
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		answered = n.takeAnswered(batch.GetResults(), answered[:0])
+		n.deliverResults(answered, batch)
+		clear(answered)
+	}
+}
+
+func (n *node) deliverResults(answered []*operation, batch *escrowdbv1.ResultBatch) {
+	for index, pending := range answered {
+		if pending != nil {
+			n.client.handleResult(pending, n, batch.GetResults()[index])
+		}
+	}
+}
+
+// runSender sends whatever is queued whenever it wakes. It returns at the first error, which Recv also reports.
+func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
+	var buffer []attempt
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.hasWork:
+		}
+		if delay := n.client.options.BatchDelay; delay > 0 && !waitFor(ctx, delay) {
+			return
+		}
+		attempts, needsProbe := n.takeUnsent(buffer)
+		if needsProbe && stream.SendMsg(encodedBatch{}) != nil || n.sendAttempts(stream, attempts) != nil {
+			return
+		}
+		clear(attempts)
+		buffer = attempts[:0]
+	}
+}
+
+// sendAttempts sends attempts in as few messages as their tokens and the size limits allow.
+func (n *node) sendAttempts(stream grpc.ClientStream, attempts []attempt) error {
+	if !slices.IsSortedFunc(attempts, compareTokens) {
+		slices.SortStableFunc(attempts, compareTokens)
+	}
+	for len(attempts) > 0 {
+		count, bodySize := countBatch(attempts)
+		// A message has one timeout. The client itself enforces the earlier deadlines.
+		latest := slices.MaxFunc(attempts[:count], func(a, b attempt) int {
+			return a.operation.call.deadline.Compare(b.operation.call.deadline)
+		}).operation.call
+		timeout := min(time.Until(latest.deadline), n.client.options.AttemptTimeout)
+		if err := stream.SendMsg(encodeBatch(attempts[:count], bodySize, n.client.resolveToken(latest.token), timeout)); err != nil {
+			return err
+		}
+		attempts = attempts[count:]
+	}
+	return nil
+}
+
+func compareTokens(a, b attempt) int {
+	first, second := a.operation.call.token, b.operation.call.token
+	switch {
+	case first.isFixed == second.isFixed:
+		return cmp.Compare(first.text, second.text)
+	case first.isFixed:
+		return 1
+	default:
+		return -1
+	}
+}

@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// SubmitOptions applies to all operations of one [Client.Submit].
+type SubmitOptions struct {
+	// ConsistencyToken, if not empty, is sent instead of the client's token.
+	ConsistencyToken string
+	// OmitClientToken sends no token when ConsistencyToken is empty.
+	OmitClientToken bool
+	// Timeout, if positive, limits the operations, retries included, as a context deadline would. It needs no timer.
+	Timeout time.Duration
+}
+
+// call is what the operations of one Submit, or the attempts of one unary call, share. It is immutable.
+type call struct {
+	ctx      context.Context
+	deadline time.Time
+	token    tokenChoice
+	done     func(index int, result *escrowdbv1.Result, err error)
+}
+
+func (c *Client) newCall(ctx context.Context, options SubmitOptions, now time.Time) (*call, error) {
+	deadline, hasDeadline := ctx.Deadline()
+	switch {
+	case options.Timeout > 0 && (!hasDeadline || options.Timeout < deadline.Sub(now)):
+		deadline = now.Add(options.Timeout)
+	case !hasDeadline:
+		deadline = now.Add(c.options.Timeout)
+	}
+	_, err := parseToken(options.ConsistencyToken)
+	choice := tokenChoice{isFixed: options.OmitClientToken || options.ConsistencyToken != "", text: options.ConsistencyToken}
+	return &call{ctx: ctx, deadline: deadline, token: choice}, err
+}
+
+// checkExpiry returns the reason to stop working on the call, or nil.
+func (c *call) checkExpiry(now time.Time) error {
+	if !now.Before(c.deadline) {
+		return context.DeadlineExceeded
+	}
+	return c.ctx.Err()
+}
+
+// operation is a submitted operation that is not complete.
+//
+// At any time it has one owner: a node's table, the retry queue, or the goroutine that removed it from one of those
+// under their lock. Only the owner changes or completes it, so its callback runs exactly once. A node's sender may
+// still read call and body after that, which are immutable.
+type operation struct {
+	call *call
+	// body is the encoded Operation, which every attempt sends unchanged.
+	body      []byte
+	index     int
+	callerTag uint64
+	accountID string
+	// writeID is the idempotency key of a write, and empty for a read.
+	writeID string
+
+	failureCount int
+	lastError    *attemptError
+	lastNode     *node
+	// dueTime is when to give up on the current attempt or, in the retry queue, when to start the next.
+	dueTime time.Time
+}
+
+// Submit starts operations and returns without waiting. It is the core of the blocking methods, for bulk use.
+//
+// A deposit, withdrawal or transfer with an empty ID gets a minted one, written into the caller's message. Submit
+// keeps no reference to the messages. The operations are independent, and execute in any order.
+//
+// done is called exactly once per operation, with its index in operations and either a result, which is never an
+// OperationError, or an error as the blocking methods return it. It is called concurrently from the client's
+// goroutines, or from Submit itself. It must not block, and may call Submit. A deadline or cancellation is noticed
+// within about 20 ms.
+func (c *Client) Submit(
+	ctx context.Context, operations []*escrowdbv1.Operation, options SubmitOptions,
+	done func(index int, result *escrowdbv1.Result, err error),
+) {
+	now := time.Now()
+	shared, err := c.newCall(ctx, options, now)
+	shared.done = done
+	if err == nil {
+		err = c.reserveCapacity(len(operations))
+	}
+	if err != nil {
+		for index := range operations {
+			done(index, nil, err)
+		}
+		return
+	}
+
+	states := make([]operation, len(operations))
+	bodySize := 0
+	for index, request := range operations {
+		state := &states[index]
+		state.call, state.index, state.callerTag = shared, index, request.GetTag()
+		state.accountID, state.writeID = c.assignID(request, now)
+		bodySize += request.SizeVT()
+	}
+	bodies := make([]byte, bodySize)
+	accepted := make([]*operation, 0, len(operations))
+	for index, request := range operations {
+		state := &states[index]
+		if state.body, bodies, err = encodeOperation(request, bodies); err != nil {
+			c.complete(state, nil, fmt.Errorf("%w: operations[%d]: %w", ErrInvalid, index, err))
+			continue
+		}
+		accepted = append(accepted, state)
+	}
+	c.dispatch(accepted, now)
+}
+
+func (c *Client) reserveCapacity(count int) error {
+	if c.pendingCount.Add(int64(count)) > int64(c.options.MaxPendingOperations) {
+		c.pendingCount.Add(-int64(count))
+		return fmt.Errorf("%w: MaxPendingOperations is %d", ErrQueueFull, c.options.MaxPendingOperations)
+	}
+	return nil
+}
+
+// assignID mints the ID of a payment that has none. It returns the account whose shard executes request.
+func (c *Client) assignID(request *escrowdbv1.Operation, now time.Time) (accountID, writeID string) {
+	var paymentID *string
+	switch {
+	case request.GetTransfer() != nil:
+		accountID, paymentID = request.GetTransfer().GetAccountId(), &request.GetTransfer().Id
+	case request.GetDeposit() != nil:
+		accountID, paymentID = request.GetDeposit().GetAccountId(), &request.GetDeposit().Id
+	case request.GetWithdraw() != nil:
+		accountID, paymentID = request.GetWithdraw().GetAccountId(), &request.GetWithdraw().Id
+	case request.GetCreateAccount() != nil:
+		return request.GetCreateAccount().GetId(), request.GetCreateAccount().GetId()
+	case request.GetGetPayment() != nil:
+		return request.GetGetPayment().GetAccountId(), ""
+	default:
+		return request.GetGetAccount().GetId(), ""
+	}
+	if *paymentID == "" {
+		*paymentID = c.mintIDAt(now)
+	}
+	return accountID, *paymentID
+}
+
+// dispatch hands operations to nodes, with one lock acquisition and one wake-up per node.
+func (c *Client) dispatch(operations []*operation, now time.Time) {
+	rotation := c.rotation.Add(1)
+	groups := make([][]*operation, len(c.nodes))
+	var unassigned []*operation
+	for _, pending := range operations {
+		if cause := pending.call.checkExpiry(now); cause != nil {
+			c.giveUp(pending, cause)
+		} else if target := c.selectNode(pending.accountID, pending.lastNode, rotation); target != nil {
+			groups[target.index] = append(groups[target.index], pending)
+		} else {
+			unassigned = append(unassigned, pending)
+		}
+	}
+	for index, group := range groups {
+		if len(group) > 0 && !c.nodes[index].enqueue(group, now) {
+			unassigned = append(unassigned, group...)
+		}
+	}
+	if len(unassigned) > 0 {
+		c.deferUntilNodeRecovers(unassigned)
+	}
+}
+
+// handleResult completes an operation with a node's answer, or schedules its retry.
+func (c *Client) handleResult(pending *operation, source *node, result *escrowdbv1.Result) {
+	if failure := source.getFailure(result); failure != nil {
+		if failure.isRetryable() {
+			c.retry([]*operation{pending}, source, failure)
+		} else {
+			c.reject(pending, failure)
+		}
+		return
+	}
+	text := result.GetWrite().GetConsistencyToken()
+	if text == "" {
+		text = result.GetPayment().GetConsistencyToken()
+	}
+	if text != "" && !c.options.DisableConsistencyToken {
+		if err := c.token.merge(text); err != nil {
+			// Confirming the write without its token could give a stale read later.
+			c.giveUp(pending, fmt.Errorf("node %s returned an unreadable token: %s", source.name, err.Error()))
+			return
+		}
+	}
+	result.Tag = pending.callerTag
+	c.complete(pending, result, nil)
+}
+
+// reject completes an operation with a final error.
+func (c *Client) reject(pending *operation, failure *attemptError) {
+	if pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized) {
+		// An earlier attempt may have been executed.
+		c.giveUp(pending, failure)
+		return
+	}
+	c.complete(pending, nil, failure)
+}
+
+// giveUp completes an operation that has no final answer.
+func (c *Client) giveUp(pending *operation, cause error) {
+	c.complete(pending, nil, newNoAnswerError(pending.writeID, withLastAttempt(cause, c.explainDelay(pending.lastError))))
+}
+
+func (c *Client) complete(pending *operation, result *escrowdbv1.Result, err error) {
+	c.pendingCount.Add(-1)
+	pending.call.done(pending.index, result, err)
+}

@@ -1,0 +1,60 @@
+package client
+
+// attempt is an operation on one node. The node echoes tag in its result.
+type attempt struct {
+	tag       uint64
+	operation *operation
+}
+
+const slotBits = 32
+
+// attemptTable maps tags to operations without hashing. A tag is a slot's index and its generation, which rises when
+// the slot is freed, so the late result of an abandoned attempt matches nothing.
+type attemptTable struct {
+	slots     []attempt
+	freeSlots []uint32
+}
+
+func (t *attemptTable) isEmpty() bool { return len(t.freeSlots) == len(t.slots) }
+
+func (t *attemptTable) add(pending *operation) attempt {
+	if len(t.freeSlots) == 0 {
+		t.freeSlots = append(t.freeSlots, uint32(len(t.slots)))
+		t.slots = append(t.slots, attempt{tag: uint64(len(t.slots))})
+	}
+	last := len(t.freeSlots) - 1
+	slot := &t.slots[t.freeSlots[last]]
+	t.freeSlots = t.freeSlots[:last]
+	slot.operation = pending
+	return *slot
+}
+
+func (t *attemptTable) contains(tag uint64) bool {
+	index := uint64(uint32(tag))
+	return index < uint64(len(t.slots)) && t.slots[index].tag == tag && t.slots[index].operation != nil
+}
+
+// remove returns the operation with the given tag, or nil.
+func (t *attemptTable) remove(tag uint64) *operation {
+	if !t.contains(tag) {
+		return nil
+	}
+	slot := &t.slots[uint32(tag)]
+	pending := slot.operation
+	*slot = attempt{tag: tag + 1<<slotBits}
+	t.freeSlots = append(t.freeSlots, uint32(tag))
+	return pending
+}
+
+// removeFunc removes and returns the operations that match.
+func (t *attemptTable) removeFunc(matches func(*operation) bool) (removed []*operation) {
+	if t.isEmpty() {
+		return nil
+	}
+	for _, slot := range t.slots {
+		if slot.operation != nil && matches(slot.operation) {
+			removed = append(removed, t.remove(slot.tag))
+		}
+	}
+	return removed
+}

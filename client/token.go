@@ -1,0 +1,67 @@
+package client
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"woodhaven.example/escrowdb/internal/token"
+)
+
+// sessionToken is the component-wise maximum of the consistency tokens that a client has seen.
+type sessionToken [token.MaxComponents]atomic.Uint64
+
+func (t *sessionToken) merge(text string) error {
+	timestamps, err := parseToken(text)
+	for region, timestamp := range timestamps {
+		for current := t[region].Load(); current < timestamp; current = t[region].Load() {
+			t[region].CompareAndSwap(current, timestamp)
+		}
+	}
+	return err
+}
+
+func (t *sessionToken) format() string {
+	var timestamps [token.MaxComponents]uint64
+	for region := range t {
+		timestamps[region] = t[region].Load()
+	}
+	return token.Format(timestamps[:])
+}
+
+func parseToken(text string) ([]uint64, error) {
+	timestamps, err := token.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%w: consistency_token %.200q: %w", ErrInvalid, text, err)
+	}
+	return timestamps, nil
+}
+
+// GetConsistencyToken returns a token that covers every write that this client has seen confirmed, and every token
+// that was merged into it. Pass it to a client of another region to read those writes there.
+func (c *Client) GetConsistencyToken() string {
+	if c.options.DisableConsistencyToken {
+		return ""
+	}
+	return c.token.format()
+}
+
+// MergeConsistencyToken makes all later reads of this client see the writes that text covers.
+func (c *Client) MergeConsistencyToken(text string) error {
+	if c.options.DisableConsistencyToken {
+		return fmt.Errorf("%w: the client has the option DisableConsistencyToken", ErrInvalid)
+	}
+	return c.token.merge(text)
+}
+
+// tokenChoice is the token that a call sends: the client's own, as of the time of sending, or a fixed text.
+type tokenChoice struct {
+	isFixed bool
+	text    string
+}
+
+func (c *Client) resolveToken(choice tokenChoice) string {
+	if choice.isFixed {
+		return choice.text
+	}
+	return c.GetConsistencyToken()
+}

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// MaxPageSize is the limit on the entries in one page.
+const MaxPageSize = 1000
+
+// BatchGetAccounts reads accounts from one snapshot, and returns them in the order of ids.
+func (c *Client) BatchGetAccounts(ctx context.Context, ids []string, options ...CallOption) ([]*escrowdbv1.Account, error) {
+	request := &escrowdbv1.BatchGetAccountsRequest{Ids: ids}
+	response, err := callUnary(ctx, c, escrowdbv1.LedgerClient.BatchGetAccounts, request, c.options.AttemptTimeout, options)
+	return response.GetAccounts(), err
+}
+
+// ListEntries returns one page of the changes to an account's balance, in this region's order of arrival.
+func (c *Client) ListEntries(
+	ctx context.Context, request *escrowdbv1.ListEntriesRequest, options ...CallOption,
+) (*escrowdbv1.ListEntriesResponse, error) {
+	return callUnary(ctx, c, escrowdbv1.LedgerClient.ListEntries, request, c.options.AttemptTimeout, options)
+}
+
+// IterateEntries yields all entries of an account, page by page. An error ends the sequence.
+func (c *Client) IterateEntries(ctx context.Context, accountID string, options ...CallOption) iter.Seq2[*escrowdbv1.Entry, error] {
+	return func(yield func(*escrowdbv1.Entry, error) bool) {
+		for pageToken := ""; ; {
+			request := &escrowdbv1.ListEntriesRequest{AccountId: accountID, PageSize: MaxPageSize, PageToken: pageToken}
+			page, err := c.ListEntries(ctx, request, options...)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, entry := range page.GetEntries() {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			if pageToken = page.GetNextPageToken(); pageToken == "" {
+				return
+			}
+		}
+	}
+}
+
+// GetAudit sums all accounts in one snapshot of the client's region. Since that takes time in proportion to the
+// number of accounts, [Options.AttemptTimeout] does not apply.
+func (c *Client) GetAudit(ctx context.Context, options ...CallOption) (*escrowdbv1.Audit, error) {
+	return callUnary(ctx, c, escrowdbv1.LedgerClient.GetAudit, &escrowdbv1.GetAuditRequest{}, 0, options)
+}
+
+// NodeReport is one node's answer to [Client.GetStatus]: a status or an error.
+type NodeReport struct {
+	Name   string
+	Status *escrowdbv1.NodeStatus
+	Err    error
+}
+
+// GetStatus asks every node of the region once, concurrently, and returns the answers in the order of the endpoints.
+// It waits for at most [Options.AttemptTimeout].
+func (c *Client) GetStatus(ctx context.Context) []NodeReport {
+	ctx, cancel := context.WithTimeout(ctx, c.options.AttemptTimeout)
+	defer cancel()
+	return getStatuses(ctx, c.nodes)
+}
+
+func getStatuses(ctx context.Context, nodes []*node) []NodeReport {
+	reports := make([]NodeReport, len(nodes))
+	var group sync.WaitGroup
+	for index, target := range nodes {
+		group.Go(func() {
+			status, err := target.connection.GetStatus(ctx, &escrowdbv1.GetStatusRequest{})
+			reports[index] = NodeReport{Name: target.name, Status: status}
+			if err != nil {
+				reports[index].Err = newAttemptError(target.name, err)
+			}
+		})
+	}
+	group.Wait()
+	return reports
+}
+
+// callUnary runs a read that the Execute stream does not carry, with the same retry policy. An attemptTimeout of 0
+// lets one attempt run until the call's deadline.
+func callUnary[Request, Response any](
+	ctx context.Context, c *Client,
+	method func(escrowdbv1.LedgerClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
+	request Request, attemptTimeout time.Duration, options []CallOption,
+) (*Response, error) {
+	current, err := c.newCall(ctx, collectOptions(options).SubmitOptions, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, current.deadline)
+	defer cancel()
+	if token := c.resolveToken(current.token); token != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "consistency-token", token)
+	}
+	if attemptTimeout == 0 {
+		attemptTimeout = time.Until(current.deadline)
+	}
+	runAttempt := func(target *node) (*Response, error) {
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
+		defer cancelAttempt()
+		defer target.watchUnaryCall(current, cancelAttempt)()
+		return method(target.connection, attemptContext, request)
+	}
+
+	var lastNode *node
+	var lastError *attemptError
+	for failureCount := 0; ; {
+		cause := current.checkExpiry(time.Now())
+		if c.lifetime.Err() != nil {
+			cause = ErrClosed
+		}
+		if cause != nil {
+			return nil, newNoAnswerError("", withLastAttempt(cause, c.explainDelay(lastError)))
+		}
+		target := c.selectNode("", lastNode, c.rotation.Add(1))
+		if target == nil {
+			if rejection := c.findRejection(); rejection != nil {
+				return nil, rejection
+			}
+			waitFor(ctx, tickInterval)
+			continue
+		}
+		response, err := runAttempt(target)
+		if err == nil {
+			return response, nil
+		}
+		lastNode, lastError = target, newAttemptError(target.name, err)
+		if !lastError.isRetryable() {
+			return nil, lastError
+		}
+		failureCount++
+		waitFor(ctx, computeBackoff(failureCount, lastError.code))
+	}
+}
