@@ -1,0 +1,222 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	defaultMemtableEntries = 128 << 10
+	runNameInfix           = ".run-"
+)
+
+// IndexKey is the key of an Index.
+type IndexKey struct {
+	// Hash is uniform over all 64 bits.
+	Hash uint64
+	// Order is a function of the hashed key: the time in a time-ordered ID, or 0.
+	Order uint64
+}
+
+// IndexOptions configures an Index.
+type IndexOptions struct {
+	// MemtableEntries is the number of entries at which the memtable is flushed. 0 selects 131,072.
+	MemtableEntries int
+}
+
+// Index is an on-disk multimap from hashes to 48-bit values, without deletion.
+//
+// Entries collect in a memtable, which is flushed to an immutable run. Runs of one level are merged into a run of the
+// next, so their number is logarithmic in the entry count, and memory holds only a few integers for each. A lookup
+// reads once from each run whose range of orders contains the key's: for a new time-ordered ID, from none.
+//
+// The index has no log of its own. Values never decrease and a memtable ends only between two values, so the runs hold
+// exactly the values below Covered. After a restart the caller inserts the others again.
+type Index struct {
+	fs              FS
+	scheduler       Scheduler
+	prefix          string
+	memtableEntries int
+
+	active       *memtable
+	flushing     []*memtable // oldest first
+	lastValue    uint64
+	runs         []*run // durable, oldest first; levels never increase
+	unfinished   []*run // outputs of flushes and merges in progress
+	covered      uint64
+	nextRunID    uint64
+	lookupBuffer [lookupBlockCount * runBlockSize]byte
+
+	obsoleteNames []string // runs that were merged away, but that a durable checkpoint may list
+	removedCount  int      // names removed from the front of obsoleteNames so far
+	isClosed      bool
+}
+
+// OpenIndex opens the index that state, a result of Checkpoint, describes. A nil state is an empty index. Its files are
+// named prefix + ".run-" + a number, and those that state does not list are removed.
+func OpenIndex(fs FS, s Scheduler, prefix string, state []byte, o IndexOptions) (*Index, error) {
+	x := &Index{fs: fs, scheduler: s, prefix: prefix, memtableEntries: o.MemtableEntries, active: &memtable{}}
+	if x.memtableEntries <= 0 {
+		x.memtableEntries = defaultMemtableEntries
+	}
+	if err := x.restoreState(state); err != nil {
+		return nil, errors.Join(fmt.Errorf("open index %s: %w", prefix, err), closeRuns(x.runs))
+	}
+	x.startMerges()
+	return x, nil
+}
+
+func (x *Index) restoreState(encoded []byte) error {
+	state, err := decodeIndexState(encoded)
+	if err != nil {
+		return err
+	}
+	x.covered, x.lastValue, x.nextRunID = state.covered, state.covered, state.nextRunID
+	listed := map[string]bool{}
+	for _, info := range state.runs {
+		r := x.newRun(info)
+		if r.file, _, err = openRequired(x.fs, r.name, int64(r.blockCount)*runBlockSize); err != nil {
+			return err
+		}
+		x.runs, listed[r.name] = append(x.runs, r), true
+	}
+	return removeUnlisted(x.fs, x.prefix+runNameInfix, listed)
+}
+
+func (x *Index) newRun(info runInfo) *run {
+	name := fmt.Sprintf("%s%s%06d", x.prefix, runNameInfix, info.id)
+	return &run{runInfo: info, name: name, seed: getNameSeed(name)}
+}
+
+// allocateRun registers the output of a flush or merge under the next ID.
+func (x *Index) allocateRun(info runInfo) *run {
+	info.id = x.nextRunID
+	x.nextRunID++
+	output := x.newRun(info)
+	x.unfinished = append(x.unfinished, output)
+	return output
+}
+
+// markFinished is called once output is in x.runs.
+func (x *Index) markFinished(output *run) {
+	x.unfinished = slices.DeleteFunc(x.unfinished, func(r *run) bool { return r == output })
+	x.startMerges()
+}
+
+// Insert stores value under key. It panics if value is below the previous value or Covered, or above 48 bits.
+func (x *Index) Insert(key IndexKey, value uint64) {
+	if value < x.lastValue || value > maxIndexValue {
+		panic(fmt.Sprintf("index %s: value %d is outside [%d, %d]", x.prefix, value, x.lastValue, uint64(maxIndexValue)))
+	}
+	if len(x.active.entries) >= x.memtableEntries && value > x.lastValue {
+		x.flushMemtable(value)
+	}
+	x.lastValue = value
+	x.active.insert(key, value)
+}
+
+// flushMemtable schedules the write of the active memtable, which ends below the value covered.
+func (x *Index) flushMemtable(covered uint64) {
+	table := x.active
+	x.flushing = append(x.flushing, table)
+	x.active = &memtable{}
+	x.active.reserve(x.memtableEntries)
+	output := x.allocateRun(runInfo{entryCount: uint64(len(table.entries)), orders: table.orders})
+	x.scheduler.Schedule(LaneBulk, func() error {
+		writer, err := newRunWriter(x.fs, output)
+		if err != nil {
+			return err
+		}
+		if err := writer.addEntries(table.getSortedEntries()); err != nil {
+			return err
+		}
+		return writer.finishRun(x.fs)
+	}, func() {
+		if !x.isClosed {
+			x.flushing = slices.Delete(x.flushing, 0, 1)
+			x.runs, x.covered = append(x.runs, output), covered
+			x.markFinished(output)
+		}
+	})
+}
+
+// Find appends every value stored under key to values, newest first. Values of other keys with the same hash may be
+// among them.
+func (x *Index) Find(key IndexKey, values []uint64) ([]uint64, error) {
+	start := len(values)
+	values = x.active.findValues(key, values)
+	for _, table := range x.flushing {
+		values = table.findValues(key, values)
+	}
+	for _, r := range x.runs {
+		if r.orders.contains(key.Order) {
+			var err error
+			if values, err = r.findValues(key.Hash, values, x.lookupBuffer[:]); err != nil {
+				return values[:start], err
+			}
+		}
+	}
+	if found := values[start:]; len(found) > 1 {
+		slices.Sort(found)
+		slices.Reverse(found)
+	}
+	return values, nil
+}
+
+// Covered returns the value below which all entries are in durable runs. Right after OpenIndex, the index has no entry
+// at or above it.
+func (x *Index) Covered() uint64 {
+	return x.covered
+}
+
+// Checkpoint returns a state for OpenIndex that lists the durable runs. It does not flush the memtable. The caller
+// calls release once state is durable, which removes the runs that were merged away before this call. A checkpoint may
+// be abandoned without release.
+func (x *Index) Checkpoint() (state []byte, release func()) {
+	current := indexState{covered: x.covered, nextRunID: x.nextRunID}
+	for _, r := range x.runs {
+		current.runs = append(current.runs, r.runInfo)
+	}
+	obsoleteCount := x.removedCount + len(x.obsoleteNames)
+	return encodeIndexState(current), func() {
+		if count := obsoleteCount - x.removedCount; count > 0 && !x.isClosed {
+			x.scheduleRemoval(x.obsoleteNames[:count])
+			x.obsoleteNames, x.removedCount = x.obsoleteNames[count:], obsoleteCount
+		}
+	}
+}
+
+// scheduleRemoval schedules one step per file, because removing a large file is slow.
+func (x *Index) scheduleRemoval(names []string) {
+	for _, name := range names {
+		x.scheduler.Schedule(LaneBulk, func() error { return removeIfPresent(x.fs, name) }, nil)
+	}
+}
+
+// Close abandons the merges in progress and closes the files after the scheduled work. Only Close and Remove may be
+// called afterwards.
+func (x *Index) Close() {
+	if !x.isClosed {
+		x.isClosed = true
+		runs := slices.Concat(x.runs, x.unfinished)
+		x.scheduler.Schedule(LaneBulk, func() error { return closeRuns(runs) }, nil)
+	}
+}
+
+// Remove closes the index and deletes its files after the scheduled work.
+func (x *Index) Remove() {
+	x.Close()
+	x.scheduleRemoval(x.obsoleteNames)
+	for _, r := range slices.Concat(x.runs, x.unfinished) {
+		x.scheduleRemoval([]string{r.name})
+	}
+}
+
+func closeRuns(runs []*run) error {
+	var err error
+	for _, r := range runs {
+		err = errors.Join(err, r.file.Close())
+	}
+	return err
+}

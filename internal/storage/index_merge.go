@@ -1,0 +1,165 @@
+package storage
+
+import (
+	"slices"
+)
+
+const (
+	// mergeFanIn runs of one level are merged into one run of the next.
+	mergeFanIn = 4
+	// mergeBatchSize is the number of entries that a merger produces at a time.
+	mergeBatchSize = 1024
+)
+
+// entryStream yields entries in hash order, in batches. A batch is valid until the next call; an empty one is the end.
+type entryStream interface {
+	readBatch() ([]indexEntry, error)
+}
+
+// runReader streams a run.
+type runReader struct {
+	run       *run
+	nextBlock uint64
+	buffer    []byte
+	batch     []indexEntry
+}
+
+func (r *runReader) readBatch() ([]indexEntry, error) {
+	r.batch = r.batch[:0]
+	for len(r.batch) == 0 && r.nextBlock < r.run.blockCount {
+		blocks, err := r.run.readBlocks(r.buffer, r.nextBlock)
+		if err != nil {
+			return nil, err
+		}
+		for ; len(blocks) > 0; blocks, r.nextBlock = blocks[runBlockSize:], r.nextBlock+1 {
+			entries, err := r.run.getBlockEntries(blocks)
+			if err != nil {
+				return nil, err
+			}
+			for ; len(entries) > 0; entries = entries[runEntrySize:] {
+				r.batch = append(r.batch, decodeRunEntry(entries))
+			}
+		}
+	}
+	return r.batch, nil
+}
+
+// merger merges two streams.
+type merger struct {
+	inputs  [2]entryStream
+	pending [2][]indexEntry
+	batch   []indexEntry
+}
+
+// newMergedStream returns a binary tree of mergers over runs.
+func newMergedStream(runs []*run) entryStream {
+	if len(runs) == 1 {
+		return &runReader{run: runs[0], buffer: make([]byte, min(runs[0].blockCount, streamBlockCount)*runBlockSize)}
+	}
+	middle := len(runs) / 2
+	return &merger{inputs: [2]entryStream{newMergedStream(runs[:middle]), newMergedStream(runs[middle:])}}
+}
+
+func (m *merger) readBatch() (batch []indexEntry, err error) {
+	for side, input := range m.inputs {
+		if len(m.pending[side]) == 0 {
+			if m.pending[side], err = input.readBatch(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for side := range m.pending {
+		if len(m.pending[1-side]) == 0 {
+			batch, m.pending[side] = m.pending[side], nil
+			return batch, nil
+		}
+	}
+	left, right := m.pending[0], m.pending[1]
+	size := min(len(left)+len(right), mergeBatchSize)
+	m.batch = slices.Grow(m.batch[:0], size)
+	batch = m.batch[:size]
+	leftIndex, rightIndex := 0, 0
+	for leftIndex < len(left) && rightIndex < len(right) && leftIndex+rightIndex < size {
+		// The comparison is unpredictable, so it selects by index instead of branching.
+		candidates := [2]indexEntry{left[leftIndex], right[rightIndex]}
+		side := 0
+		if candidates[1].hash < candidates[0].hash {
+			side = 1
+		}
+		batch[leftIndex+rightIndex] = candidates[side]
+		leftIndex, rightIndex = leftIndex+1-side, rightIndex+side
+	}
+	m.pending = [2][]indexEntry{left[leftIndex:], right[rightIndex:]}
+	return batch[:leftIndex+rightIndex], nil
+}
+
+// merge is a merge in progress. It runs in steps, and flushes and the steps of other merges run between them.
+type merge struct {
+	inputs []*run
+	output *run
+
+	// Owned by LaneBulk while a step is scheduled.
+	stream     entryStream
+	writer     *runWriter
+	isFinished bool
+}
+
+// runStep merges about entryCount entries. It syncs them, so that a large merge leaves no large write-back behind.
+func (m *merge) runStep(fs FS, entryCount int) (err error) {
+	if m.writer == nil {
+		if m.writer, err = newRunWriter(fs, m.output); err != nil {
+			return err
+		}
+		m.stream = newMergedStream(m.inputs)
+	}
+	for entryCount > 0 {
+		batch, err := m.stream.readBatch()
+		if err != nil {
+			return err
+		}
+		if len(batch) == 0 {
+			m.isFinished = true
+			return m.writer.finishRun(fs)
+		}
+		if err := m.writer.addEntries(batch); err != nil {
+			return err
+		}
+		entryCount -= len(batch)
+	}
+	return m.output.file.Sync()
+}
+
+// startMerges starts a merge on each level that has enough runs and no merge in progress.
+func (x *Index) startMerges() {
+	for start := 0; start+mergeFanIn <= len(x.runs); start++ {
+		inputs, level := x.runs[start:start+mergeFanIn], x.runs[start].level
+		isMerging := slices.ContainsFunc(x.unfinished, func(output *run) bool { return output.level == level+1 })
+		if isMerging || inputs[mergeFanIn-1].level != level {
+			continue
+		}
+		info := runInfo{level: level + 1}
+		for _, input := range inputs {
+			info.entryCount += input.entryCount
+			info.orders.merge(input.orders)
+		}
+		x.scheduleMergeStep(&merge{inputs: slices.Clone(inputs), output: x.allocateRun(info)})
+	}
+}
+
+func (x *Index) scheduleMergeStep(m *merge) {
+	x.scheduler.Schedule(LaneBulk, func() error { return m.runStep(x.fs, 2*x.memtableEntries) }, func() {
+		switch {
+		case x.isClosed:
+		case m.isFinished:
+			start := slices.Index(x.runs, m.inputs[0])
+			x.runs = slices.Replace(x.runs, start, start+len(m.inputs), m.output)
+			for _, input := range m.inputs {
+				x.obsoleteNames = append(x.obsoleteNames, input.name)
+			}
+			x.scheduler.Schedule(LaneBulk, func() error { return closeRuns(m.inputs) }, nil)
+			x.markFinished(m.output)
+		default:
+			x.scheduleMergeStep(m)
+		}
+	})
+}

@@ -1,0 +1,47 @@
+package storage
+
+// readCache holds the extents last read from a Log's file, most recently used first. A sequential scan occupies one
+// entry, so several scans and random reads can interleave.
+type readCache [8]extent
+
+// moveToFront stores entry as the most recently used one, replacing the entry at index.
+func (c *readCache) moveToFront(index int, entry extent) {
+	copy(c[1:index+1], c[:index])
+	c[0] = entry
+}
+
+// readFromFile returns a range that lies below writtenLength.
+func (l *Log) readFromFile(start, end uint64) ([]byte, error) {
+	if start == end {
+		return nil, nil
+	}
+	if l.cache[0].contains(start, end) {
+		return l.cache[0].getRange(start, end), nil
+	}
+	replacedIndex, readAhead := len(l.cache)-1, uint64(0)
+	for index, entry := range l.cache {
+		if entry.contains(start, end) {
+			l.cache.moveToFront(index, entry)
+			return entry.getRange(start, end), nil
+		}
+		// A read that continues an entry is taken for a scan, whose read-ahead doubles.
+		if len(entry.data) > 0 && entry.contains(start, start) {
+			replacedIndex, readAhead = index, min(2*uint64(len(entry.data)), maxChunkSize)
+		}
+	}
+	firstBlock := start / logBlockPayloadSize
+	endBlock := divideRoundingUp(min(max(end, start+readAhead), l.writtenLength), logBlockPayloadSize)
+	blockCount := int(endBlock - firstBlock)
+	buffer := make([]byte, blockCount*blockSize)
+	if err := readBlocks(l.file, l.name, l.seed, buffer, firstBlock, blockSize); err != nil {
+		return nil, err
+	}
+	for index := 1; index < blockCount; index++ {
+		copy(buffer[index*logBlockPayloadSize:], buffer[index*blockSize:][:logBlockPayloadSize])
+	}
+	entry := extent{firstBlock * logBlockPayloadSize, buffer[:blockCount*logBlockPayloadSize]}
+	if len(entry.data) <= 2*maxChunkSize {
+		l.cache.moveToFront(replacedIndex, entry)
+	}
+	return entry.getRange(start, end), nil
+}

@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+)
+
+// OSFS is an FS on a directory of the operating system. It is safe for concurrent use.
+type OSFS struct {
+	directory *os.File
+
+	mutex sync.Mutex
+	files map[*osFile]struct{} // nil after Close
+}
+
+// NewOSFS opens directory, creating it if necessary.
+func NewOSFS(directory string) (*OSFS, error) {
+	if err := createDirectory(filepath.Clean(directory)); err != nil {
+		return nil, err
+	}
+	handle, err := os.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &OSFS{directory: handle, files: map[*osFile]struct{}{}}, nil
+}
+
+// createDirectory durably creates path and its missing parents.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// Create implements FS.
+func (fs *OSFS) Create(name string) (File, error) {
+	return fs.openFile(name, os.O_CREATE|os.O_TRUNC)
+}
+
+// Open implements FS.
+func (fs *OSFS) Open(name string) (File, error) {
+	return fs.openFile(name, 0)
+}
+
+// OpenDirect implements FS. It falls back to Open on a file system that rejects direct I/O.
+func (fs *OSFS) OpenDirect(name string) (File, error) {
+	file, err := fs.openFile(name, directFlags)
+	if errors.Is(err, syscall.EINVAL) {
+		return fs.Open(name)
+	}
+	return file, err
+}
+
+func (fs *OSFS) openFile(name string, flags int) (File, error) {
+	handle, err := os.OpenFile(fs.getPath(name), os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if fs.files == nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", name, os.ErrClosed), handle.Close())
+	}
+	file := &osFile{File: handle, fs: fs, writesThrough: flags&syscall.O_DSYNC != 0}
+	fs.files[file] = struct{}{}
+	return file, nil
+}
+
+// Rename implements FS.
+func (fs *OSFS) Rename(oldName, newName string) error {
+	return os.Rename(fs.getPath(oldName), fs.getPath(newName))
+}
+
+// Remove implements FS.
+func (fs *OSFS) Remove(name string) error {
+	return os.Remove(fs.getPath(name))
+}
+
+// List implements FS. It omits subdirectories, such as lost+found.
+func (fs *OSFS) List() ([]string, error) {
+	entries, err := os.ReadDir(fs.directory.Name())
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, nil
+}
+
+// SyncDirectory implements FS.
+func (fs *OSFS) SyncDirectory() error {
+	return fs.directory.Sync()
+}
+
+// Close closes the directory and every file that is still open. Later calls do nothing.
+func (fs *OSFS) Close() error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if fs.files == nil {
+		return nil
+	}
+	err := fs.directory.Close()
+	for file := range fs.files {
+		err = errors.Join(err, file.File.Close())
+	}
+	fs.files = nil
+	return err
+}
+
+func (fs *OSFS) getPath(name string) string {
+	return filepath.Join(fs.directory.Name(), name)
+}
+
+type osFile struct {
+	*os.File
+	fs            *OSFS
+	writesThrough bool // opened with O_DSYNC: every write is durable when it returns
+}
+
+func (file *osFile) Sync() error {
+	if file.writesThrough {
+		return nil
+	}
+	return syncData(file.File)
+}
+
+func (file *osFile) Truncate(size int64) error {
+	if err := file.File.Truncate(size); err != nil || !file.writesThrough {
+		return err
+	}
+	return syncData(file.File) // O_DSYNC does not cover truncation.
+}
+
+func (file *osFile) Size() (int64, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (file *osFile) Close() error {
+	file.fs.mutex.Lock()
+	delete(file.fs.files, file)
+	file.fs.mutex.Unlock()
+	return file.File.Close()
+}

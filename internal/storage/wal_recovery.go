@@ -1,0 +1,184 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+)
+
+// FormatWAL durably creates an empty WAL, replacing any existing one. It blocks.
+func FormatWAL(fs FS, o WALOptions) error {
+	if err := removeUnlisted(fs, walPrefix, nil); err != nil {
+		return err
+	}
+	// No old segment may reappear next to the new manifest, nor the old manifest next to the new segment.
+	if err := fs.SyncDirectory(); err != nil {
+		return err
+	}
+	first := newSegment(manifestEntry{1, min(o.getSegmentSize(), firstSegmentSize)})
+	if err := first.create(fs, encodeManifest([]manifestEntry{first.manifestEntry})); err != nil {
+		return err
+	}
+	return first.file.Close()
+}
+
+// OpenWAL recovers a WAL and returns, per key, its last base record and the records after it, all of them durable. A
+// torn last frame is erased. The error wraps os.ErrNotExist if fs has no WAL file, and ErrCorrupt if a segment or a
+// needed frame is damaged or missing.
+func OpenWAL(fs FS, s Scheduler, o WALOptions) (*WAL, map[uint32][][]byte, error) {
+	w := &WAL{fs: fs, scheduler: s, segmentSize: o.getSegmentSize(), bases: map[uint32]baseRecord{}}
+	records, err := w.recoverState()
+	if err != nil {
+		for _, opened := range w.live {
+			if opened.file != nil {
+				err = errors.Join(err, opened.file.Close())
+			}
+		}
+		return nil, nil, fmt.Errorf("open write-ahead log: %w", err)
+	}
+	return w, records, nil
+}
+
+func (w *WAL) recoverState() (map[uint32][][]byte, error) {
+	var err error
+	if w.manifest, err = readManifest(w.fs); err != nil {
+		return nil, err
+	}
+	w.nextSegmentID = w.manifest[len(w.manifest)-1].id + 1
+
+	frames := map[uint64]frame{}
+	contents := make([][]byte, len(w.manifest))
+	listed := map[string]bool{walManifestName: true}
+	for index, entry := range w.manifest {
+		listed[entry.getName()] = true
+		if contents[index], err = w.loadSegment(entry, frames); err != nil {
+			return nil, err
+		}
+	}
+	// w.sequence is now the highest sequence of any valid block. Only that frame may be incomplete.
+	if _, isComplete := frames[w.sequence]; !isComplete && w.sequence > 0 {
+		w.sequence--
+	}
+	records, err := w.replayFrames(frames)
+	if err != nil {
+		return nil, err
+	}
+	for index, loaded := range w.live {
+		if err := loaded.prepareForWriting(w.fs, contents[index], w.sequence); err != nil {
+			return nil, err
+		}
+	}
+	// The manifest must be durable before the segments that it omits are removed.
+	if err := w.fs.SyncDirectory(); err != nil {
+		return nil, err
+	}
+	if err := removeUnlisted(w.fs, walPrefix, listed); err != nil {
+		return nil, err
+	}
+	// Unneeded segments sort first, and the next commit recycles them.
+	slices.SortStableFunc(w.live, func(a, b *segment) int { return cmp.Compare(a.lastSequence, b.lastSequence) })
+	return records, nil
+}
+
+func readManifest(fs FS) ([]manifestEntry, error) {
+	data, err := ReadFile(fs, walManifestName)
+	if errors.Is(err, os.ErrNotExist) {
+		names, listErr := fs.List()
+		if listErr != nil {
+			return nil, listErr
+		}
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, walPrefix) }) {
+			return nil, newCorruptError("file %s is missing", walManifestName)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decodeManifest(data)
+}
+
+// loadSegment adds a segment to w.live and its complete frames to frames, and returns its content.
+func (w *WAL) loadSegment(entry manifestEntry, frames map[uint64]frame) ([]byte, error) {
+	file, _, err := openRequired(w.fs, entry.getName(), entry.preparedSize)
+	if err != nil {
+		return nil, err
+	}
+	// After a process crash, the page cache can hold a frame that was never synced.
+	content, err := readAll(file, entry.getName())
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return nil, err
+	}
+	loaded := newSegment(entry)
+	loaded.size = int64(len(content))
+	found, highestSequence := scanFrames(content, loaded.seed)
+	w.sequence = max(w.sequence, highestSequence)
+	for _, f := range found {
+		frames[f.sequence] = f
+		if f.sequence > loaded.lastSequence {
+			loaded.lastSequence, loaded.writeOffset = f.sequence, f.endOffset
+		}
+	}
+	w.live = append(w.live, loaded)
+	return content, nil
+}
+
+func (w *WAL) replayFrames(frames map[uint64]frame) (map[uint32][][]byte, error) {
+	records := map[uint32][][]byte{}
+	if w.sequence == 0 {
+		return records, nil
+	}
+	firstSequence := w.sequence
+	if last, exists := frames[w.sequence]; exists {
+		firstSequence = last.firstSequence
+	}
+	for sequence := firstSequence; sequence <= w.sequence; sequence++ {
+		f, exists := frames[sequence]
+		if !exists {
+			return nil, newCorruptError("frame %d is damaged or missing, but a later frame exists", sequence)
+		}
+		isWellFormed := decodeRecords(f.copyPayload(), func(key uint32, base bool, record []byte) {
+			w.trackRecord(key, base, len(record), sequence)
+			if base {
+				records[key] = nil
+			}
+			records[key] = append(records[key], record)
+		})
+		if !isWellFormed {
+			return nil, newCorruptError("frame %d has a malformed record", sequence)
+		}
+	}
+	return records, nil
+}
+
+// prepareForWriting opens the segment and durably zeroes every block that claims a sequence above lastSequence, valid
+// or not. Otherwise sectors of a later torn write could complete the dropped frame.
+func (s *segment) prepareForWriting(fs FS, content []byte, lastSequence uint64) error {
+	file, err := fs.OpenDirect(s.getName())
+	if err != nil {
+		return err
+	}
+	s.file = file
+	isTorn := func(offset int) bool {
+		if offset+frameHeaderSize > len(content) {
+			return false
+		}
+		header, _ := decodeFrameHeader(content[offset:])
+		return header.sequence > lastSequence
+	}
+	for start := 0; start < len(content); start += blockSize {
+		end := start
+		for isTorn(end) {
+			end += blockSize
+		}
+		if end > start {
+			if err := writeDurably(file, allocateAligned(end-start), int64(start)); err != nil {
+				return err
+			}
+			start = end
+		}
+	}
+	return nil
+}
