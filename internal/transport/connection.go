@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync/atomic"
+)
+
+const tlsRecordSize = 16 << 10
+
+var (
+	errSilent = fmt.Errorf("nothing received for %v", silenceTickCount*maintenanceInterval)
+	errIdle   = errors.New("idle")
+	errClosed = errors.New("the transport is closed")
+)
+
+// connection is an authenticated connection of a link. It carries frames in both directions.
+type connection struct {
+	link   *link
+	socket *socket
+	secure *tls.Conn
+	writer *bufio.Writer
+	// writing is guarded by link.mutex. The goroutine that sets it owns writer.
+	writing bool
+	// hasReceived belongs to the reading goroutine.
+	hasReceived bool
+	// sent and carriedPayload record activity since the last maintenance tick.
+	sent, carriedPayload atomic.Bool
+	// The maintenance goroutine counts ticks, not time, so a pause of this process does not count against its peers.
+	ticksSinceReceive, ticksSinceSend, ticksSincePayload int
+}
+
+func (c *connection) readFrames() {
+	reader := frameReader{source: c.secure, maxPayloadSize: MaxPayloadSize}
+	for {
+		payload, err := reader.readFrame()
+		if err != nil {
+			c.close(err)
+			return
+		}
+		c.link.observeReceive(c)
+		if len(payload) > 0 {
+			c.carriedPayload.Store(true)
+			c.link.transport.options.Receive(c.link.peer, payload)
+		}
+	}
+}
+
+// encrypt appends the frames of batch to the socket's output. It blocks only if batch exceeds maxInlineBatchSize.
+func (c *connection) encrypt(batch batch) {
+	c.sent.Store(true)
+	if batch.size > frameHeaderSize*len(batch.payloads) {
+		c.carriedPayload.Store(true)
+	}
+	if err := writeFrames(c.writer, batch.payloads); err != nil {
+		c.close(err)
+	}
+}
+
+// writeBlocking sends the socket's buffered output, then batch, then the link's queue until it is empty.
+func (c *connection) writeBlocking(batch batch) {
+	for more := true; more; batch, more = c.link.takeNextBatch(c) {
+		c.encrypt(batch)
+		if err := c.socket.flush(); err != nil {
+			c.close(err)
+		}
+	}
+}
+
+// maintain closes a silent or idle connection, and sends a keepalive on an unused current one.
+func (c *connection) maintain() {
+	countTick(&c.ticksSinceReceive, &c.socket.received)
+	countTick(&c.ticksSinceSend, &c.sent)
+	countTick(&c.ticksSincePayload, &c.carriedPayload)
+	switch {
+	case c.ticksSinceReceive >= silenceTickCount:
+		c.close(errSilent)
+	case c.ticksSincePayload >= idleTickCount:
+		c.close(errIdle)
+	case c.ticksSinceSend >= keepaliveTickCount && c.link.current.Load() == c:
+		c.link.enqueue(nil)
+		c.link.flush()
+	}
+}
+
+func countTick(tickCount *int, active *atomic.Bool) {
+	if active.Swap(false) {
+		*tickCount = 0
+	} else {
+		*tickCount++
+	}
+}
+
+// close is idempotent. It bypasses TLS, whose closing alert could block.
+func (c *connection) close(cause error) {
+	c.link.detach(c, cause)
+	c.link.transport.unregister(c)
+	_ = c.socket.Close()
+}

@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	// Attempts overlap, because one that starts during a silent partition hangs long after the heal. At most
+	// handshakeTimeout / dialInterval of them are in flight per link.
+	dialInterval     = 200 * time.Millisecond
+	handshakeTimeout = 2 * time.Second
+	// demandTimeout is how long a link keeps dialing after its last message.
+	demandTimeout = 5 * time.Second
+)
+
+func (l *link) startDialingLocked() {
+	l.lastDemandTime = time.Now()
+	if l.cancelDial != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(l.transport.context)
+	l.cancelDial = cancel
+	go l.dialRepeatedly(ctx, dialInterval-time.Since(l.lastDialTime))
+}
+
+func (l *link) stopDialingLocked() {
+	if l.cancelDial != nil {
+		l.cancelDial()
+		l.cancelDial = nil
+	}
+}
+
+func (l *link) dialRepeatedly(ctx context.Context, initialDelay time.Duration) {
+	timer := time.NewTimer(initialDelay)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		timer.Reset(dialInterval)
+		l.mutex.Lock()
+		if ctx.Err() == nil {
+			if time.Since(l.lastDemandTime) > demandTimeout {
+				l.stopDialingLocked()
+				l.dropQueueLocked()
+			} else {
+				l.lastDialTime = time.Now()
+				go l.attemptDial(ctx)
+			}
+		}
+		l.mutex.Unlock()
+	}
+}
+
+func (l *link) attemptDial(ctx context.Context) {
+	if err := l.dial(ctx); err != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if ctx.Err() == nil {
+			l.handleFailureLocked(err)
+		}
+	}
+}
+
+func (l *link) dial(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	options := &l.transport.options
+	address := options.Cluster.GetNode(l.peer).GetDialAddress(options.Cluster.Regions[options.Node.Region()].Name)
+	dialer := net.Dialer{KeepAlive: -1}
+	plain, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	socket, err := newSocket(plain)
+	if err != nil {
+		return err
+	}
+	tlsConfig := options.Identity.NewPeerClientConfig(l.peer)
+	tlsConfig.NextProtos = []string{l.class.protocol}
+	secure := tls.Client(socket, tlsConfig)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return fmt.Errorf("handshake with %s for protocol %q: %w", address, l.class.protocol, err)
+	}
+	l.transport.register(l, socket, secure)
+	return nil
+}

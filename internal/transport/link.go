@@ -1,0 +1,172 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+)
+
+// maxInlineBatchSize is the largest batch that the caller of Flush encrypts and writes itself.
+const maxInlineBatchSize = 128 << 10
+
+// batch is a list of payloads and the total size of their frames.
+type batch struct {
+	payloads [][]byte
+	size     int
+}
+
+// link is the queue and the connection for one class of traffic with one peer.
+//
+// Either side dials when it has traffic and no connection, so several connections can exist at once. All of them are
+// read, but a side writes only to its current one. Each side makes its newest connection current, and the side with
+// the higher node ID also switches to the connection on which it last received a frame. Both therefore converge on
+// one connection, and the others time out from silence without losing frames in flight.
+type link struct {
+	transport *Transport
+	peer      config.NodeID
+	class     *class
+	current   atomic.Pointer[connection] // written under mutex
+
+	mutex sync.Mutex
+	queue batch
+	// flushPending is true while the link is in the transport's list for the next Flush.
+	flushPending bool
+	// cancelDial is non-nil while the link is dialing.
+	cancelDial context.CancelFunc
+	// lastDemandTime is when the link last had traffic but no connection.
+	lastDemandTime time.Time
+	lastDialTime   time.Time
+	failureLogged  bool
+}
+
+// enqueue adds payload to the queue, or drops it if the queue is full. An empty queue accepts a payload of any size.
+func (l *link) enqueue(payload []byte) {
+	size := frameHeaderSize + len(payload)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queue.size > 0 && (l.queue.size+size > l.class.linkQueueLimit || l.class.queuedSize.Load()+int64(size) > classQueueLimit) {
+		l.transport.droppedCount.Add(1)
+		return
+	}
+	l.queue.payloads = append(l.queue.payloads, payload)
+	l.queue.size += size
+	l.class.queuedSize.Add(int64(size))
+	if !l.flushPending {
+		l.flushPending = true
+		l.transport.addPendingLink(l)
+	}
+}
+
+func (l *link) takeQueueLocked() batch {
+	taken := l.queue
+	l.queue = batch{}
+	l.class.queuedSize.Add(-int64(taken.size))
+	return taken
+}
+
+func (l *link) dropQueueLocked() {
+	l.transport.droppedCount.Add(uint64(len(l.takeQueueLocked().payloads)))
+}
+
+// flush starts sending the queue, or dialing, and never blocks. A small batch takes one non-blocking write on the
+// calling goroutine. A large batch or a full socket buffer starts a goroutine that writes until the queue is empty.
+func (l *link) flush() {
+	connection, batch := l.acquireWriter()
+	if connection == nil {
+		return
+	}
+	if batch.size <= maxInlineBatchSize {
+		connection.encrypt(batch)
+		batch.payloads, batch.size = nil, 0
+		if connection.socket.tryFlush() {
+			var more bool
+			if batch, more = l.takeNextBatch(connection); !more {
+				return
+			}
+		}
+	}
+	go connection.writeBlocking(batch)
+}
+
+// acquireWriter returns the current connection and the queue, or nil if the caller has nothing to write.
+func (l *link) acquireWriter() (*connection, batch) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.flushPending = false
+	current := l.current.Load()
+	switch {
+	case l.queue.size == 0:
+	case current == nil:
+		l.startDialingLocked()
+	case !current.writing:
+		current.writing = true
+		return current, l.takeQueueLocked()
+	}
+	return nil, batch{}
+}
+
+// takeNextBatch returns the queue to the goroutine that is writing to connection, or ends that goroutine's ownership.
+func (l *link) takeNextBatch(connection *connection) (next batch, more bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queue.size == 0 || l.current.Load() != connection {
+		connection.writing = false
+		return batch{}, false
+	}
+	return l.takeQueueLocked(), true
+}
+
+// attach makes connection current and sends the queue on it.
+func (l *link) attach(connection *connection) {
+	l.mutex.Lock()
+	l.current.Store(connection)
+	l.stopDialingLocked()
+	l.mutex.Unlock()
+	l.flush()
+}
+
+// observeReceive is called by the goroutine that reads connection, which later detaches it.
+func (l *link) observeReceive(connection *connection) {
+	current := l.current.Load()
+	if current != connection && (current == nil || l.transport.options.Node > l.peer) {
+		l.attach(connection)
+	}
+	if !connection.hasReceived {
+		connection.hasReceived = true
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.failureLogged {
+			l.failureLogged = false
+			l.log(slog.LevelInfo, "peer is reachable again")
+		}
+	}
+}
+
+// detach drops the queue if connection is current.
+func (l *link) detach(connection *connection, cause error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.current.CompareAndSwap(connection, nil) {
+		l.handleFailureLocked(cause)
+	}
+}
+
+// handleFailureLocked drops the queue of an unreachable peer and logs the first failure of an outage.
+func (l *link) handleFailureLocked(cause error) {
+	l.dropQueueLocked()
+	if !l.failureLogged && !errors.Is(cause, errIdle) && l.transport.context.Err() == nil {
+		l.failureLogged = true
+		l.log(slog.LevelWarn, "no connection to peer", "error", cause)
+	}
+}
+
+func (l *link) log(level slog.Level, message string, attributes ...any) {
+	options := &l.transport.options
+	attributes = append(attributes, "peer", options.Cluster.GetNode(l.peer).Name, "class", l.class.name)
+	options.Logger.Log(l.transport.context, level, message, attributes...)
+}

@@ -1,0 +1,218 @@
+// Package transport carries best-effort messages between nodes over mutual TLS on TCP. Messages may be lost or
+// reordered, but are never corrupted or attributed to another sender.
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/credentials"
+)
+
+const (
+	formatVersion = 1
+
+	maintenanceInterval = 250 * time.Millisecond
+	keepaliveTickCount  = 1 // one full interval without output, so a keepalive every 500 ms
+	silenceTickCount    = 8
+	idleTickCount       = int(2 * time.Minute / maintenanceInterval)
+
+	liveQueueLimit = 16 << 20
+	bulkQueueLimit = 64 << 20
+	// classQueueLimit bounds the sum of one class's queues over all peers.
+	classQueueLimit = 256 << 20
+)
+
+const (
+	liveClass = iota
+	bulkClass
+	classCount
+)
+
+// class is a kind of traffic with its own connections and queues.
+type class struct {
+	name string
+	// protocol is the ALPN identifier. It puts the format version and the cluster ID in the TLS handshake.
+	protocol       string
+	linkQueueLimit int
+	queuedSize     atomic.Int64
+}
+
+// Options configures a Transport. All fields are required.
+type Options struct {
+	Cluster  *config.Cluster
+	Node     config.NodeID
+	Identity *credentials.Identity
+	// Receive is called concurrently, owns payload, and must not block.
+	Receive func(from config.NodeID, payload []byte)
+	Logger  *slog.Logger
+}
+
+// Statistics holds totals since Start.
+type Statistics struct {
+	// WANBytesSent and LANBytesSent count TLS records after the handshake, to other regions and to this region.
+	WANBytesSent, LANBytesSent uint64
+	// DroppedMessageCount counts messages discarded before they reached a socket.
+	DroppedMessageCount uint64
+}
+
+// Transport is one node's endpoint. Its methods are safe for concurrent use.
+//
+// Send only queues, and Flush writes each queue with one non-blocking system call on the caller's goroutine. An event
+// loop that flushes once per iteration thus pays one write per peer and no goroutine wake-up (journal/transport.md).
+type Transport struct {
+	options  Options
+	listener net.Listener
+	context  context.Context
+	cancel   context.CancelFunc
+	classes  [classCount]class
+	links    [][][classCount]link // by region and node index
+	// receivers tracks the goroutines that call options.Receive.
+	receivers sync.WaitGroup
+
+	wanBytesSent, lanBytesSent, droppedCount atomic.Uint64
+
+	mutex                sync.Mutex // acquired after a link's mutex
+	pendingLinks         []*link
+	connections          map[*connection]struct{}
+	lastRejectionLogTime time.Time
+}
+
+// Start accepts peers on a TCP listener, which the Transport then owns. Peers are dialed on first use.
+func Start(options Options, listener net.Listener) *Transport {
+	t := &Transport{options: options, listener: listener, connections: map[*connection]struct{}{}}
+	t.context, t.cancel = context.WithCancel(context.Background())
+	t.classes = [classCount]class{
+		liveClass: {name: "live", linkQueueLimit: liveQueueLimit},
+		bulkClass: {name: "bulk", linkQueueLimit: bulkQueueLimit},
+	}
+	for _, region := range options.Cluster.Regions {
+		t.links = append(t.links, make([][classCount]link, len(region.Nodes)))
+	}
+	for index := range t.classes {
+		class := &t.classes[index]
+		class.protocol = fmt.Sprintf("escrowdb/%d/%s/%s", formatVersion, options.Cluster.ID, class.name)
+		for peer := range options.Cluster.IterateNodes() {
+			*t.getLink(peer, index) = link{transport: t, peer: peer, class: class}
+		}
+	}
+	go t.acceptConnections()
+	go t.maintainConnections()
+	return t
+}
+
+func (t *Transport) getLink(peer config.NodeID, classIndex int) *link {
+	return &t.links[peer.Region()][peer.Index()][classIndex]
+}
+
+// Send queues payload for the next Flush and takes ownership of it. It never blocks: it drops the message if the
+// queue is full. Bulk messages use separate connections, so they never delay live ones.
+func (t *Transport) Send(to config.NodeID, bulk bool, payload []byte) {
+	switch {
+	case len(payload) == 0 || len(payload) > MaxPayloadSize || t.options.Cluster.GetNode(to) == nil:
+		t.droppedCount.Add(1)
+		t.options.Logger.Error("dropped a message with an invalid size or destination",
+			"node_id", to, "size", len(payload), "size_limit", MaxPayloadSize)
+	case to == t.options.Node:
+		t.options.Receive(to, payload)
+	case bulk:
+		t.getLink(to, bulkClass).enqueue(payload)
+	default:
+		t.getLink(to, liveClass).enqueue(payload)
+	}
+}
+
+// Flush starts sending every queued message. It never blocks.
+func (t *Transport) Flush() {
+	t.mutex.Lock()
+	links := t.pendingLinks
+	t.pendingLinks = nil
+	t.mutex.Unlock()
+	for _, link := range links {
+		link.flush()
+	}
+}
+
+func (t *Transport) addPendingLink(link *link) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pendingLinks = append(t.pendingLinks, link)
+}
+
+// GetStatistics returns the current totals.
+func (t *Transport) GetStatistics() Statistics {
+	return Statistics{
+		WANBytesSent:        t.wanBytesSent.Load(),
+		LANBytesSent:        t.lanBytesSent.Load(),
+		DroppedMessageCount: t.droppedCount.Load(),
+	}
+}
+
+// Close closes the listener and all connections. No peer's message is delivered after it returns.
+func (t *Transport) Close() {
+	t.cancel()
+	_ = t.listener.Close()
+	for _, connection := range t.listConnections() {
+		connection.close(errClosed)
+	}
+	t.receivers.Wait()
+}
+
+// register starts using a connection whose handshake is complete.
+func (t *Transport) register(link *link, socket *socket, secure *tls.Conn) {
+	if link.peer.Region() == t.options.Node.Region() {
+		socket.startBuffering(&t.lanBytesSent)
+	} else {
+		socket.startBuffering(&t.wanBytesSent)
+	}
+	connection := &connection{link: link, socket: socket, secure: secure, writer: bufio.NewWriterSize(secure, tlsRecordSize)}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.context.Err() != nil {
+		_ = socket.Close()
+		return
+	}
+	t.connections[connection] = struct{}{}
+	t.receivers.Go(func() {
+		link.attach(connection)
+		connection.readFrames()
+	})
+}
+
+func (t *Transport) unregister(connection *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.connections, connection)
+}
+
+func (t *Transport) listConnections() []*connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.connections))
+}
+
+// maintainConnections replaces per-connection timers and read deadlines, which would cost CPU on every message.
+func (t *Transport) maintainConnections() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.context.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, connection := range t.listConnections() {
+			connection.maintain()
+		}
+	}
+}
