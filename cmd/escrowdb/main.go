@@ -19,6 +19,15 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newAccountCommand(),
+		newDepositCommand(),
+		newWithdrawCommand(),
+		newTransferCommand(),
+		newPaymentCommand(),
+		newAuditCommand(),
+		newStatusCommand(),
+		newDevCommand(),
+		newFaultCommand(),
 	)
 	return root
 }

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/devcluster"
+	"woodhaven.example/escrowdb/internal/topology"
+)
+
+func newDevCommand() *cobra.Command {
+	var options devcluster.Options
+	command := &cobra.Command{
+		Use:   "dev --data-dir DIRECTORY",
+		Short: "Run a multi-region cluster on this machine",
+		Long: "Runs one process per node on loopback, with delay between regions, until interrupted.\n" +
+			"Started again on the same directory, it resumes with the stored values of the flags.",
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "directory for the configuration, disks and logs")
+	nodeCount := flags.Int("nodes", devcluster.DefaultNodesPerRegion, "nodes per region")
+	shardCount := flags.Int("shards", devcluster.DefaultShardCount, "shards per region")
+	basePort := flags.Int("base-port", devcluster.DefaultBasePort, "start of the port range; 0 selects free ports")
+	topologyPath := flags.String("topology", "", "JSON file of regions and links (default: five regions)")
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.DataDirectory == "" {
+			return errors.New("--data-dir is empty, expected a directory")
+		}
+		if flags.Changed("nodes") {
+			options.NodesPerRegion = nodeCount
+		}
+		if flags.Changed("shards") {
+			options.ShardCount = shardCount
+		}
+		if flags.Changed("base-port") {
+			options.BasePort = basePort
+		}
+		if *topologyPath != "" {
+			if options.Topology, err = topology.LoadFile(*topologyPath); err != nil {
+				return err
+			}
+		}
+		options.Log = command.OutOrStdout()
+		return runDevCluster(command, options)
+	}
+	return command
+}
+
+// runDevCluster treats a signal as success, also during startup.
+func runDevCluster(command *cobra.Command, options devcluster.Options) error {
+	ctx := command.Context()
+	cluster, err := devcluster.Start(ctx, options)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	endpoints, err := cluster.WaitUntilReady(ctx)
+	if err == nil {
+		printDevEndpoints(command.OutOrStdout(), endpoints, options.DataDirectory)
+		<-ctx.Done()
+	}
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return errors.Join(err, cluster.Stop())
+}
+
+func printDevEndpoints(output io.Writer, endpoints *client.Endpoints, directory string) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nNODE\tHTTP\tGRPC")
+	for _, region := range endpoints.ListRegions() {
+		for _, node := range endpoints.Regions[region].Nodes {
+			fmt.Fprintf(table, "%s\t%s\t%s\n", node.Name, node.HTTP, node.GRPC)
+		}
+	}
+	_ = table.Flush()
+	fmt.Fprintf(output, "\nReady. The addresses and the API token are in %s. Press Ctrl-C to stop.\n",
+		devcluster.GetEndpointsPath(directory))
+}

@@ -1,0 +1,265 @@
+// Package devcluster runs a multi-region cluster on one machine, with one process per node, and injects faults
+// from outside the nodes' code.
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/devcluster/wan"
+	"woodhaven.example/escrowdb/internal/provision"
+	"woodhaven.example/escrowdb/internal/topology"
+)
+
+// Options configures Start. A nil field takes the value stored in DataDirectory, or the default for a new cluster.
+type Options struct {
+	DataDirectory string
+	// Executable is the escrowdb binary that runs the nodes. The default is the current process's.
+	Executable     string
+	NodesPerRegion *int
+	ShardCount     *int
+	// BasePort is the start of the cluster's port range. Zero selects a free range.
+	BasePort *int
+	Topology *topology.Topology
+	// Log receives progress messages. The default discards them.
+	Log io.Writer
+}
+
+// Cluster is a running development cluster.
+type Cluster struct {
+	directory     string
+	logger        *log.Logger
+	configuration *config.Cluster
+	lockFile      *os.File
+	ports         *portRange
+	network       *wan.Network
+	processes     map[string]*process
+	controlServer *http.Server
+
+	// faultMutex serializes faults with each other and with Stop.
+	faultMutex sync.Mutex
+	isStopped  bool
+}
+
+// Start creates or resumes the cluster in options.DataDirectory and starts its processes. It does not wait for them
+// to become ready. ctx bounds only the call; the caller must call Stop.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	directory, err := filepath.Abs(options.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if options.Executable == "" {
+		if options.Executable, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	if options.Log == nil {
+		options.Log = io.Discard
+	}
+	lockFile, err := lockDirectory(ctx, directory)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{
+		directory: directory, logger: log.New(options.Log, "", 0), lockFile: lockFile, processes: map[string]*process{},
+	}
+	if err := cluster.launch(ctx, options); err != nil {
+		return nil, errors.Join(err, cluster.Stop())
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) launch(ctx context.Context, options Options) error {
+	if err := c.removeRuntimeFiles(); err != nil {
+		return err
+	}
+	layout, err := resolveLayout(c.directory, options)
+	if err != nil {
+		return err
+	}
+	c.configuration = layout.newConfiguration()
+	if c.ports, err = reservePorts(ctx, layout.BasePort, layout.LastBasePort, countNodes(c.configuration)); err != nil {
+		return err
+	}
+	layout.LastBasePort = c.ports.base
+	c.network = wan.NewNetwork(layout.Topology)
+	if err := c.assignAddresses(); err != nil {
+		return err
+	}
+	c.createProcesses(options.Executable)
+	if layout.IsFormatted {
+		err = c.updateConfigurationFile()
+	} else {
+		err = c.formatCluster(ctx, layout)
+	}
+	if err != nil {
+		return err
+	}
+	layout.IsFormatted = true
+	if err := layout.save(c.directory); err != nil {
+		return err
+	}
+	c.logger.Printf("Starting %d regions of %d nodes, with %d shards, in %s",
+		len(layout.Topology.Regions), layout.NodesPerRegion, layout.ShardCount, c.directory)
+	for _, node := range c.configuration.IterateNodes() {
+		if err := c.processes[node.Name].start(); err != nil {
+			return err
+		}
+	}
+	return c.startControlServer()
+}
+
+// assignAddresses gives each node its ports, and one proxy for each other region.
+func (c *Cluster) assignAddresses() error {
+	peerCount, apiCount := 0, 0
+	for id, node := range c.configuration.IterateNodes() {
+		node.PeerAddress = c.ports.getAddress(peerPort, peerCount)
+		peerCount++
+		if !node.Witness {
+			node.HTTPAddress, node.GRPCAddress = c.ports.getAddress(httpPort, apiCount), c.ports.getAddress(grpcPort, apiCount)
+			apiCount++
+		}
+		node.PeerAddressFrom = map[string]string{}
+		for from, region := range c.configuration.Regions {
+			if from == id.Region() {
+				continue
+			}
+			address, err := c.network.AddProxy(from, id.Region(), node.PeerAddress)
+			if err != nil {
+				return err
+			}
+			node.PeerAddressFrom[region.Name] = address
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) createProcesses(executable string) {
+	environment := os.Environ()
+	if os.Getenv("GOMAXPROCS") == "" {
+		// With one thread per CPU in every node, idle threads that spin for work take the cores from the other nodes.
+		apiNodeCount := 0
+		for _, node := range c.configuration.IterateNodes() {
+			if !node.Witness {
+				apiNodeCount++
+			}
+		}
+		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(max(2, 2*runtime.GOMAXPROCS(0)/apiNodeCount)))
+	}
+	for _, node := range c.configuration.IterateNodes() {
+		c.processes[node.Name] = &process{
+			name:          node.Name,
+			executable:    executable,
+			configPath:    provision.GetConfigPath(c.directory),
+			dataDirectory: filepath.Join(c.directory, node.Name),
+			environment:   environment,
+			lockFile:      c.lockFile,
+			logger:        c.logger,
+		}
+	}
+}
+
+// formatCluster writes new credentials and formats every disk. No node runs before the layout is saved with
+// IsFormatted, so an unformatted layout proves that whatever an interrupted attempt left can be deleted.
+func (c *Cluster) formatCluster(ctx context.Context, layout *layout) error {
+	configPath := provision.GetConfigPath(c.directory)
+	paths := []string{configPath, credentials.GetDirectory(configPath)}
+	for _, node := range c.configuration.IterateNodes() {
+		paths = append(paths, c.processes[node.Name].dataDirectory)
+	}
+	if layout.isStored {
+		for _, path := range paths {
+			if err := os.RemoveAll(path); err != nil {
+				return err
+			}
+		}
+	}
+	if err := provision.CheckAbsent(paths...); err != nil {
+		return fmt.Errorf("%w; %s is missing, so use another --data-dir", err, layoutFileName)
+	}
+	// provision.Write replaces the ID. Validating first keeps a rejected layout from being stored.
+	c.configuration.ID = "unassigned"
+	if err := c.configuration.Validate(); err != nil {
+		return err
+	}
+	if err := layout.save(c.directory); err != nil {
+		return err
+	}
+	if _, err := provision.Write(c.directory, c.configuration); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, process := range c.processes {
+		group.Go(func() error { return process.formatDisk(ctx) })
+	}
+	return group.Wait()
+}
+
+// updateConfigurationFile writes this run's addresses into the stored configuration.
+func (c *Cluster) updateConfigurationFile() error {
+	configPath := provision.GetConfigPath(c.directory)
+	stored, err := config.Load(configPath)
+	if err != nil {
+		return err
+	}
+	stored.Regions = c.configuration.Regions
+	c.configuration = stored
+	return stored.Save(configPath)
+}
+
+// Stop stops every process, also paused ones, and releases the ports and the data directory. It is idempotent.
+func (c *Cluster) Stop() error {
+	c.faultMutex.Lock()
+	defer c.faultMutex.Unlock()
+	if c.isStopped {
+		return nil
+	}
+	c.isStopped = true
+	err := c.removeRuntimeFiles()
+	if c.controlServer != nil {
+		err = errors.Join(err, c.controlServer.Close())
+	}
+	var stopping sync.WaitGroup
+	for _, process := range c.processes {
+		stopping.Go(process.terminate)
+	}
+	stopping.Wait()
+	if c.network != nil {
+		c.network.Close()
+	}
+	if c.ports != nil {
+		c.ports.release()
+	}
+	return errors.Join(err, c.lockFile.Close())
+}
+
+func (c *Cluster) removeRuntimeFiles() error {
+	for _, path := range []string{GetEndpointsPath(c.directory), filepath.Join(c.directory, controlFileName)} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func countNodes(configuration *config.Cluster) int {
+	count := 0
+	for _, region := range configuration.Regions {
+		count += len(region.Nodes)
+	}
+	return count
+}

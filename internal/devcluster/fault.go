@@ -1,0 +1,150 @@
+package devcluster
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// FaultUsage lists the actions that ApplyFault accepts.
+const FaultUsage = `  isolate REGION            block all traffic to and from REGION
+  partition GROUP GROUP...  block traffic between groups of regions, such as: us,eu sa,ap,af
+  block FROM TO             block traffic from region FROM to region TO
+  loss PERCENT              lose PERCENT of the packets on every link between regions
+  heal                      remove all of the faults above
+  kill NODE                 kill the node with SIGKILL
+  start NODE                start the node again
+  pause NODE                freeze the node with SIGSTOP
+  resume NODE               continue a paused node`
+
+type faultAction struct {
+	// argumentCount is the exact number of arguments, or the minimum if isVariadic.
+	argumentCount int
+	isVariadic    bool
+	apply         func(cluster *Cluster, arguments []string) error
+}
+
+var faultActions = map[string]faultAction{
+	"isolate":   {argumentCount: 1, apply: (*Cluster).isolateRegion},
+	"partition": {argumentCount: 2, isVariadic: true, apply: (*Cluster).partitionGroups},
+	"block":     {argumentCount: 2, apply: (*Cluster).blockDirection},
+	"loss":      {argumentCount: 1, apply: (*Cluster).setLoss},
+	"heal":      {apply: (*Cluster).healLinks},
+	"kill":      newNodeAction((*process).kill),
+	"start":     newNodeAction((*process).start),
+	"pause":     newNodeAction((*process).pause),
+	"resume":    newNodeAction((*process).resume),
+}
+
+// ApplyFault executes one action of FaultUsage, given as its name and arguments. An invalid action changes nothing.
+func (c *Cluster) ApplyFault(name string, arguments ...string) error {
+	action, found := faultActions[name]
+	if !found {
+		return fmt.Errorf("unknown action %q, expected one of:\n%s", name, FaultUsage)
+	}
+	if len(arguments) < action.argumentCount || len(arguments) > action.argumentCount && !action.isVariadic {
+		return fmt.Errorf("%s has the arguments %q, expected:\n%s", name, arguments, FaultUsage)
+	}
+	c.faultMutex.Lock()
+	defer c.faultMutex.Unlock()
+	if c.isStopped {
+		return errStopped
+	}
+	if err := action.apply(c, arguments); err != nil {
+		return err
+	}
+	c.logger.Printf("Applied: %s", strings.Join(append([]string{name}, arguments...), " "))
+	return nil
+}
+
+func newNodeAction(apply func(*process) error) faultAction {
+	return faultAction{argumentCount: 1, apply: func(cluster *Cluster, arguments []string) error {
+		if process, found := cluster.processes[arguments[0]]; found {
+			return apply(process)
+		}
+		var names []string
+		for _, node := range cluster.configuration.IterateNodes() {
+			names = append(names, node.Name)
+		}
+		return fmt.Errorf("unknown node %q, expected one of: %s", arguments[0], strings.Join(names, ", "))
+	}}
+}
+
+// findRegions returns the indexes of distinct regions.
+func (c *Cluster) findRegions(names []string) ([]int, error) {
+	var knownNames []string
+	for _, region := range c.configuration.Regions {
+		knownNames = append(knownNames, region.Name)
+	}
+	var indexes []int
+	for _, name := range names {
+		index := slices.Index(knownNames, name)
+		if index < 0 {
+			return nil, fmt.Errorf("unknown region %q, expected one of: %s", name, strings.Join(knownNames, ", "))
+		}
+		if slices.Contains(indexes, index) {
+			return nil, fmt.Errorf("region %q is given twice", name)
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes, nil
+}
+
+func (c *Cluster) isolateRegion(arguments []string) error {
+	regions, err := c.findRegions(arguments)
+	if err != nil {
+		return err
+	}
+	for other := range c.configuration.Regions {
+		c.network.BlockDirection(regions[0], other)
+		c.network.BlockDirection(other, regions[0])
+	}
+	return nil
+}
+
+// partitionGroups leaves the links of regions that are in no group unchanged.
+func (c *Cluster) partitionGroups(groups []string) error {
+	var names []string
+	var groupIndexes []int
+	for groupIndex, group := range groups {
+		for name := range strings.SplitSeq(group, ",") {
+			names, groupIndexes = append(names, name), append(groupIndexes, groupIndex)
+		}
+	}
+	regions, err := c.findRegions(names)
+	if err != nil {
+		return err
+	}
+	for from := range regions {
+		for to := range regions {
+			if groupIndexes[from] != groupIndexes[to] {
+				c.network.BlockDirection(regions[from], regions[to])
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) blockDirection(arguments []string) error {
+	regions, err := c.findRegions(arguments)
+	if err != nil {
+		return err
+	}
+	c.network.BlockDirection(regions[0], regions[1])
+	return nil
+}
+
+func (c *Cluster) setLoss(arguments []string) error {
+	percent, err := strconv.ParseFloat(strings.TrimSuffix(arguments[0], "%"), 64)
+	if isInRange := percent >= 0 && percent <= 100; err != nil || !isInRange {
+		return fmt.Errorf("PERCENT is %q, expected a number from 0 to 100", arguments[0])
+	}
+	c.network.SetLoss(percent)
+	return nil
+}
+
+func (c *Cluster) healLinks([]string) error {
+	c.network.HealLinks()
+	return nil
+}
