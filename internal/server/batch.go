@@ -1,0 +1,130 @@
+package server
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// MaxBatchOperations is the limit on operations in one OperationBatch.
+const MaxBatchOperations = 8192
+
+// operationsFieldNumber is the number of OperationBatch.operations.
+const operationsFieldNumber = 1
+
+// boundedBatch decodes an OperationBatch only if it has at most MaxBatchOperations.
+type boundedBatch struct {
+	batch          pb.OperationBatch
+	operationCount int
+}
+
+// UnmarshalVT is called by Codec.
+func (b *boundedBatch) UnmarshalVT(data []byte) error {
+	for remaining := data; len(remaining) > 0; {
+		number, _, size := protowire.ConsumeField(remaining)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		if number == operationsFieldNumber {
+			b.operationCount++
+		}
+		remaining = remaining[size:]
+	}
+	if b.operationCount > MaxBatchOperations {
+		return nil
+	}
+	b.batch.Operations = make([]*pb.Operation, 0, b.operationCount)
+	return b.batch.UnmarshalVT(data)
+}
+
+// convertBatch returns the valid operations of batch as requests with their tags, and the others as rejections.
+func (s *service) convertBatch(
+	batch *pb.OperationBatch, options *callOptions,
+) (requests []*wire.Request, tags []uint64, rejections []completion) {
+	timestamps, batchErr := s.converter.MergeToken(options.token, "consistency_token", batch.ConsistencyToken)
+	timeoutMs := cmp.Or(batch.TimeoutMs, roundUpToMilliseconds(cmp.Or(options.timeout, DefaultTimeout)))
+	if int64(timeoutMs) > MaxTimeout.Milliseconds() {
+		batchErr = newFieldError("timeout_ms", timeoutMs, "the limit is %d", MaxTimeout.Milliseconds())
+	}
+	readErr := cmp.Or(options.requireScope(config.ScopeRead), batchErr)
+	writeErr := cmp.Or(options.requireScope(config.ScopeWrite), batchErr)
+
+	slab := make([]struct {
+		request wire.Request
+		payees  [1]*pb.Payee
+		payee   pb.Payee
+	}, len(batch.Operations))
+	requests, tags = make([]*wire.Request, 0, len(slab)), make([]uint64, 0, len(slab))
+	for index, operation := range batch.Operations {
+		slot := &slab[index]
+		slot.request.Token, slot.request.TimeoutMs = timestamps, timeoutMs
+		err := writeErr
+		switch operation.Request.(type) {
+		case *pb.Operation_GetAccount, *pb.Operation_GetPayment:
+			err = readErr
+		case *pb.Operation_Transfer:
+			slot.payees[0] = &slot.payee
+			slot.request.Payees = slot.payees[:]
+		}
+		if err == nil {
+			err = s.converter.ConvertOperation(operation, &slot.request)
+		}
+		if err != nil {
+			rejections = append(rejections, completion{tag: operation.Tag, err: err})
+			continue
+		}
+		requests, tags = append(requests, &slot.request), append(tags, operation.Tag)
+	}
+	return requests, tags, rejections
+}
+
+// resultRenderer builds ResultBatch messages in memory that it reuses.
+type resultRenderer struct {
+	converter *Converter
+	message   pb.ResultBatch
+	slots     []resultSlot
+}
+
+type resultSlot struct {
+	result  pb.Result
+	variant pb.Result_Write
+	write   pb.WriteResponse
+}
+
+// renderResults returns a message that is valid until the next call. That suffices because Send marshals before it
+// returns and the server has no stats handler that could retain the message.
+func (r *resultRenderer) renderResults(completions []completion) *pb.ResultBatch {
+	if len(r.slots) < len(completions) {
+		r.slots = make([]resultSlot, min(2*len(completions), maxResultsPerMessage))
+	}
+	r.message.Results = r.message.Results[:0]
+	for index := range completions {
+		r.renderResult(&completions[index], &r.slots[index])
+		r.message.Results = append(r.message.Results, &r.slots[index].result)
+	}
+	return &r.message
+}
+
+func (r *resultRenderer) renderResult(c *completion, slot *resultSlot) {
+	slot.result.Tag = c.tag
+	err := c.err
+	if err == nil {
+		err = ConvertError(c.response)
+	}
+	switch {
+	case err != nil:
+		slot.result.Response = &pb.Result_Error{Error: newOperationError(err)}
+	case c.request.Operation == wire.Operation_GET_ACCOUNT:
+		slot.result.Response = &pb.Result_Account{Account: r.converter.RenderAccount(c.request, c.response)}
+	case c.request.Operation == wire.Operation_GET_PAYMENT:
+		slot.result.Response = &pb.Result_Payment{Payment: r.converter.RenderPayment(c.request, c.response)}
+	default:
+		fillWriteResponse(c.request, c.response, &slot.write)
+		slot.variant.Write = &slot.write
+		slot.result.Response = &slot.variant
+	}
+}

@@ -1,0 +1,247 @@
+package server
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Limits on one request.
+const (
+	MaxPayees       = 32
+	MaxBatchGetIDs  = 1000
+	MaxPageSize     = 1000
+	DefaultPageSize = 100
+)
+
+// Converter validates API messages and converts them to wire.Request, and converts wire.Response back.
+//
+// Each Convert method fills target, except for its token and timeout, or returns an INVALID_ARGUMENT status that names
+// the field and the value. The caller allocates target, so that a batch needs one allocation for all its requests.
+type Converter struct {
+	cluster *config.Cluster
+	region  int
+}
+
+// NewConverter returns the Converter for a node of the region with the given index.
+func NewConverter(cluster *config.Cluster, region int) *Converter {
+	return &Converter{cluster: cluster, region: region}
+}
+
+// ConvertOperation converts one operation of an Execute stream.
+func (c *Converter) ConvertOperation(source *pb.Operation, target *wire.Request) error {
+	switch request := source.GetRequest().(type) {
+	case *pb.Operation_CreateAccount:
+		return c.ConvertCreateAccount(request.CreateAccount, target)
+	case *pb.Operation_Deposit:
+		return c.ConvertDeposit(request.Deposit, target)
+	case *pb.Operation_Withdraw:
+		return c.ConvertWithdraw(request.Withdraw, target)
+	case *pb.Operation_Transfer:
+		return c.ConvertTransfer(request.Transfer, target)
+	case *pb.Operation_GetAccount:
+		return c.ConvertGetAccount(request.GetAccount, target)
+	case *pb.Operation_GetPayment:
+		return c.ConvertGetPayment(request.GetPayment, target)
+	default:
+		return newFieldError("request", "", "expected one of the operations that this server supports")
+	}
+}
+
+// ConvertCreateAccount converts to an OPEN request.
+func (c *Converter) ConvertCreateAccount(source *pb.CreateAccountRequest, target *wire.Request) error {
+	target.Operation = wire.Operation_OPEN
+	target.Account, target.Currency, target.Amount = source.GetId(), source.GetCurrency(), source.GetOpeningBalance()
+	if err := c.validateID("id", target.Account); err != nil {
+		return err
+	}
+	if len(target.Currency) != 3 || strings.Trim(target.Currency, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") != "" {
+		return newFieldError("currency", target.Currency, "expected three upper-case letters")
+	}
+	if target.Amount < 0 {
+		return newFieldError("opening_balance", target.Amount, "must not be negative")
+	}
+	return nil
+}
+
+// ConvertDeposit converts to a DEPOSIT request.
+func (c *Converter) ConvertDeposit(source *pb.DepositRequest, target *wire.Request) error {
+	target.Operation = wire.Operation_DEPOSIT
+	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
+	return c.validatePayment(target)
+}
+
+// ConvertWithdraw converts to a WITHDRAW request.
+func (c *Converter) ConvertWithdraw(source *pb.WithdrawRequest, target *wire.Request) error {
+	target.Operation, target.LocalOnly = wire.Operation_WITHDRAW, source.GetLocalOnly()
+	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
+	return c.validatePayment(target)
+}
+
+// ConvertTransfer converts to a TRANSFER request. For a source with `to`, it fills target.Payees in place if the caller
+// has allocated one payee there.
+func (c *Converter) ConvertTransfer(source *pb.TransferRequest, target *wire.Request) error {
+	target.Operation, target.LocalOnly = wire.Operation_TRANSFER, source.GetLocalOnly()
+	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
+	if len(source.GetPayees()) == 0 {
+		if len(target.Payees) != 1 {
+			target.Payees = []*pb.Payee{{}}
+		}
+		target.Payees[0].To, target.Payees[0].Amount = source.GetTo(), source.GetAmount()
+		if err := c.validatePayment(target); err != nil {
+			return err
+		}
+		return c.validatePayee(target.Account, target.Payees[0])
+	}
+	switch {
+	case source.To != "":
+		return newFieldError("to", source.To, "set either to and amount, or payees")
+	case source.Amount != 0:
+		return newFieldError("amount", source.Amount, "set either to and amount, or payees")
+	case len(source.Payees) > MaxPayees:
+		return newFieldError("payees length", len(source.Payees), "the limit is %d", MaxPayees)
+	}
+	target.Payees = source.Payees
+	for index, payee := range source.Payees {
+		if err := c.validateListedPayee(target, index); err != nil {
+			return status.Errorf(codes.InvalidArgument, "payees[%d]: %s", index, status.Convert(err).Message())
+		}
+		target.Amount += payee.Amount
+	}
+	return c.validatePayment(target)
+}
+
+// ConvertGetAccount converts to a GET_ACCOUNT request.
+func (c *Converter) ConvertGetAccount(source *pb.GetAccountRequest, target *wire.Request) error {
+	target.Operation, target.Account = wire.Operation_GET_ACCOUNT, source.GetId()
+	return c.validateID("id", target.Account)
+}
+
+// ConvertBatchGetAccounts converts to a GET_SNAPSHOT request.
+func (c *Converter) ConvertBatchGetAccounts(source *pb.BatchGetAccountsRequest, target *wire.Request) error {
+	target.Operation, target.Accounts = wire.Operation_GET_SNAPSHOT, source.GetIds()
+	if len(target.Accounts) == 0 || len(target.Accounts) > MaxBatchGetIDs {
+		return newFieldError("ids length", len(target.Accounts), "expected 1 to %d", MaxBatchGetIDs)
+	}
+	for index, id := range target.Accounts {
+		if err := c.checkID(id); err != nil {
+			return newFieldError(fmt.Sprintf("ids[%d]", index), id, "%v", err)
+		}
+	}
+	return nil
+}
+
+// ConvertGetPayment converts to a GET_PAYMENT request.
+func (c *Converter) ConvertGetPayment(source *pb.GetPaymentRequest, target *wire.Request) error {
+	target.Operation = wire.Operation_GET_PAYMENT
+	target.Account, target.PaymentId = source.GetAccountId(), source.GetPaymentId()
+	if err := c.validateID("account_id", target.Account); err != nil {
+		return err
+	}
+	return c.validateID("payment_id", target.PaymentId)
+}
+
+// ConvertListEntries converts to a LIST_ENTRIES request.
+func (c *Converter) ConvertListEntries(source *pb.ListEntriesRequest, target *wire.Request) error {
+	target.Operation, target.Account = wire.Operation_LIST_ENTRIES, source.GetAccountId()
+	if err := c.validateID("account_id", target.Account); err != nil {
+		return err
+	}
+	switch pageSize := source.GetPageSize(); {
+	case pageSize < 0 || pageSize > MaxPageSize:
+		return newFieldError("page_size", pageSize, "expected 1 to %d, or 0 for the default", MaxPageSize)
+	case pageSize == 0:
+		target.PageSize = DefaultPageSize
+	default:
+		target.PageSize = uint32(pageSize)
+	}
+	var err error
+	target.PageStart, err = c.parsePageToken(target.Account, source.GetPageToken())
+	return err
+}
+
+// ConvertGetAudit converts to an AUDIT request.
+func (c *Converter) ConvertGetAudit(_ *pb.GetAuditRequest, target *wire.Request) error {
+	target.Operation = wire.Operation_AUDIT
+	return nil
+}
+
+// ConvertGetStatus converts to a STATUS request.
+func (c *Converter) ConvertGetStatus(_ *pb.GetStatusRequest, target *wire.Request) error {
+	target.Operation = wire.Operation_STATUS
+	return nil
+}
+
+func (c *Converter) validatePayment(request *wire.Request) error {
+	if err := c.validateID("account_id", request.Account); err != nil {
+		return err
+	}
+	if err := c.validateID("id", request.PaymentId); err != nil {
+		return err
+	}
+	return validateAmount(request.Amount)
+}
+
+// validateListedPayee checks request.Payees[index], given that request.Amount is the sum over the preceding payees.
+func (c *Converter) validateListedPayee(request *wire.Request, index int) error {
+	payee := request.Payees[index]
+	if err := c.validatePayee(request.Account, payee); err != nil {
+		return err
+	}
+	for previousIndex, previous := range request.Payees[:index] {
+		if previous.To == payee.To {
+			return newFieldError("to", payee.To, "duplicates payees[%d]", previousIndex)
+		}
+	}
+	if payee.Amount > math.MaxInt64-request.Amount {
+		return newFieldError("amount", payee.Amount, "the sum over payees exceeds %d", int64(math.MaxInt64))
+	}
+	return nil
+}
+
+func (c *Converter) validatePayee(payer string, payee *pb.Payee) error {
+	if err := c.validateID("to", payee.GetTo()); err != nil {
+		return err
+	}
+	if payee.To == payer {
+		return newFieldError("to", payee.To, "the payee must differ from the payer")
+	}
+	return validateAmount(payee.Amount)
+}
+
+func validateAmount(amount int64) error {
+	if amount <= 0 {
+		return newFieldError("amount", amount, "must be positive")
+	}
+	return nil
+}
+
+func (c *Converter) validateID(field, id string) error {
+	if err := c.checkID(id); err != nil {
+		return newFieldError(field, id, "%v", err)
+	}
+	return nil
+}
+
+func (c *Converter) checkID(id string) error {
+	region, name := ids.Split(id)
+	if err := ids.ValidateName(name); err != nil {
+		return err
+	}
+	if _, found := c.cluster.FindRegion(region); found {
+		return nil
+	}
+	names := make([]string, len(c.cluster.Regions))
+	for index := range names {
+		names[index] = c.cluster.Regions[index].Name
+	}
+	return fmt.Errorf("unknown region prefix, expected one of %s", strings.Join(names, ", "))
+}

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// maxQuotedLength is the number of bytes of an invalid value that an error message repeats.
+const maxQuotedLength = 128
+
+// newFieldError returns an INVALID_ARGUMENT status that names field and value.
+func newFieldError(field string, value any, format string, arguments ...any) error {
+	if text, isString := value.(string); isString {
+		value = quoteValue(text)
+	}
+	return status.Errorf(codes.InvalidArgument, "invalid %s %v: %s", field, value, fmt.Sprintf(format, arguments...))
+}
+
+func quoteValue(text string) string {
+	if len(text) > maxQuotedLength {
+		return fmt.Sprintf("%q...", text[:maxQuotedLength])
+	}
+	return fmt.Sprintf("%q", text)
+}
+
+// ConvertError returns the gRPC status for the code of response, or nil if the code is OK.
+func ConvertError(response *wire.Response) error {
+	var code codes.Code
+	switch response.Code {
+	case wire.Code_OK:
+		return nil
+	case wire.Code_CONFLICT:
+		code = codes.AlreadyExists
+	case wire.Code_NOT_FOUND:
+		code = codes.NotFound
+	case wire.Code_INVALID:
+		code = codes.InvalidArgument
+	case wire.Code_OVERLOADED:
+		code = codes.ResourceExhausted
+	case wire.Code_TIMEOUT:
+		code = codes.DeadlineExceeded
+	default:
+		code = codes.Unavailable
+	}
+	if response.Message == "" {
+		return status.Error(code, response.Code.String())
+	}
+	return status.Error(code, response.Message)
+}
+
+func newOperationError(err error) *pb.OperationError {
+	errorStatus := status.Convert(err)
+	return &pb.OperationError{Code: int32(errorStatus.Code()), Message: errorStatus.Message()}
+}

@@ -1,0 +1,124 @@
+package server
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/token"
+)
+
+// Timeouts of one operation.
+const (
+	DefaultTimeout = 2 * time.Second
+	MaxTimeout     = 60 * time.Second
+)
+
+const (
+	authorizationHeader = "Authorization"
+	tokenHeader         = "Consistency-Token"
+	timeoutHeader       = "Request-Timeout"
+)
+
+// callOptions holds the parsed HTTP headers or gRPC metadata of a call.
+type callOptions struct {
+	scope config.Scope
+	token []uint64
+	// timeout is 0 if the header is absent.
+	timeout time.Duration
+}
+
+type callOptionsKey struct{}
+
+// parseHeaders authenticates a call and returns ctx with its callOptions. It runs before the body is read.
+func (s *service) parseHeaders(ctx context.Context, getValues func(name string) []string) (context.Context, error) {
+	var options callOptions
+	var err error
+	if options.scope, err = s.authenticateCall(getValues(authorizationHeader)); err != nil {
+		return ctx, err
+	}
+	for _, text := range getValues(tokenHeader) {
+		if options.token, err = s.converter.MergeToken(options.token, tokenHeader, text); err != nil {
+			return ctx, err
+		}
+	}
+	for _, text := range getValues(timeoutHeader) {
+		options.timeout, err = time.ParseDuration(text)
+		if err != nil || options.timeout <= 0 || options.timeout > MaxTimeout {
+			return ctx, newFieldError(timeoutHeader, text,
+				"expected a positive duration such as 500ms, at most %.0fs", MaxTimeout.Seconds())
+		}
+	}
+	return context.WithValue(ctx, callOptionsKey{}, &options), nil
+}
+
+func (s *service) authenticateCall(values []string) (scope config.Scope, err error) {
+	if len(values) != 1 {
+		return scope, status.Errorf(codes.Unauthenticated,
+			"found %d Authorization headers, expected one of the form \"Bearer TOKEN\"", len(values))
+	}
+	scheme, secret, _ := strings.Cut(values[0], " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return scope, status.Error(codes.Unauthenticated, "invalid Authorization header: expected \"Bearer TOKEN\"")
+	}
+	scope, found := s.cluster.Authenticate(strings.TrimSpace(secret))
+	if !found {
+		return scope, status.Error(codes.Unauthenticated, "invalid Authorization header: unknown token")
+	}
+	return scope, nil
+}
+
+// getCallOptions returns the options that parseHeaders stored. It panics for a call that was not authenticated.
+func getCallOptions(ctx context.Context) *callOptions {
+	return ctx.Value(callOptionsKey{}).(*callOptions)
+}
+
+func (o *callOptions) requireScope(required config.Scope) error {
+	if !o.scope.Allows(required) {
+		return status.Errorf(codes.PermissionDenied,
+			"the Authorization token has scope %v, and this operation requires scope %v", o.scope, required)
+	}
+	return nil
+}
+
+// selectTimeout returns the shorter of Request-Timeout and the time until the gRPC deadline, or the default if the
+// call has neither.
+func (o *callOptions) selectTimeout(ctx context.Context) time.Duration {
+	deadline, hasDeadline := ctx.Deadline()
+	switch {
+	case hasDeadline && o.timeout != 0:
+		return min(time.Until(deadline), o.timeout)
+	case hasDeadline:
+		return min(time.Until(deadline), MaxTimeout)
+	case o.timeout != 0:
+		return o.timeout
+	default:
+		return DefaultTimeout
+	}
+}
+
+// roundUpToMilliseconds returns at least 1.
+func roundUpToMilliseconds(timeout time.Duration) uint32 {
+	return uint32(max(1, (timeout+time.Millisecond-1)/time.Millisecond))
+}
+
+// MergeToken parses the consistency token text and merges it with timestamps, which it does not modify. An error names
+// field.
+func (c *Converter) MergeToken(timestamps []uint64, field, text string) ([]uint64, error) {
+	parsed, err := token.Parse(text)
+	if err != nil {
+		return nil, newFieldError(field, text, "%v", err)
+	}
+	if len(parsed) > len(c.cluster.Regions) {
+		return nil, newFieldError(field, text, "token has %d components, and the cluster has %d regions",
+			len(parsed), len(c.cluster.Regions))
+	}
+	if len(timestamps) == 0 {
+		return parsed, nil
+	}
+	return token.Merge(timestamps, parsed), nil
+}

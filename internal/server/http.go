@@ -1,0 +1,147 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"woodhaven.example/escrowdb/api"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// MaxBodySize is the limit on an HTTP request body, in bytes.
+const MaxBodySize = 256 << 10
+
+const (
+	maxHeaderSize    = 32 << 10
+	handshakeTimeout = 10 * time.Second
+	readTimeout      = 30 * time.Second
+	idleTimeout      = 2 * time.Minute
+)
+
+func newHTTPServer(service *service, tlsConfig *tls.Config, logger *slog.Logger) (*http.Server, error) {
+	gateway := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, newJSONMarshaler()),
+		runtime.WithMiddlewares(service.wrapRoute),
+		runtime.WithForwardResponseOption(setRefusalStatus),
+		runtime.WithErrorHandler(handleGatewayError),
+		runtime.WithRoutingErrorHandler(handleRoutingError),
+		// The fallback would execute a POST with curl's default content type as a GET.
+		runtime.WithDisablePathLengthFallback(),
+	)
+	if err := pb.RegisterLedgerHandlerServer(context.Background(), gateway, service); err != nil {
+		return nil, fmt.Errorf("register JSON routes: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", gateway)
+	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, http.StatusOK, api.OpenAPIDocument)
+	})
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	mux.HandleFunc("GET /readyz", service.serveReadiness)
+	mux.Handle("GET /metrics", newMetricsHandler(service, logger))
+	return &http.Server{
+		Handler:           mux,
+		TLSConfig:         tlsConfig.Clone(),
+		MaxHeaderBytes:    maxHeaderSize,
+		ReadHeaderTimeout: handshakeTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      MaxTimeout + 2*readTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}, nil
+}
+
+// wrapRoute adds authentication, header parsing and the body size limit to a JSON route.
+func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request, pathParameters map[string]string) {
+		ctx, err := s.parseHeaders(request.Context(), request.Header.Values)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxBodySize))
+		if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+			writeErrorWithStatus(writer, http.StatusRequestEntityTooLarge,
+				status.Errorf(codes.InvalidArgument, "request body exceeds the limit of %d bytes", MaxBodySize))
+			return
+		}
+		if err != nil {
+			writeError(writer, status.Errorf(codes.InvalidArgument, "read request body: %v", err))
+			return
+		}
+		if err := validateBodyAccount(body, pathParameters["account_id"]); err != nil {
+			writeError(writer, err)
+			return
+		}
+		request = request.WithContext(ctx)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		next(writer, request, pathParameters)
+	}
+}
+
+func (s *service) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	nodeStatus, err := s.probeStatus(request.Context())
+	switch {
+	case err != nil:
+		http.Error(writer, "not ready: "+status.Convert(err).Message(), http.StatusServiceUnavailable)
+	case !nodeStatus.GetReady():
+		http.Error(writer, "not ready: a Raft group of the region has no known leader", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(writer, "ok")
+	}
+}
+
+func setRefusalStatus(_ context.Context, writer http.ResponseWriter, message proto.Message) error {
+	if response, isWrite := message.(*pb.WriteResponse); isWrite && response.Status == pb.Status_refused {
+		writer.WriteHeader(http.StatusPaymentRequired)
+	}
+	return nil
+}
+
+func handleGatewayError(
+	_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, _ *http.Request, err error,
+) {
+	if statusError, found := errors.AsType[*runtime.HTTPStatusError](err); found {
+		writeErrorWithStatus(writer, statusError.HTTPStatus, status.Error(codes.InvalidArgument, statusError.Error()))
+		return
+	}
+	writeError(writer, err)
+}
+
+func handleRoutingError(
+	_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler,
+	writer http.ResponseWriter, request *http.Request, httpStatus int,
+) {
+	writeErrorWithStatus(writer, httpStatus, status.Errorf(codes.Unimplemented,
+		"no route for %s %s; GET /openapi.json lists the routes", request.Method, quoteValue(request.URL.Path)))
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	writeErrorWithStatus(writer, runtime.HTTPStatusFromCode(status.Code(err)), err)
+}
+
+func writeErrorWithStatus(writer http.ResponseWriter, httpStatus int, err error) {
+	if httpStatus == http.StatusUnauthorized {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeJSON(writer, httpStatus, marshalError(err))
+}
+
+func writeJSON(writer http.ResponseWriter, httpStatus int, body []byte) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(httpStatus)
+	// A write fails only if the client has disconnected.
+	_, _ = writer.Write(body)
+}

@@ -1,0 +1,148 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// jsonMarshaler is protojson with snake_case names, explicit zero values, and integers in integer notation only.
+type jsonMarshaler struct {
+	runtime.JSONPb
+}
+
+func newJSONMarshaler() *jsonMarshaler {
+	return &jsonMarshaler{runtime.JSONPb{
+		MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true},
+	}}
+}
+
+// Marshal returns one line of JSON.
+func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
+	data, err := m.JSONPb.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	// protojson varies its whitespace between builds on purpose.
+	var compact bytes.Buffer
+	if err := json.Compact(&compact, data); err != nil {
+		return nil, err
+	}
+	compact.WriteByte('\n')
+	// A protobuf enum value cannot be named "". The pattern cannot occur inside a string, where quotes are escaped.
+	return bytes.ReplaceAll(compact.Bytes(), []byte(`"reason":"none"`), []byte(`"reason":""`)), nil
+}
+
+// NewDecoder returns a decoder that reads all of reader as one message.
+func (m *jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(value any) error {
+		message, isMessage := value.(proto.Message)
+		if !isMessage {
+			return fmt.Errorf("cannot decode a request body into %T, expected a protobuf message", value)
+		}
+		data, err := io.ReadAll(reader)
+		if err != nil {
+			return err
+		}
+		return unmarshalStrict(data, message)
+	})
+}
+
+func unmarshalStrict(data []byte, message proto.Message) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	var object map[string]any
+	if err := decoder.Decode(&object); err != nil {
+		// The gateway ignores an error that wraps io.EOF.
+		return fmt.Errorf("invalid request body: expected a JSON object: %s", err.Error())
+	}
+	if err := validateObject("", object, message.ProtoReflect().Descriptor()); err != nil {
+		return err
+	}
+	if err := protojson.Unmarshal(data, message); err != nil {
+		return fmt.Errorf("invalid request body: %.256s", err.Error())
+	}
+	return nil
+}
+
+// validateObject rejects unknown fields, and int64 values such as "100.00" and 1e3, which protojson accepts. A client
+// that sends "100.00" most likely means major units. Other type errors are left to protojson.
+func validateObject(prefix string, object map[string]any, descriptor protoreflect.MessageDescriptor) error {
+	for name, value := range object {
+		field := descriptor.Fields().ByTextName(name)
+		if field == nil {
+			field = descriptor.Fields().ByJSONName(name)
+		}
+		if field == nil {
+			return fmt.Errorf("unknown field %s", quoteValue(prefix+name))
+		}
+		if field.IsMap() {
+			continue
+		}
+		elements, isArray := value.([]any)
+		if !isArray {
+			if err := validateValue(prefix+name, value, field); err != nil {
+				return err
+			}
+		}
+		for index, element := range elements {
+			if err := validateValue(fmt.Sprintf("%s%s[%d]", prefix, name, index), element, field); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func validateValue(path string, value any, field protoreflect.FieldDescriptor) error {
+	if object, isObject := value.(map[string]any); isObject && field.Kind() == protoreflect.MessageKind {
+		return validateObject(path+".", object, field.Message())
+	}
+	if field.Kind() != protoreflect.Int64Kind || value == nil {
+		return nil
+	}
+	text := fmt.Sprint(value)
+	if _, err := strconv.ParseInt(text, 10, 64); err != nil {
+		return fmt.Errorf("invalid %s %s: expected an integer in minor units, at most 9223372036854775807, "+
+			"without a decimal point or an exponent", path, quoteValue(text))
+	}
+	return nil
+}
+
+// validateBodyAccount rejects an account_id in body that differs from the one in the path. The gateway would discard it.
+func validateBodyAccount(body []byte, pathAccount string) error {
+	if pathAccount == "" || len(body) == 0 {
+		return nil
+	}
+	var fields struct {
+		SnakeCase string `json:"account_id"`
+		CamelCase string `json:"accountId"`
+	}
+	// The route's decoder reports malformed JSON.
+	_ = json.Unmarshal(body, &fields)
+	for _, account := range []string{fields.SnakeCase, fields.CamelCase} {
+		if account != "" && account != pathAccount {
+			return newFieldError("account_id", account, "the path names account %s", quoteValue(pathAccount))
+		}
+	}
+	return nil
+}
+
+// marshalError returns the JSON form of OperationError. Unlike protojson, it accepts invalid UTF-8 in the message.
+func marshalError(err error) []byte {
+	errorStatus := status.Convert(err)
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	encoder.SetEscapeHTML(false)
+	// Encoding an integer and a string into memory cannot fail.
+	_ = encoder.Encode(map[string]any{"code": int(errorStatus.Code()), "message": errorStatus.Message()})
+	return buffer.Bytes()
+}

@@ -1,0 +1,96 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	probeTimeout       = time.Second
+	maxScrapesInFlight = 8
+)
+
+// probeStatus returns the node's status for the unauthenticated endpoints.
+func (s *service) probeStatus(ctx context.Context) (*pb.NodeStatus, error) {
+	response, err := s.submitAndWait(ctx, &wire.Request{Operation: wire.Operation_STATUS}, probeTimeout)
+	return response.GetStatus(), err
+}
+
+func newMetricsHandler(service *service, logger *slog.Logger) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		statusCollector{service},
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+		ErrorLog:            slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorHandling:       promhttp.ContinueOnError,
+		MaxRequestsInFlight: maxScrapesInFlight,
+	})
+}
+
+// statusCollector exports the NodeStatus at the time of each scrape.
+type statusCollector struct {
+	service *service
+}
+
+// Describe sends nothing, which makes the collector unchecked: the backend chooses the counters' names.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	sendMetric := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+		descriptor := prometheus.NewDesc("escrowdb_"+name, help, nil, labels)
+		metric, err := prometheus.NewConstMetric(descriptor, kind, value)
+		if err != nil {
+			metric = prometheus.NewInvalidMetric(descriptor, err)
+		}
+		metrics <- metric
+	}
+	sendGauge := func(name, help string, value float64, labels prometheus.Labels) {
+		sendMetric(prometheus.GaugeValue, name, help, value, labels)
+	}
+
+	nodeStatus, err := c.service.probeStatus(context.Background())
+	sendGauge("ready", "1 if every Raft group of the region has a known leader.", boolToFloat(nodeStatus.GetReady()), nil)
+	if err != nil {
+		return
+	}
+	sendGauge("alarms", "Number of active alarms.", float64(len(nodeStatus.GetAlarms())), nil)
+	for name, value := range nodeStatus.GetCounters() {
+		sendMetric(prometheus.CounterValue, name+"_total", "Total of "+name+" since the process started.", float64(value), nil)
+	}
+	for _, replica := range nodeStatus.GetReplicas() {
+		labels := prometheus.Labels{"group": replica.Group}
+		sendGauge("replica_is_leader", "1 if this replica leads its group.", boolToFloat(replica.Role == "leader"), labels)
+		sendGauge("replica_has_leader", "1 if the group's leader is known.", boolToFloat(replica.Leader != ""), labels)
+		sendGauge("replica_term", "Raft term.", float64(replica.Term), labels)
+		sendGauge("replica_applied_index", "Last applied Raft index.", float64(replica.AppliedIndex), labels)
+		sendGauge("replica_accounts", "Number of accounts.", float64(replica.AccountCount), labels)
+		sendGauge("replica_cut_number", "Last applied cut.", float64(replica.CutNumber), labels)
+		sendGauge("replica_voters", "Number of voters in the group.", float64(replica.VoterCount), labels)
+	}
+	for _, peer := range nodeStatus.GetPeers() {
+		labels := prometheus.Labels{"peer_region": peer.Region}
+		sendGauge("peer_reachable", "1 if the region is reachable, directly or by relay.",
+			boolToFloat(peer.Link != "unreachable"), labels)
+		sendGauge("peer_lag_seconds", "Age of the newest applied cut of the region.", peer.LagSeconds, labels)
+	}
+}
+
+func boolToFloat(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

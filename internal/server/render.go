@@ -1,0 +1,86 @@
+package server
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/token"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// RenderWrite returns the outcome of a write whose response has code OK.
+func (c *Converter) RenderWrite(request *wire.Request, response *wire.Response) *pb.WriteResponse {
+	result := new(pb.WriteResponse)
+	fillWriteResponse(request, response, result)
+	return result
+}
+
+// RenderAccount returns the result of a GET_ACCOUNT request whose response has code OK.
+func (c *Converter) RenderAccount(_ *wire.Request, response *wire.Response) *pb.Account {
+	return c.renderAccountState(response.Accounts[0])
+}
+
+// RenderAccounts returns the result of a GET_SNAPSHOT request whose response has code OK.
+func (c *Converter) RenderAccounts(_ *wire.Request, response *wire.Response) *pb.BatchGetAccountsResponse {
+	accounts := make([]*pb.Account, len(response.Accounts))
+	for index, state := range response.Accounts {
+		accounts[index] = c.renderAccountState(state)
+	}
+	return &pb.BatchGetAccountsResponse{Accounts: accounts}
+}
+
+// RenderPayment returns the result of a GET_PAYMENT request whose response has code OK.
+func (c *Converter) RenderPayment(request *wire.Request, response *wire.Response) *pb.Payment {
+	payment := proto.CloneOf(response.Payment)
+	payment.ConsistencyToken = formatResponseToken(request, response)
+	return payment
+}
+
+// RenderEntries returns the result of a LIST_ENTRIES request whose response has code OK.
+func (c *Converter) RenderEntries(request *wire.Request, response *wire.Response) *pb.ListEntriesResponse {
+	return &pb.ListEntriesResponse{
+		Entries:       response.Entries,
+		NextPageToken: c.formatPageToken(request.Account, response.NextPageStart),
+	}
+}
+
+func renderAudit(_ *wire.Request, response *wire.Response) *pb.Audit { return response.Audit }
+
+func renderStatus(_ *wire.Request, response *wire.Response) *pb.NodeStatus { return response.Status }
+
+func (c *Converter) renderAccountState(state *wire.AccountState) *pb.Account {
+	rights := make(map[string]string, len(state.Shares))
+	for region, share := range state.Shares {
+		rights[c.cluster.Regions[region].Name] = share
+	}
+	return &pb.Account{
+		Id: state.Id, Currency: state.Currency,
+		Balance: state.Balance, Held: state.Held, Available: state.Available, Rights: rights,
+	}
+}
+
+// fillWriteResponse overwrites every field of result.
+func fillWriteResponse(request *wire.Request, response *wire.Response, result *pb.WriteResponse) {
+	*result = pb.WriteResponse{
+		Id:               request.PaymentId,
+		Status:           pb.Status_confirmed,
+		Reason:           response.Reason,
+		ConsistencyToken: formatResponseToken(request, response),
+		CrossRegion:      response.CrossRegion,
+	}
+	if request.Operation == wire.Operation_OPEN {
+		result.Id = request.Account
+	}
+	if response.Reason != pb.Reason_none {
+		result.Status = pb.Status_refused
+	}
+}
+
+// formatResponseToken merges the write's origin and timestamp into the request's token. Unlike token.Merge, it keeps
+// the vector on the stack.
+func formatResponseToken(request *wire.Request, response *wire.Response) string {
+	var timestamps [token.MaxComponents]uint64
+	copy(timestamps[:], request.Token)
+	timestamps[response.Origin] = max(timestamps[response.Origin], response.Timestamp)
+	return token.Format(timestamps[:])
+}

@@ -1,0 +1,109 @@
+// Package server serves the client API over gRPC and JSON. It authenticates and validates each request, converts it to
+// a wire.Request, and passes it to a Backend.
+//
+// To add a route: declare it in ledger.proto and api/openapi.yaml, add a Convert method in convert.go and a method in
+// service.go. For the Execute stream, add a case to ConvertOperation too.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"golang.org/x/net/netutil"
+	"google.golang.org/grpc"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// maxConnections is the limit on open connections per listener. Further clients wait in the accept queue.
+const maxConnections = 8192
+
+// Backend executes validated requests.
+type Backend interface {
+	// Submit never blocks. It calls done exactly once per request, by that request's timeout_ms, usually on the node's
+	// event loop, so done must be very cheap and never block. Requests and responses must not be modified afterwards.
+	Submit(requests []*wire.Request, done func(index int, response *wire.Response))
+}
+
+// Options configures a Server.
+type Options struct {
+	Cluster *config.Cluster
+	Node    config.NodeID
+	Backend Backend
+	// TLS applies to both listeners. Nil means plaintext.
+	TLS *tls.Config
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Server is a running pair of HTTP and gRPC servers.
+type Server struct {
+	httpServer  *http.Server
+	grpcServer  *grpc.Server
+	stopStreams context.CancelFunc
+	serving     sync.WaitGroup
+}
+
+// Start serves the API on both listeners until Stop, which closes them.
+func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) {
+	if o.Cluster == nil || o.Backend == nil {
+		return nil, errors.New("server options Cluster and Backend must not be nil")
+	}
+	if o.Cluster.GetNode(o.Node) == nil {
+		return nil, fmt.Errorf("server option Node is %d, which is not in the cluster", o.Node)
+	}
+	if o.Logger == nil {
+		o.Logger = slog.Default()
+	}
+	stopping, stopStreams := context.WithCancel(context.Background())
+	service := &service{
+		cluster:   o.Cluster,
+		converter: NewConverter(o.Cluster, o.Node.Region()),
+		backend:   o.Backend,
+		stopping:  stopping,
+	}
+	httpServer, err := newHTTPServer(service, o.TLS, o.Logger)
+	if err != nil {
+		stopStreams()
+		return nil, err
+	}
+	s := &Server{httpServer: httpServer, grpcServer: newGRPCServer(service, o.TLS), stopStreams: stopStreams}
+	s.serving.Go(func() {
+		listener := netutil.LimitListener(httpListener, maxConnections)
+		var err error
+		if o.TLS == nil {
+			err = s.httpServer.Serve(listener)
+		} else {
+			err = s.httpServer.ServeTLS(listener, "", "")
+		}
+		if !errors.Is(err, http.ErrServerClosed) {
+			o.Logger.Error("HTTP server failed", "address", listener.Addr(), "error", err)
+		}
+	})
+	s.serving.Go(func() {
+		err := s.grpcServer.Serve(netutil.LimitListener(grpcListener, maxConnections))
+		if err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+			o.Logger.Error("gRPC server failed", "address", grpcListener.Addr(), "error", err)
+		}
+	})
+	return s, nil
+}
+
+// Stop refuses new requests and waits for the responses to those in flight. When ctx ends, it closes every connection.
+// Stop the Backend afterwards.
+func (s *Server) Stop(ctx context.Context) {
+	s.stopStreams()
+	defer context.AfterFunc(ctx, s.grpcServer.Stop)()
+	s.serving.Go(s.grpcServer.GracefulStop)
+	if s.httpServer.Shutdown(ctx) != nil {
+		s.httpServer.Close()
+	}
+	s.serving.Wait()
+}

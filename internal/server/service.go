@@ -1,0 +1,108 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// backendGracePeriod is how long past its timeout a unary call waits for the backend's more specific error.
+const backendGracePeriod = 100 * time.Millisecond
+
+// service implements the Ledger service, for gRPC and for the JSON routes.
+type service struct {
+	pb.UnimplementedLedgerServer
+	cluster   *config.Cluster
+	converter *Converter
+	backend   Backend
+	// stopping ends when Server.Stop is called.
+	stopping context.Context
+}
+
+func (s *service) CreateAccount(ctx context.Context, message *pb.CreateAccountRequest) (*pb.WriteResponse, error) {
+	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertCreateAccount, s.converter.RenderWrite)
+}
+
+func (s *service) Deposit(ctx context.Context, message *pb.DepositRequest) (*pb.WriteResponse, error) {
+	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertDeposit, s.converter.RenderWrite)
+}
+
+func (s *service) Withdraw(ctx context.Context, message *pb.WithdrawRequest) (*pb.WriteResponse, error) {
+	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertWithdraw, s.converter.RenderWrite)
+}
+
+func (s *service) Transfer(ctx context.Context, message *pb.TransferRequest) (*pb.WriteResponse, error) {
+	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertTransfer, s.converter.RenderWrite)
+}
+
+func (s *service) GetAccount(ctx context.Context, message *pb.GetAccountRequest) (*pb.Account, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetAccount, s.converter.RenderAccount)
+}
+
+func (s *service) BatchGetAccounts(
+	ctx context.Context, message *pb.BatchGetAccountsRequest,
+) (*pb.BatchGetAccountsResponse, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertBatchGetAccounts, s.converter.RenderAccounts)
+}
+
+func (s *service) GetPayment(ctx context.Context, message *pb.GetPaymentRequest) (*pb.Payment, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetPayment, s.converter.RenderPayment)
+}
+
+func (s *service) ListEntries(ctx context.Context, message *pb.ListEntriesRequest) (*pb.ListEntriesResponse, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertListEntries, s.converter.RenderEntries)
+}
+
+func (s *service) GetAudit(ctx context.Context, message *pb.GetAuditRequest) (*pb.Audit, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetAudit, renderAudit)
+}
+
+func (s *service) GetStatus(ctx context.Context, message *pb.GetStatusRequest) (*pb.NodeStatus, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetStatus, renderStatus)
+}
+
+// executeUnary authorizes, validates and executes message, and renders the response.
+func executeUnary[Message, Result any](
+	ctx context.Context, s *service, scope config.Scope, message *Message,
+	convert func(*Message, *wire.Request) error, render func(*wire.Request, *wire.Response) *Result,
+) (*Result, error) {
+	options := getCallOptions(ctx)
+	if err := options.requireScope(scope); err != nil {
+		return nil, err
+	}
+	request := &wire.Request{Token: options.token}
+	if err := convert(message, request); err != nil {
+		return nil, err
+	}
+	response, err := s.submitAndWait(ctx, request, options.selectTimeout(ctx))
+	if err != nil {
+		return nil, err
+	}
+	return render(request, response), nil
+}
+
+// submitAndWait returns a response with code OK, or a gRPC status. It returns on time even if the backend is stalled.
+func (s *service) submitAndWait(
+	ctx context.Context, request *wire.Request, timeout time.Duration,
+) (*wire.Response, error) {
+	request.TimeoutMs = roundUpToMilliseconds(timeout)
+	timer := time.NewTimer(timeout + backendGracePeriod)
+	defer timer.Stop()
+	responses := make(chan *wire.Response, 1)
+	s.backend.Submit([]*wire.Request{request}, func(_ int, response *wire.Response) { responses <- response })
+	select {
+	case response := <-responses:
+		return response, ConvertError(response)
+	case <-timer.C:
+		return nil, status.Errorf(codes.DeadlineExceeded,
+			"no response within the timeout of %v; the outcome is unknown, retry with the same ID", timeout)
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}

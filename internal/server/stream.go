@@ -1,0 +1,160 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// MaxStreamOperations is the limit on a stream's operations whose results have not been sent.
+	MaxStreamOperations = 4 * MaxBatchOperations
+	// maxResultsPerMessage keeps a message of the largest results below gRPC's default receive limit of 4 MiB.
+	maxResultsPerMessage = 512
+)
+
+// completion is a finished operation. Either err is set, or request and response are.
+type completion struct {
+	tag      uint64
+	request  *wire.Request
+	response *wire.Response
+	err      error
+}
+
+// executeStream serves one Execute call with two goroutines.
+//
+// The receiver validates a batch and submits it in one call. The backend's callback only appends to completions. The
+// sender takes all completions at once, so results coalesce while it is busy and no timer is needed. An operation
+// counts as in flight until its result is sent. At the limit the receiver stops reading, and HTTP/2 flow control blocks
+// the client, which also bounds the memory held for a client that does not read its results.
+type executeStream struct {
+	service *service
+	stream  pb.Ledger_ExecuteServer
+
+	mutex         sync.Mutex
+	senderReady   sync.Cond
+	receiverReady sync.Cond
+	completions   []completion
+	inFlightCount int
+	// closeReason is set once the stream takes no more batches; io.EOF if the client has finished.
+	closeReason error
+}
+
+func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
+	e := &executeStream{service: s, stream: stream}
+	e.senderReady.L, e.receiverReady.L = &e.mutex, &e.mutex
+	defer context.AfterFunc(s.stopping, func() {
+		e.closeInput(status.Error(codes.Unavailable, "the node is stopping; retry on another node with the same ID"))
+	})()
+	go func() { e.closeInput(e.receiveBatches()) }()
+	err := e.sendResults()
+	e.closeInput(err)
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// closeInput stops the receiver. The sender returns the first reason after the operations in flight have completed.
+func (e *executeStream) closeInput(reason error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.closeReason == nil {
+		e.closeReason = reason
+	}
+	e.senderReady.Signal()
+	e.receiverReady.Signal()
+}
+
+func (e *executeStream) receiveBatches() error {
+	options := getCallOptions(e.stream.Context())
+	for {
+		var message boundedBatch
+		if err := e.stream.RecvMsg(&message); err != nil {
+			return err
+		}
+		if message.operationCount > MaxBatchOperations {
+			return newFieldError("operations length", message.operationCount, "the limit is %d", MaxBatchOperations)
+		}
+		if err := e.reserveCapacity(len(message.batch.Operations)); err != nil {
+			return err
+		}
+		requests, tags, rejections := e.service.convertBatch(&message.batch, options)
+		if len(rejections) > 0 {
+			e.appendCompletions(rejections...)
+		}
+		if len(requests) > 0 {
+			e.service.backend.Submit(requests, func(index int, response *wire.Response) {
+				e.appendCompletions(completion{tag: tags[index], request: requests[index], response: response})
+			})
+		}
+	}
+}
+
+// reserveCapacity blocks until operationCount more operations may be in flight, or returns the stream's close reason.
+func (e *executeStream) reserveCapacity(operationCount int) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for e.closeReason == nil && e.inFlightCount+operationCount > MaxStreamOperations {
+		e.receiverReady.Wait()
+	}
+	if e.closeReason == nil {
+		e.inFlightCount += operationCount
+	}
+	return e.closeReason
+}
+
+func (e *executeStream) appendCompletions(completions ...completion) {
+	e.mutex.Lock()
+	wasEmpty := len(e.completions) == 0
+	e.completions = append(e.completions, completions...)
+	e.mutex.Unlock()
+	if wasEmpty {
+		e.senderReady.Signal()
+	}
+}
+
+// exchangeCompletions releases the capacity of the sent completions and reuses their slice. It blocks until there are
+// new completions, or returns the close reason when none can follow or the call is canceled.
+func (e *executeStream) exchangeCompletions(sent []completion) ([]completion, error) {
+	clear(sent)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.inFlightCount -= len(sent)
+	e.receiverReady.Signal()
+	for len(e.completions) == 0 {
+		if e.closeReason != nil && (e.inFlightCount == 0 || e.stream.Context().Err() != nil) {
+			return nil, e.closeReason
+		}
+		e.senderReady.Wait()
+	}
+	completions := e.completions
+	e.completions = sent[:0]
+	return completions, nil
+}
+
+func (e *executeStream) sendResults() error {
+	ctx := e.stream.Context()
+	defer context.AfterFunc(ctx, func() { e.closeInput(status.FromContextError(ctx.Err()).Err()) })()
+	renderer := resultRenderer{converter: e.service.converter}
+	var completions []completion
+	for {
+		var err error
+		if completions, err = e.exchangeCompletions(completions); err != nil {
+			return err
+		}
+		for chunk := range slices.Chunk(completions, maxResultsPerMessage) {
+			if err := e.stream.Send(renderer.renderResults(chunk)); err != nil {
+				return err
+			}
+		}
+	}
+}
