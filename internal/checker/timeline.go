@@ -66,8 +66,13 @@ type event struct {
 	eventType eventType
 }
 
-func (t *timeline) reset() {
-	*t = timeline{postings: t.postings[:0], queries: t.queries[:0], events: t.events[:0]}
+// reset reserves capacity at once, because repeated growth would triple the memory of a very busy account.
+func (t *timeline) reset(writeCount, readCount int) {
+	*t = timeline{
+		postings: slices.Grow(t.postings[:0], writeCount),
+		queries:  slices.Grow(t.queries[:0], readCount),
+		events:   slices.Grow(t.events[:0], 2*(writeCount+readCount)),
+	}
 }
 
 func (t *timeline) addQuery(item query, start, end time.Duration) {
@@ -103,7 +108,7 @@ func (p *checkPass) checkAccounts() {
 		}
 	})
 	for account := range AccountIndex(len(p.openings)) {
-		p.timeline.reset()
+		p.timeline.reset(len(p.writesByAccount.get(account)), len(readsByAccount.get(account)))
 		for _, rawIndex := range p.writesByAccount.get(account) {
 			index := WriteIndex(rawIndex)
 			write := p.getWrite(index)
@@ -132,7 +137,7 @@ func (p *checkPass) checkAccountSet(set *accountSet) {
 		}
 	}
 	slices.SortFunc(postings, func(a, b posting) int { return cmp.Compare(a.write, b.write) })
-	p.timeline.reset()
+	p.timeline.reset(len(postings), len(set.sums))
 	var netAmount int64
 	for index, item := range postings {
 		netAmount += item.amount
