@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
@@ -33,11 +34,27 @@ func encodeOperation(request *escrowdbv1.Operation, buffer []byte) (body, rest [
 	if request.GetRequest() == nil {
 		return nil, buffer, errors.New("request is not set")
 	}
-	if size > maxBatchBytes {
-		return nil, buffer, fmt.Errorf("request has %d bytes, the limit is %d", size, maxBatchBytes)
+	if err := validateSize(size); err != nil {
+		return nil, buffer, err
 	}
 	_, err = request.MarshalToSizedBufferVT(buffer[:size])
 	return buffer[:size], buffer[size:], err
+}
+
+// validateEncoding rejects a unary request that gRPC would fail with a code that looks retryable.
+func validateEncoding(request proto.Message) error {
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return err
+	}
+	return validateSize(len(encoded))
+}
+
+func validateSize(size int) error {
+	if size > maxBatchBytes {
+		return fmt.Errorf("request has %d bytes, the limit is %d", size, maxBatchBytes)
+	}
+	return nil
 }
 
 // encodedBatch is an OperationBatch in wire format. The empty value is the probe.

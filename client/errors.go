@@ -48,7 +48,6 @@ func (e *UnknownOutcomeError) Unwrap() []error { return []error{ErrUnknownOutcom
 var finalErrors = map[codes.Code]error{
 	codes.InvalidArgument:  ErrInvalid,
 	codes.OutOfRange:       ErrInvalid,
-	codes.Unimplemented:    ErrInvalid,
 	codes.AlreadyExists:    ErrConflict,
 	codes.NotFound:         ErrNotFound,
 	codes.Unauthenticated:  ErrUnauthorized,

@@ -200,8 +200,8 @@ func (c *Client) handleResult(pending *operation, source *node, result *escrowdb
 // reject completes an operation with a final error.
 func (c *Client) reject(pending *operation, failure *attemptError) {
 	if pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized) {
-		// An earlier attempt may have been executed.
-		c.giveUp(pending, failure)
+		// An earlier attempt may have been executed, so the error must not match ErrUnauthorized.
+		c.giveUp(pending, errors.New(failure.Error()))
 		return
 	}
 	c.complete(pending, nil, failure)

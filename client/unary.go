@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
@@ -65,10 +67,13 @@ type NodeReport struct {
 }
 
 // GetStatus asks every node of the region once, concurrently, and returns the answers in the order of the endpoints.
-// It waits for at most [Options.AttemptTimeout].
+// If ctx has no deadline, it waits for at most [Options.AttemptTimeout].
 func (c *Client) GetStatus(ctx context.Context) []NodeReport {
-	ctx, cancel := context.WithTimeout(ctx, c.options.AttemptTimeout)
-	defer cancel()
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.options.AttemptTimeout)
+		defer cancel()
+	}
 	return getStatuses(ctx, c.nodes)
 }
 
@@ -90,7 +95,7 @@ func getStatuses(ctx context.Context, nodes []*node) []NodeReport {
 
 // callUnary runs a read that the Execute stream does not carry, with the same retry policy. An attemptTimeout of 0
 // lets one attempt run until the call's deadline.
-func callUnary[Request, Response any](
+func callUnary[Request proto.Message, Response any](
 	ctx context.Context, c *Client,
 	method func(escrowdbv1.LedgerClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 	request Request, attemptTimeout time.Duration, options []CallOption,
@@ -98,6 +103,9 @@ func callUnary[Request, Response any](
 	current, err := c.newCall(ctx, collectOptions(options).SubmitOptions, time.Now())
 	if err != nil {
 		return nil, err
+	}
+	if err := validateEncoding(request); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	ctx, cancel := context.WithDeadline(ctx, current.deadline)
 	defer cancel()

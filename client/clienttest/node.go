@@ -1,0 +1,163 @@
+// Package clienttest runs scripted gRPC nodes on loopback, for testing the SDK and code that uses it.
+package clienttest
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+)
+
+// Token is the bearer token that every [Node] expects.
+const Token = "test-token"
+
+// Node is a scripted server. Set its exported fields before [StartNodes].
+type Node struct {
+	// Name is "<region>-<number>".
+	Name string
+	// HandleOperation returns the result of an operation, without a tag, or nil to leave it unanswered.
+	HandleOperation func(batch *escrowdbv1.OperationBatch, operation *escrowdbv1.Operation) *escrowdbv1.Result
+	// HandleUnary returns the response to a unary request. If it is nil, unary calls fail.
+	HandleUnary func(ctx context.Context, request any) (any, error)
+
+	address    string
+	server     *grpc.Server
+	resumed    atomic.Pointer[chan struct{}]
+	probeCount atomic.Int64
+	goroutines sync.WaitGroup
+}
+
+// StartNodes serves nodes as the given region until the test ends, and returns their endpoints.
+func StartNodes(t testing.TB, region string, nodes ...*Node) *client.Endpoints {
+	t.Helper()
+	var endpoints client.RegionEndpoints
+	for _, node := range nodes {
+		node.address = "127.0.0.1:0"
+		node.Start(t)
+		endpoints.Nodes = append(endpoints.Nodes, client.NodeEndpoint{Name: node.Name, GRPC: node.address})
+	}
+	return &client.Endpoints{Token: Token, Regions: map[string]client.RegionEndpoints{region: endpoints}}
+}
+
+// Start serves a stopped node again, on its previous address.
+func (n *Node) Start(t testing.TB) {
+	t.Helper()
+	listener, err := net.Listen("tcp", n.address)
+	if err != nil {
+		t.Fatalf("listen on %s: %v", n.address, err)
+	}
+	server := grpc.NewServer(grpc.UnaryInterceptor(n.serveUnary))
+	escrowdbv1.RegisterLedgerServer(server, &service{node: n})
+	n.address, n.server = listener.Addr().String(), server
+	n.goroutines.Go(func() { _ = server.Serve(listener) })
+	t.Cleanup(n.Stop)
+}
+
+// Stop closes the node's listener and connections, as a crash would.
+func (n *Node) Stop() {
+	n.server.Stop()
+	n.goroutines.Wait()
+}
+
+// Pause withholds all answers, probes included, until resume is called. The connections stay open.
+func (n *Node) Pause() (resume func()) {
+	resumed := make(chan struct{})
+	n.resumed.Store(&resumed)
+	return func() { close(resumed) }
+}
+
+// GetProbeCount returns how many empty batches the node has answered.
+func (n *Node) GetProbeCount() int64 { return n.probeCount.Load() }
+
+func (n *Node) waitUntilResumed(ctx context.Context) {
+	if resumed := n.resumed.Load(); resumed != nil {
+		select {
+		case <-*resumed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func checkAuthorization(ctx context.Context) error {
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) != 1 || values[0] != "Bearer "+Token {
+		return status.Error(codes.Unauthenticated, "wrong bearer token")
+	}
+	return nil
+}
+
+func (n *Node) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, fallback grpc.UnaryHandler) (any, error) {
+	if err := checkAuthorization(ctx); err != nil {
+		return nil, err
+	}
+	if n.HandleUnary == nil {
+		return fallback(ctx, request)
+	}
+	response, err := n.HandleUnary(ctx, request)
+	n.waitUntilResumed(ctx)
+	return response, err
+}
+
+type service struct {
+	escrowdbv1.UnimplementedLedgerServer
+	node *Node
+}
+
+func (s *service) Execute(stream escrowdbv1.Ledger_ExecuteServer) error {
+	if err := checkAuthorization(stream.Context()); err != nil {
+		return err
+	}
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		var results escrowdbv1.ResultBatch
+		for _, operation := range batch.GetOperations() {
+			if result := s.node.HandleOperation(batch, operation); result != nil {
+				result.Tag = operation.GetTag()
+				results.Results = append(results.Results, result)
+			}
+		}
+		isProbe := len(batch.GetOperations()) == 0
+		if !isProbe && len(results.Results) == 0 {
+			continue
+		}
+		s.node.waitUntilResumed(stream.Context())
+		if err := stream.Send(&results); err != nil {
+			return err
+		}
+		if isProbe {
+			s.node.probeCount.Add(1)
+		}
+	}
+}
+
+// GetWriteID returns the ID of a write, or "" for a read.
+func GetWriteID(operation *escrowdbv1.Operation) string {
+	return operation.GetCreateAccount().GetId() + operation.GetDeposit().GetId() + operation.GetWithdraw().GetId() +
+		operation.GetTransfer().GetId()
+}
+
+// Confirm confirms every write. It fits [Node.HandleOperation].
+func Confirm(_ *escrowdbv1.OperationBatch, operation *escrowdbv1.Operation) *escrowdbv1.Result {
+	return NewWriteResult(&escrowdbv1.WriteResponse{Id: GetWriteID(operation), Status: client.Confirmed})
+}
+
+// NewWriteResult wraps response in a result.
+func NewWriteResult(response *escrowdbv1.WriteResponse) *escrowdbv1.Result {
+	return &escrowdbv1.Result{Response: &escrowdbv1.Result_Write{Write: response}}
+}
+
+// NewErrorResult returns the result of a failed operation.
+func NewErrorResult(code codes.Code, message string) *escrowdbv1.Result {
+	return &escrowdbv1.Result{Response: &escrowdbv1.Result_Error{Error: &escrowdbv1.OperationError{Code: int32(code), Message: message}}}
+}

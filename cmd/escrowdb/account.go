@@ -1,0 +1,155 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+)
+
+func newAccountCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "account",
+		Short: "Open and read accounts",
+		// Without these two, cobra answers an unknown subcommand with the help text and exit status 0.
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newAccountCreateCommand(), newAccountGetCommand(), newAccountEntriesCommand())
+	return command
+}
+
+func newAccountCreateCommand() *cobra.Command {
+	var flags apiFlags
+	var currency, openingBalance string
+	command := &cobra.Command{
+		Use:     "create ACCOUNT --currency CODE",
+		Short:   "Open an account; repeating the command is safe",
+		Example: "  escrowdb account create us.alice --currency USD --opening-balance 10000",
+		Args:    requireArgumentCount(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			amount, err := parseMinorUnits("--opening-balance", openingBalance, 0)
+			if err != nil {
+				return err
+			}
+			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
+				response, err := ledger.CreateAccount(command.Context(), arguments[0], currency, amount)
+				return flags.reportWrite(command, response, err, "run the same command again")
+			})
+		},
+	}
+	flags.registerFlags(command)
+	command.Flags().StringVar(&currency, "currency", "", "currency `code` of three upper-case letters (required)")
+	command.Flags().StringVar(&openingBalance, "opening-balance", "0", "opening balance in minor `units`")
+	cobra.CheckErr(command.MarkFlagRequired("currency"))
+	return command
+}
+
+func newAccountGetCommand() *cobra.Command {
+	var flags apiFlags
+	command := &cobra.Command{
+		Use:     "get ACCOUNT...",
+		Short:   "Show balances and each region's rights; several accounts come from one snapshot",
+		Example: "  escrowdb account get us.alice eu.bob --region ap",
+		Args:    requireArguments(func(count int) bool { return count > 0 }),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
+				if len(arguments) == 1 {
+					account, err := ledger.GetAccount(command.Context(), arguments[0])
+					if err != nil {
+						return err
+					}
+					return flags.printOutput(command.OutOrStdout(), apiJSON{account}, buildAccountTable(account))
+				}
+				accounts, err := ledger.BatchGetAccounts(command.Context(), arguments)
+				if err != nil {
+					return err
+				}
+				document := apiJSON{&escrowdbv1.BatchGetAccountsResponse{Accounts: accounts}}
+				return flags.printOutput(command.OutOrStdout(), document, buildAccountTable(accounts...))
+			})
+		},
+	}
+	flags.registerFlags(command)
+	return command
+}
+
+func buildAccountTable(accounts ...*escrowdbv1.Account) outputTable {
+	table := outputTable{{"ID", "CURRENCY", "BALANCE", "HELD", "AVAILABLE", "RIGHTS"}}
+	for _, account := range accounts {
+		var rights []string
+		for _, region := range slices.Sorted(maps.Keys(account.GetRights())) {
+			rights = append(rights, region+"="+account.GetRights()[region])
+		}
+		table.addRow(account.GetId(), account.GetCurrency(), account.GetBalance(), account.GetHeld(), account.GetAvailable(),
+			strings.Join(rights, " "))
+	}
+	return table
+}
+
+func newAccountEntriesCommand() *cobra.Command {
+	var flags apiFlags
+	var request escrowdbv1.ListEntriesRequest
+	var listsAll bool
+	command := &cobra.Command{
+		Use:     "entries ACCOUNT",
+		Short:   "List the changes to an account's balance, in the region's order of arrival",
+		Example: "  escrowdb account entries us.alice --all",
+		Args:    requireArgumentCount(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.AccountId = arguments[0]
+			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
+				page, err := fetchEntries(command.Context(), ledger, &request, listsAll)
+				if err != nil {
+					return err
+				}
+				if err := flags.printOutput(command.OutOrStdout(), apiJSON{page}, buildEntryTable(page.GetEntries())); err != nil {
+					return err
+				}
+				if page.GetNextPageToken() != "" && !flags.asJSON {
+					fmt.Fprintf(command.ErrOrStderr(), "More entries follow: pass --page-token=%s or --all\n", page.GetNextPageToken())
+				}
+				return nil
+			})
+		},
+	}
+	flags.registerFlags(command)
+	command.Flags().Int32Var(&request.PageSize, "page-size", 100, fmt.Sprintf("entries per page, at most %d", client.MaxPageSize))
+	command.Flags().StringVar(&request.PageToken, "page-token", "", "`token` of the page to list, from the same region")
+	command.Flags().BoolVar(&listsAll, "all", false, "list every page")
+	command.MarkFlagsMutuallyExclusive("all", "page-size")
+	command.MarkFlagsMutuallyExclusive("all", "page-token")
+	return command
+}
+
+func fetchEntries(
+	ctx context.Context, ledger *client.Client, request *escrowdbv1.ListEntriesRequest, listsAll bool,
+) (*escrowdbv1.ListEntriesResponse, error) {
+	if !listsAll {
+		return ledger.ListEntries(ctx, request)
+	}
+	var all escrowdbv1.ListEntriesResponse
+	for entry, err := range ledger.IterateEntries(ctx, request.GetAccountId()) {
+		if err != nil {
+			return nil, err
+		}
+		all.Entries = append(all.Entries, entry)
+	}
+	return &all, nil
+}
+
+func buildEntryTable(entries []*escrowdbv1.Entry) outputTable {
+	table := outputTable{{"TIME", "PAYMENT", "KIND", "AMOUNT", "COUNTERPARTY"}}
+	for _, entry := range entries {
+		table.addRow(formatTimestamp(entry.GetTime()), entry.GetPaymentId(), entry.GetKind(), fmt.Sprintf("%+d", entry.GetAmount()),
+			cmp.Or(entry.GetCounterparty(), formatPayees(entry.GetPayees())))
+	}
+	return table
+}

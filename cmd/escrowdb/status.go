@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+)
+
+// nodeStatusResult is one element of the output of status --json.
+type nodeStatusResult struct {
+	Name      string   `json:"name"`
+	Region    string   `json:"region"`
+	Reachable bool     `json:"reachable"`
+	Error     string   `json:"error,omitempty"`
+	Status    *apiJSON `json:"status,omitempty"`
+
+	status *escrowdbv1.NodeStatus
+}
+
+func newStatusCommand() *cobra.Command {
+	var flags apiFlags
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show every node's readiness, leaderships, links to other regions and alarms",
+		Args:  requireArgumentCount(0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			results, err := queryRegions(command.Context(), &flags, fetchNodeStatuses)
+			if err != nil {
+				return err
+			}
+			return reportNodeStatuses(command.OutOrStdout(), &flags, slices.Concat(results...))
+		},
+	}
+	flags.registerConnectionFlags(command, client.DefaultAttemptTimeout, "`region` whose nodes to query (default: all)")
+	return command
+}
+
+func fetchNodeStatuses(ctx context.Context, ledger *client.Client) (results []nodeStatusResult) {
+	for _, report := range ledger.GetStatus(ctx) {
+		result := nodeStatusResult{Name: report.Name, Region: ledger.GetRegion(), Reachable: report.Err == nil, status: report.Status}
+		if result.Reachable {
+			result.Status = &apiJSON{report.Status}
+		} else {
+			result.Error = report.Err.Error()
+		}
+		results = append(results, result)
+	}
+	return results
+}
+
+// reportNodeStatuses prints results, and returns an error if no node answered.
+func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusResult) error {
+	nodes := outputTable{{"NODE", "REGION", "STATE", "REPLICAS", "LEADS", "PEER REGIONS"}}
+	problems := outputTable{{"NODE", "PROBLEM"}}
+	failure := errors.New("no node answered")
+	for _, result := range results {
+		if !result.Reachable {
+			nodes.addRow(result.Name, result.Region, "unreachable", "", "", "")
+			problems.addRow(result.Name, result.Error)
+			continue
+		}
+		failure = nil
+		state := "not ready"
+		if result.status.GetReady() {
+			state = "ready"
+		}
+		var ledGroups []string
+		for _, replica := range result.status.GetReplicas() {
+			switch replica.GetRole() {
+			case "leader":
+				ledGroups = append(ledGroups, replica.GetGroup())
+			case "follower":
+			default:
+				problems.addRow(result.Name, fmt.Sprintf("replica of %s has the role %s", replica.GetGroup(), replica.GetRole()))
+			}
+		}
+		nodes.addRow(result.Name, result.Region, state, len(result.status.GetReplicas()), strings.Join(ledGroups, ","),
+			formatPeerRegions(result.status.GetPeers()))
+		for _, alarm := range result.status.GetAlarms() {
+			problems.addRow(result.Name, alarm)
+		}
+	}
+	return errors.Join(failure, flags.printOutput(output, map[string]any{"nodes": results}, nodes, problems))
+}
+
+func formatPeerRegions(peers []*escrowdbv1.PeerRegionStatus) string {
+	parts := make([]string, len(peers))
+	for index, peer := range peers {
+		parts[index] = fmt.Sprintf("%s=%.1fs", peer.GetRegion(), peer.GetLagSeconds())
+		if peer.GetLink() != "direct" {
+			parts[index] += "(" + peer.GetLink() + ")"
+		}
+	}
+	return strings.Join(parts, " ")
+}
