@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -85,8 +87,15 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			writeError(writer, err)
 			return
 		}
+		query, err := url.ParseQuery(request.URL.RawQuery)
+		if err != nil {
+			writeError(writer, newFieldError("query", request.URL.RawQuery, "%v", err))
+			return
+		}
+		// An empty parameter, as in "?page_size=", counts as absent.
+		maps.DeleteFunc(query, func(_ string, values []string) bool { return len(values) == 1 && values[0] == "" })
 		request = request.WithContext(ctx)
-		request.Body = io.NopCloser(bytes.NewReader(body))
+		request.Body, request.Form = io.NopCloser(bytes.NewReader(body)), query
 		next(writer, request, pathParameters)
 	}
 }

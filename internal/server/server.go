@@ -48,6 +48,7 @@ type Server struct {
 	httpServer  *http.Server
 	grpcServer  *grpc.Server
 	stopStreams context.CancelFunc
+	stopOnce    sync.Once
 	serving     sync.WaitGroup
 }
 
@@ -97,11 +98,11 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 }
 
 // Stop refuses new requests and waits for the responses to those in flight. When ctx ends, it closes every connection.
-// Stop the Backend afterwards.
+// Stop the Backend afterwards. It is safe to call Stop more than once.
 func (s *Server) Stop(ctx context.Context) {
 	s.stopStreams()
 	defer context.AfterFunc(ctx, s.grpcServer.Stop)()
-	s.serving.Go(s.grpcServer.GracefulStop)
+	s.stopOnce.Do(func() { s.serving.Go(s.grpcServer.GracefulStop) })
 	if s.httpServer.Shutdown(ctx) != nil {
 		s.httpServer.Close()
 	}

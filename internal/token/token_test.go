@@ -64,7 +64,9 @@ func FuzzParse(f *testing.F) {
 
 func BenchmarkFormat(b *testing.B) {
 	timestamps := []uint64{0, 1 << 60}
+	var text string
 	for b.Loop() {
-		Format(timestamps)
+		text = Format(timestamps)
 	}
+	require.Len(b, text, 20)
 }

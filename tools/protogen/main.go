@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 
 	"github.com/bufbuild/protocompile"
 	_ "google.golang.org/genproto/googleapis/api/annotations" // Registers google/api/annotations.proto.
@@ -126,7 +127,12 @@ func runPlugin(plugin plugin, descriptors []*descriptorpb.FileDescriptorProto) e
 		return fmt.Errorf("generator failed: %s", response.GetError())
 	}
 	for _, file := range response.File {
-		if err := os.WriteFile(filepath.Join(repositoryRoot, file.GetName()), []byte(file.GetContent()), 0o644); err != nil {
+		content := file.GetContent()
+		if filepath.Ext(file.GetName()) == ".json" {
+			// The JSON routes write the enum value Reason.none as "".
+			content = strings.ReplaceAll(content, `"none"`, `""`)
+		}
+		if err := os.WriteFile(filepath.Join(repositoryRoot, file.GetName()), []byte(content), 0o644); err != nil {
 			return err
 		}
 	}
