@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newDevCommand(),
 		newFaultCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

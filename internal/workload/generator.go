@@ -41,6 +41,8 @@ type Operation struct {
 	Owner int
 	// IsRetry marks a duplicate of the earlier payment with the same Sequence. It must be sent with the same ID.
 	IsRetry bool
+	// HasRetry marks a payment that a retry will follow. A runner need not keep the IDs of other payments.
+	HasRetry bool
 }
 
 // Part selects one of Count disjoint subsets of a workload's operations. The zero value selects all operations.
@@ -185,13 +187,14 @@ func (g *Generator) schedulePayment(payment Operation, reads Reads, retries Retr
 		scheduleRead(payment.At)
 		payment.At += reads.Delay
 	}
+	payment.HasRetry = random.drawBool(retries.Share)
 	g.pending.pushOperation(payment)
 	if random.drawBool(reads.AfterShare) {
 		scheduleRead(payment.At + reads.Delay)
 	}
-	if random.drawBool(retries.Share) {
+	if payment.HasRetry {
 		retry := payment
-		retry.IsRetry, retry.Region = true, drawRegion(retries.OtherRegionShare)
+		retry.IsRetry, retry.HasRetry, retry.Region = true, false, drawRegion(retries.OtherRegionShare)
 		retry.At += time.Duration(random.drawFloat() * float64(retries.MaxDelay))
 		g.pending.pushOperation(retry)
 	}

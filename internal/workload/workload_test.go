@@ -149,7 +149,7 @@ func TestCustomTrafficFollowsItsFile(t *testing.T) {
 		case operation.IsRetry:
 			original := payments[operation.Sequence]
 			require.NotEqual(t, original.Region, operation.Region)
-			operation.At, operation.Region, operation.IsRetry = original.At, original.Region, false
+			operation.At, operation.Region, operation.IsRetry, operation.HasRetry = original.At, original.Region, false, true
 			require.Equal(t, original, operation)
 		case class == "spend":
 			require.Equal(t, readTimes[operation.Sequence]+50*time.Millisecond, operation.At)

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/bench"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+// maxRandomSeed keeps a random seed exact in JSON parsers that use floating point.
+const maxRandomSeed = 1 << 53
+
+func newBenchCommand() *cobra.Command {
+	var options bench.Options
+	var endpointsPath, workloadName string
+	var printJSON bool
+	command := &cobra.Command{
+		Use:   "bench --endpoints FILE --workload NAME_OR_FILE",
+		Short: "Run a workload against a cluster and check every answer",
+		Long: "Opens new accounts, runs a workload, checks every answer, and reports latency, throughput and cost.\n" +
+			"The accounts and their payments stay in the ledger, so do not run it on a production cluster.\n" +
+			"The exit status is 1 if a promise was violated. docs/benchmarking.md defines the fields and the file format.",
+		Example: "  escrowdb bench --endpoints data/endpoints.json --workload retail --rate 2000 --json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Spec, err = workload.Load(workloadName); err != nil {
+				return err
+			}
+			if options.Endpoints, err = client.LoadEndpoints(endpointsPath); err != nil {
+				return err
+			}
+			if !command.Flags().Changed("seed") {
+				options.Seed = rand.Uint64N(maxRandomSeed)
+			}
+			options.Progress = command.ErrOrStderr()
+			report, err := bench.Run(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if printJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+			} else {
+				err = report.WriteTable(command.OutOrStdout())
+			}
+			if err == nil && report.ViolationCount > 0 {
+				err = fmt.Errorf("violation_count is %d, the first is %s", report.ViolationCount, report.Violations[0])
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&endpointsPath, "endpoints", "", "endpoints file of the cluster")
+	flags.StringVar(&workloadName, "workload", "", "workload file, or one of "+strings.Join(workload.ListBuiltins(), ", "))
+	flags.IntVar(&options.AccountCount, "accounts", 0, "number of accounts (default: the workload's)")
+	flags.Float64Var(&options.Rate, "rate", 0, "payments per second of an open-loop workload (default: the workload's)")
+	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "length of the load")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the accounts and operations (default: random)")
+	flags.StringVar((*string)(&options.Interface), "interface", string(bench.InterfaceSDK), "sdk (batched), grpc (unary) or json (HTTP)")
+	flags.IntVar(&options.Concurrency, "concurrency", 0, "outstanding operations of a closed-loop workload (default: 40000 for sdk, else 512)")
+	flags.DurationVar(&options.SettleTimeout, "settle-timeout", time.Minute, "limit on each wait for the cluster before and after the load")
+	flags.DurationVar(&options.AuditInterval, "audit-interval", 5*time.Second, "time between audits during the load; 0 disables them")
+	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
+	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
+	flags.BoolVar(&printJSON, "json", false, "print one JSON object instead of a table")
+	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
+	cobra.CheckErr(command.MarkFlagRequired("workload"))
+	return command
+}

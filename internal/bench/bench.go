@@ -1,0 +1,211 @@
+// Package bench runs a workload against a cluster, checks every answer, and reports latency, throughput and cost.
+// docs/benchmarking.md defines the reported fields.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+// Interface names the API through which payments and reads are sent.
+type Interface string
+
+// The interfaces.
+const (
+	InterfaceSDK  Interface = "sdk"  // The Go SDK, over batched streams.
+	InterfaceGRPC Interface = "grpc" // Unary gRPC.
+	InterfaceJSON Interface = "json" // HTTP with JSON.
+)
+
+const (
+	// maxDuration bounds the per-second arrays.
+	maxDuration = 24 * time.Hour
+	// maxPaymentCount keeps the writes and postings of a run within the checker's 32-bit indexes.
+	maxPaymentCount = 1_000_000_000
+	maxConcurrency  = 1_000_000
+	// accountPrefixLength random base-32 digits separate the accounts of runs on one cluster.
+	accountPrefixLength = 5
+
+	defaultBatchedConcurrency = 40_000
+	defaultUnaryConcurrency   = 512
+
+	verifiedBalanceCount     = 1_000_000
+	maxVerifiedHistoryLength = 20_000
+)
+
+// Options configures a run.
+type Options struct {
+	Endpoints *client.Endpoints
+	Spec      *workload.Spec
+	Interface Interface
+	Seed      uint64
+	// AccountCount and Rate override the Spec unless they are 0.
+	AccountCount int
+	Rate         float64
+	Duration     time.Duration
+	// Concurrency is the number of outstanding operations in a closed loop. 0 selects a default for the Interface.
+	Concurrency int
+	// SettleTimeout bounds each wait for the cluster before and after the load.
+	SettleTimeout time.Duration
+	// AuditInterval is the time between audits during the load. 0 disables them.
+	AuditInterval time.Duration
+	// AssumeHealthy states that no fault occurs, which makes every false refusal a violation.
+	AssumeHealthy bool
+	// Exclusive states that the cluster holds only this run's accounts, so that the audit's counts must match exactly.
+	Exclusive bool
+	// Progress receives the progress display. Nil disables it.
+	Progress io.Writer
+}
+
+func (o *Options) validate() error {
+	switch {
+	case !slices.Contains([]Interface{InterfaceSDK, InterfaceGRPC, InterfaceJSON}, o.Interface):
+		return fmt.Errorf("interface is %q, expected sdk, grpc or json", o.Interface)
+	case o.Duration <= 0 || o.Duration > maxDuration:
+		return fmt.Errorf("duration is %v, expected above 0 and at most %v", o.Duration, maxDuration)
+	case o.Concurrency < 0 || o.Concurrency > maxConcurrency:
+		return fmt.Errorf("concurrency is %d, expected 0 to %d", o.Concurrency, maxConcurrency)
+	case o.SettleTimeout <= 0:
+		return fmt.Errorf("settle timeout is %v, expected above 0", o.SettleTimeout)
+	case o.AuditInterval < 0:
+		return fmt.Errorf("audit interval is %v, expected at least 0", o.AuditInterval)
+	case len(o.Endpoints.Regions) > config.MaxRegions:
+		return fmt.Errorf("endpoints lists %d regions, the limit is %d", len(o.Endpoints.Regions), config.MaxRegions)
+	case !o.Spec.ClosedLoop && cmp.Or(o.Rate, o.Spec.Rate)*o.Duration.Seconds() > maxPaymentCount:
+		return fmt.Errorf("rate %v for duration %v exceeds the limit of %d payments",
+			cmp.Or(o.Rate, o.Spec.Rate), o.Duration, maxPaymentCount)
+	}
+	return nil
+}
+
+// run is the state of one call of Run.
+type run struct {
+	Options
+	clock
+	workload *workload.Workload
+	regions  []string
+	checker  *checker.Checker
+	cluster  *sdkCluster
+	progress *progressDisplay
+}
+
+// clock is the one monotonic clock of a run.
+type clock struct{ epoch time.Time }
+
+// Now returns the time since the run began.
+func (c clock) Now() time.Duration { return time.Since(c.epoch) }
+
+// Run opens the accounts, applies the load, verifies the cluster and returns the report. A broken promise is part of
+// the report; an error means that the run could not be completed.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	r := &run{Options: options, clock: clock{time.Now()}, regions: options.Endpoints.ListRegions()}
+	r.progress = newProgressDisplay(options.Progress)
+	defer r.progress.finishPhase()
+	var err error
+	r.workload, err = workload.New(options.Spec, workload.Options{
+		Regions: r.regions, Seed: options.Seed, AccountCount: options.AccountCount, Rate: options.Rate,
+		AccountPrefix: rand.Text()[:accountPrefixLength],
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.checker = r.newChecker()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.cluster, err = dialCluster(ctx, options.Endpoints); err != nil {
+		return nil, err
+	}
+	defer r.cluster.closeConnections()
+	loadSender, concurrency := sender(r.cluster), defaultBatchedConcurrency
+	if options.Interface != InterfaceSDK {
+		unary, err := r.newUnarySender(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer unary.closeConnections()
+		loadSender, concurrency = unary, defaultUnaryConcurrency
+	}
+	r.Concurrency = cmp.Or(r.Concurrency, concurrency)
+
+	if err := r.openAccounts(ctx); err != nil {
+		return nil, err
+	}
+	return r.measureAndVerify(ctx, loadSender)
+}
+
+func (r *run) newChecker() *checker.Checker {
+	return checker.New(checker.Options{
+		Regions: r.regions, Exclusive: r.Exclusive,
+		GetAccountID: func(index checker.AccountIndex) string { return r.workload.GetAccountID(int(index)) },
+	})
+}
+
+func (r *run) measureAndVerify(ctx context.Context, loadSender sender) (*Report, error) {
+	r.progress.startPhase("running "+r.Spec.Name, int64(r.Duration))
+	dispatch := r.newDispatcher(loadSender)
+	statuses := newStatusMonitor(r.cluster.clients, r.clock)
+	statuses.pollAllNodes(ctx)
+	snapshotAccounts, err := r.chooseSnapshotAccounts()
+	if err != nil {
+		return nil, err
+	}
+	r.checker.DeclareAccountSet(snapshotAccounts)
+
+	backgroundCtx, stopBackground := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer stopBackground()
+	start := r.Now() + generatorLeadTime
+	dispatch.metrics = newLoadMetrics(start, r.Duration)
+	statuses.startPolling(backgroundCtx, &background, start)
+	r.startProbes(backgroundCtx, &background, dispatch, snapshotAccounts)
+	if err := r.applyLoad(ctx, dispatch); err != nil {
+		return nil, err
+	}
+
+	r.progress.startPhase("resolving unknown outcomes", unknownTotal)
+	if err := dispatch.drainRequests(ctx); err != nil {
+		return nil, err
+	}
+	drainedAt := r.Now()
+	var counters map[string]uint64
+	var finalPoll sync.WaitGroup // The poll of a paused node must not add to convergence_seconds.
+	finalPoll.Go(func() { counters = statuses.pollAllNodes(ctx) })
+
+	r.progress.startPhase("verifying", unknownTotal)
+	convergedAt, converged := r.checker.Verify(&verificationCluster{ctx: ctx, run: r}, checker.VerifyOptions{
+		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
+	})
+	finalPoll.Wait()
+	stopBackground()
+	background.Wait()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if r.AssumeHealthy {
+		r.checker.RecordHealthyPeriod(0, r.Now())
+	}
+
+	r.progress.startPhase("checking the record", unknownTotal)
+	report := r.buildReport(dispatch.metrics, r.checker.Check())
+	report.addCosts(counters, statuses.countersBySecond)
+	report.CatchUpSeconds = statuses.getCatchUpSeconds()
+	if converged {
+		report.ConvergenceSeconds = new(max(convergedAt-max(drainedAt, statuses.getLastHeal(convergedAt)), 0).Seconds())
+	}
+	return report, nil
+}

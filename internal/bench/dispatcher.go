@@ -1,0 +1,269 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+const (
+	// attemptTimeout is the API's default request timeout.
+	attemptTimeout = 2 * time.Second
+	// responseGrace is the time past attemptTimeout for which a client waits for the server's own timeout error.
+	responseGrace = 500 * time.Millisecond
+	// retryDelay is the minimum time between an unknown outcome and the next attempt.
+	retryDelay = 20 * time.Millisecond
+	// maxRetriesPerSecond keeps retries from multiplying the load during an outage.
+	maxRetriesPerSecond = 50_000
+	// maxRetryQueueLength bounds memory. Further writes without an outcome are left to the final verification.
+	maxRetryQueueLength = 500_000
+	// tokenSlotCount is the size of the direct-mapped cache of each customer's last confirmed write.
+	tokenSlotCount = 1 << 18
+	// maxIdleTime is the longest that the dispatcher blocks.
+	maxIdleTime = 10 * time.Millisecond
+)
+
+// sender sends operations through one Interface.
+type sender interface {
+	// sendOperations calls done exactly once per operation, on any goroutine, within about attemptTimeout plus
+	// responseGrace.
+	sendOperations(region int, operations []*pb.Operation, consistencyToken string, done func(index int, result *pb.Result))
+}
+
+// request is an opening, a payment, a duplicate or a read. The write's Kind is unspecified for a read.
+type request struct {
+	schedule  workload.Operation
+	write     checker.Write
+	operation *pb.Operation
+
+	writeIndex checker.WriteIndex
+	record     recordIndex
+	attempt    checker.Attempt
+	result     *pb.Result
+}
+
+func (r *request) isOpening() bool { return r.write.Kind == pb.PaymentKind_opening }
+
+// lastWrite is a customer's last confirmed write.
+type lastWrite struct {
+	consistencyToken string
+	account          checker.AccountIndex
+	writeIndex       checker.WriteIndex
+	region           int
+}
+
+// dispatcher sends requests, retries unknown outcomes with the same ID, and records every answer.
+//
+// One goroutine owns it, together with the checker and the metrics, so that none of them needs a lock. Other
+// goroutines only append to its inbox. An answer is timestamped before that, so the inbox adds no latency.
+type dispatcher struct {
+	*run
+	sender sender
+	// metrics is nil while accounts are being opened.
+	metrics *loadMetrics
+
+	inboxMutex sync.Mutex
+	answers    []*request
+	tasks      []func()
+	inboxReady chan struct{}
+	// spareAnswers is the second buffer of answers.
+	spareAnswers []*request
+	timer        *time.Timer
+
+	// unsent holds, by region, the attempts that the next call of processEvents sends together.
+	unsent        [][]*request
+	inFlightCount int
+	retryQueue    []*request
+	nextRetryAt   time.Duration
+	lastFinalAt   time.Duration
+	// originals holds, by sequence number, the payments whose duplicate has not been sent yet.
+	originals  map[uint64]*request
+	lastWrites []lastWrite
+	// failedOpening is the last result of an opening that was not confirmed, and openedCount counts the others.
+	failedOpening *pb.Result
+	openedCount   int
+}
+
+func (r *run) newDispatcher(sender sender) *dispatcher {
+	return &dispatcher{
+		run: r, sender: sender, inboxReady: make(chan struct{}, 1), timer: time.NewTimer(maxIdleTime),
+		unsent:    make([][]*request, len(r.regions)),
+		originals: map[uint64]*request{}, lastWrites: make([]lastWrite, tokenSlotCount), lastFinalAt: r.Now(),
+	}
+}
+
+func (d *dispatcher) getOutstandingCount() int { return d.inFlightCount + len(d.retryQueue) }
+
+// startRequest records a request and sends its first attempt.
+func (d *dispatcher) startRequest(item *request) {
+	now, consistencyToken := d.Now(), ""
+	item.attempt.Region = item.schedule.Region
+	switch {
+	case item.isOpening():
+		item.writeIndex = d.checker.RecordWrite(item.write, now)
+	case item.schedule.Kind == workload.Read:
+		last := &d.lastWrites[item.write.Account%tokenSlotCount]
+		if last.account == item.write.Account && last.region != item.schedule.Region {
+			consistencyToken, item.attempt.Token = last.consistencyToken, last.writeIndex
+		}
+	case item.schedule.IsRetry:
+		original := d.originals[item.schedule.Sequence]
+		delete(d.originals, item.schedule.Sequence)
+		item.write, item.writeIndex, item.record = original.write, original.writeIndex, original.record
+		item.schedule.At, item.operation = original.schedule.At, d.checker.BuildOperation(original.write)
+	default:
+		item.writeIndex = d.checker.RecordWrite(item.write, now)
+		item.record = d.metrics.addPayment(item.schedule, item.writeIndex, now)
+		if item.schedule.HasRetry {
+			d.originals[item.schedule.Sequence] = item
+		}
+	}
+	d.sendAttempt(item, consistencyToken, now)
+}
+
+func (d *dispatcher) sendAttempt(item *request, consistencyToken string, now time.Duration) {
+	d.inFlightCount++
+	item.attempt.SentAt = now
+	if region := item.attempt.Region; consistencyToken == "" {
+		d.unsent[region] = append(d.unsent[region], item)
+	} else {
+		d.sendBatch(region, []*request{item}, consistencyToken)
+	}
+}
+
+func (d *dispatcher) flushAttempts() {
+	for region, items := range d.unsent {
+		if len(items) > 0 {
+			d.sendBatch(region, slices.Clone(items), "")
+			d.unsent[region] = items[:0]
+		}
+	}
+}
+
+func (d *dispatcher) sendBatch(region int, items []*request, consistencyToken string) {
+	operations := make([]*pb.Operation, len(items))
+	for index, item := range items {
+		operations[index] = item.operation
+	}
+	d.sender.sendOperations(region, operations, consistencyToken, func(index int, result *pb.Result) {
+		item := items[index]
+		item.result, item.attempt.AnsweredAt = result, d.Now()
+		d.inboxMutex.Lock()
+		d.answers = append(d.answers, item)
+		isFirst := len(d.answers) == 1
+		d.inboxMutex.Unlock()
+		if isFirst {
+			d.signalInbox()
+		}
+	})
+}
+
+// postTask makes the dispatcher's goroutine call task. It is safe for concurrent use.
+func (d *dispatcher) postTask(task func()) {
+	d.inboxMutex.Lock()
+	d.tasks = append(d.tasks, task)
+	d.inboxMutex.Unlock()
+	d.signalInbox()
+}
+
+func (d *dispatcher) signalInbox() {
+	select {
+	case d.inboxReady <- struct{}{}:
+	default:
+	}
+}
+
+// processEvents sends the started requests, waits up to timeout for the inbox, empties it, and sends the retries that are due.
+func (d *dispatcher) processEvents(ctx context.Context, timeout time.Duration) error {
+	d.flushAttempts()
+	if timeout > 0 {
+		d.timer.Reset(min(timeout, maxIdleTime))
+		select {
+		case <-d.inboxReady:
+		case <-d.timer.C:
+		}
+	}
+	d.inboxMutex.Lock()
+	answers, tasks := d.answers, d.tasks
+	d.answers, d.tasks = d.spareAnswers[:0], nil
+	d.inboxMutex.Unlock()
+	for _, item := range answers {
+		d.handleAnswer(item)
+	}
+	clear(answers)
+	d.spareAnswers = answers
+	for _, task := range tasks {
+		task()
+	}
+	d.sendDueRetries()
+	d.flushAttempts()
+	return ctx.Err()
+}
+
+func (d *dispatcher) sendDueRetries() {
+	now := d.Now()
+	d.nextRetryAt = max(d.nextRetryAt, now-maxIdleTime)
+	for len(d.retryQueue) > 0 && max(d.nextRetryAt, d.retryQueue[0].attempt.AnsweredAt+retryDelay) <= now {
+		item := d.retryQueue[0]
+		d.retryQueue[0], d.retryQueue = nil, d.retryQueue[1:]
+		d.nextRetryAt += time.Second / maxRetriesPerSecond
+		d.sendAttempt(item, "", now)
+	}
+}
+
+func (d *dispatcher) handleAnswer(item *request) {
+	d.inFlightCount--
+	outcome := checker.ParseResult(item.result)
+	if item.schedule.Kind == workload.Read {
+		state := item.result.GetAccount()
+		if state != nil {
+			d.checker.RecordRead(item.write.Account, item.attempt, state)
+		} else {
+			d.checker.RecordReadError(item.write.Account, item.attempt, outcome)
+		}
+		d.metrics.addRead(item.schedule.At, item.attempt.AnsweredAt, state != nil)
+		return
+	}
+
+	d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome)
+	if outcome != checker.Unknown {
+		d.lastFinalAt = item.attempt.AnsweredAt
+	} else if !item.schedule.IsRetry && (len(d.retryQueue) < maxRetryQueueLength || item.isOpening()) {
+		d.retryQueue = append(d.retryQueue, item)
+	}
+	switch {
+	case item.isOpening() && outcome == checker.Confirmed:
+		d.openedCount++
+	case item.isOpening():
+		d.failedOpening = item.result
+	default:
+		d.metrics.addAnswer(item, outcome)
+		if outcome == checker.Confirmed {
+			d.lastWrites[item.write.Account%tokenSlotCount] = lastWrite{
+				item.result.GetWrite().GetConsistencyToken(), item.write.Account, item.writeIndex, item.attempt.Region,
+			}
+		}
+	}
+}
+
+// isStalled reports whether no write has been decided for SettleTimeout.
+func (d *dispatcher) isStalled() bool { return d.Now()-d.lastFinalAt > d.SettleTimeout }
+
+// drainRequests retries until no request is outstanding or the cluster is stalled, and waits for every attempt.
+func (d *dispatcher) drainRequests(ctx context.Context) error {
+	d.lastFinalAt = d.Now()
+	for d.getOutstandingCount() > 0 {
+		if err := d.processEvents(ctx, maxIdleTime); err != nil {
+			return err
+		}
+		if d.isStalled() {
+			d.retryQueue = nil
+		}
+	}
+	return nil
+}

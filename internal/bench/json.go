@@ -1,0 +1,122 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+)
+
+const (
+	// maxConnectionsPerNode keeps a paused node from using up the file descriptors.
+	maxConnectionsPerNode = 1024
+	maxResponseSize       = 1 << 20
+)
+
+// httpErrorCodes converts the API's error statuses. Any other is not a valid answer.
+var httpErrorCodes = map[int]codes.Code{
+	http.StatusNotFound: codes.NotFound, http.StatusConflict: codes.AlreadyExists, http.StatusTooManyRequests: codes.ResourceExhausted,
+	http.StatusServiceUnavailable: codes.Unavailable, http.StatusGatewayTimeout: codes.DeadlineExceeded,
+}
+
+type jsonConnection struct {
+	transport                *http.Transport
+	accountsURL, bearerToken string
+}
+
+type paymentBody struct {
+	ID     string `json:"id"`
+	To     string `json:"to,omitempty"`
+	Amount int64  `json:"amount,string"`
+}
+
+func dialJSON(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Config) (unaryConnection, error) {
+	if parsed, err := url.Parse(node.HTTP); err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, fmt.Errorf("http is %q, expected an http or https URL", node.HTTP)
+	}
+	return &jsonConnection{
+		transport: &http.Transport{
+			TLSClientConfig: tlsConfig, MaxConnsPerHost: maxConnectionsPerNode, MaxIdleConnsPerHost: maxConnectionsPerNode,
+		},
+		accountsURL: strings.TrimSuffix(node.HTTP, "/") + "/v1/accounts/", bearerToken: bearerToken,
+	}, nil
+}
+
+func (c *jsonConnection) closeConnection() { c.transport.CloseIdleConnections() }
+
+func (c *jsonConnection) buildRequest(ctx context.Context, operation *pb.Operation) (*http.Request, error) {
+	var path string
+	var body paymentBody
+	switch request := operation.GetRequest().(type) {
+	case *pb.Operation_Transfer:
+		transfer := request.Transfer
+		path, body = transfer.GetAccountId()+"/transfers", paymentBody{transfer.GetId(), transfer.GetTo(), transfer.GetAmount()}
+	case *pb.Operation_Deposit:
+		path, body = request.Deposit.GetAccountId()+"/deposits", paymentBody{request.Deposit.GetId(), "", request.Deposit.GetAmount()}
+	case *pb.Operation_Withdraw:
+		path, body = request.Withdraw.GetAccountId()+"/withdrawals", paymentBody{request.Withdraw.GetId(), "", request.Withdraw.GetAmount()}
+	default:
+		return http.NewRequestWithContext(ctx, http.MethodGet, c.accountsURL+operation.GetGetAccount().GetId(), nil)
+	}
+	content, err := json.Marshal(body)
+	if err != nil {
+		return nil, err
+	}
+	return http.NewRequestWithContext(ctx, http.MethodPost, c.accountsURL+path, bytes.NewReader(content))
+}
+
+func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Operation, consistencyToken string) *pb.Result {
+	request, err := c.buildRequest(ctx, operation)
+	if err != nil {
+		return newErrorResult(codes.InvalidArgument, err)
+	}
+	request.Header.Set("Authorization", "Bearer "+c.bearerToken)
+	request.Header.Set("Content-Type", "application/json")
+	if consistencyToken != "" {
+		request.Header.Set("Consistency-Token", consistencyToken)
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return newErrorResult(codes.Unavailable, err)
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	if err != nil {
+		return newErrorResult(codes.Unavailable, err)
+	}
+	return parseJSONResponse(response.StatusCode, content, request.Method == http.MethodGet)
+}
+
+func parseJSONResponse(statusCode int, content []byte, isRead bool) *pb.Result {
+	if statusCode != http.StatusOK && statusCode != http.StatusPaymentRequired {
+		code, found := httpErrorCodes[statusCode]
+		if !found {
+			code = codes.Internal
+		}
+		return newErrorResult(code, fmt.Errorf("HTTP %d: %s", statusCode, content))
+	}
+	result, decoder := &pb.Result{}, protojson.UnmarshalOptions{DiscardUnknown: true}
+	var err error
+	if isRead {
+		result.Response = &pb.Result_Account{Account: &pb.Account{}}
+		err = decoder.Unmarshal(content, result.GetAccount())
+	} else {
+		result.Response = &pb.Result_Write{Write: &pb.WriteResponse{}}
+		err = decoder.Unmarshal(content, result.GetWrite())
+	}
+	if err != nil {
+		return newErrorResult(codes.Internal, err)
+	}
+	return result
+}

@@ -1,0 +1,225 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+const (
+	// Requests are built ahead of their time on a second goroutine, in batches.
+	requestBatchSize  = 512
+	requestBatchCount = 16
+	// generatorLeadTime is the time for building the first batches.
+	generatorLeadTime = 20 * time.Millisecond
+)
+
+var paymentKinds = map[workload.Kind]pb.PaymentKind{
+	workload.Transfer: pb.PaymentKind_transfer, workload.Deposit: pb.PaymentKind_deposit, workload.Withdrawal: pb.PaymentKind_withdrawal,
+}
+
+// requestPipeline yields the requests that a goroutine builds ahead.
+type requestPipeline struct {
+	batches chan []*request
+	batch   []*request
+}
+
+// startPipeline calls build on a new goroutine until it returns nil or ctx ends.
+func startPipeline(ctx context.Context, build func() *request) *requestPipeline {
+	pipeline := &requestPipeline{batches: make(chan []*request, requestBatchCount)}
+	go func() {
+		defer close(pipeline.batches)
+		for {
+			batch := make([]*request, 0, requestBatchSize)
+			for len(batch) < requestBatchSize {
+				item := build()
+				if item == nil {
+					break
+				}
+				batch = append(batch, item)
+			}
+			select {
+			case pipeline.batches <- batch:
+			case <-ctx.Done():
+				return
+			}
+			if len(batch) < requestBatchSize {
+				return
+			}
+		}
+	}()
+	return pipeline
+}
+
+// peekRequest returns the next request, or nil after the last.
+func (p *requestPipeline) peekRequest() *request {
+	if len(p.batch) == 0 {
+		if p.batch = <-p.batches; len(p.batch) == 0 {
+			return nil
+		}
+	}
+	return p.batch[0]
+}
+
+func (p *requestPipeline) popRequest() *request {
+	item := p.batch[0]
+	p.batch = p.batch[1:]
+	return item
+}
+
+// openAccounts opens every account in its home region and waits until every region has them all.
+func (r *run) openAccounts(ctx context.Context) error {
+	accountCount := r.workload.GetOptions().AccountCount
+	r.progress.startPhase("connecting", unknownTotal)
+	existingCount, err := r.waitForAccountCount(ctx, 0)
+	if err != nil {
+		return err
+	}
+	if r.Exclusive && existingCount > 0 {
+		return fmt.Errorf("exclusive is set, but the cluster already has %d accounts", existingCount)
+	}
+
+	r.progress.startPhase("opening accounts", int64(accountCount))
+	builder, nextIndex := r.newChecker(), 0
+	pipeline := startPipeline(ctx, func() *request {
+		if nextIndex == accountCount {
+			return nil
+		}
+		account := r.workload.GetAccount(nextIndex)
+		write := checker.Write{
+			Kind: pb.PaymentKind_opening, ID: account.ID, Account: checker.AccountIndex(nextIndex),
+			Amount: account.OpeningBalance, Currency: r.Spec.Currency,
+		}
+		nextIndex++
+		return &request{schedule: workload.Operation{Region: account.Home}, write: write, operation: builder.BuildOperation(write)}
+	})
+	dispatch := r.newDispatcher(r.cluster)
+	for dispatch.openedCount < accountCount {
+		for dispatch.getOutstandingCount() < defaultBatchedConcurrency && pipeline.peekRequest() != nil {
+			dispatch.startRequest(pipeline.popRequest())
+		}
+		if err := dispatch.processEvents(ctx, maxIdleTime); err != nil {
+			return err
+		}
+		if checker.ParseResult(dispatch.failedOpening) != checker.Unknown || dispatch.isStalled() {
+			return fmt.Errorf("opened %d of %d accounts, last failure: %v", dispatch.openedCount, accountCount, dispatch.failedOpening)
+		}
+		r.progress.updatePhase(int64(dispatch.openedCount), nil)
+	}
+
+	r.progress.startPhase("waiting for replication", unknownTotal)
+	_, err = r.waitForAccountCount(ctx, existingCount+uint64(accountCount))
+	return err
+}
+
+// waitForAccountCount waits until every region's audit has at least minimum accounts, and returns the highest count.
+func (r *run) waitForAccountCount(ctx context.Context, minimum uint64) (highest uint64, err error) {
+	const pollInterval = 100 * time.Millisecond
+	for region, name := range r.regions {
+		var lastCount uint64
+		for deadline := r.Now() + r.SettleTimeout; ; {
+			audit, err := r.cluster.getAudit(ctx, region, r.SettleTimeout)
+			if err == nil && audit.GetAccountCount() >= minimum {
+				highest = max(highest, audit.GetAccountCount())
+				break
+			}
+			if audit.GetAccountCount() > lastCount {
+				lastCount, deadline = audit.GetAccountCount(), r.Now()+r.SettleTimeout
+			}
+			if err != nil && (parseError(err) != checker.Unknown || r.Now() > deadline) {
+				return 0, fmt.Errorf("audit in region %s: %w", name, err)
+			}
+			if r.Now() > deadline {
+				return 0, fmt.Errorf("region %s still has %d accounts after %v, expected %d", name, lastCount, r.SettleTimeout, minimum)
+			}
+			if !sleepFor(ctx, pollInterval) {
+				return 0, ctx.Err()
+			}
+		}
+	}
+	return highest, nil
+}
+
+// applyLoad sends the workload's operations until the run's duration has passed.
+func (r *run) applyLoad(ctx context.Context, dispatch *dispatcher) error {
+	generator, err := r.workload.NewGenerator(workload.Part{})
+	if err != nil {
+		return err
+	}
+	pipelineCtx, stopPipeline := context.WithCancel(ctx)
+	defer stopPipeline()
+	metrics, builder := dispatch.metrics, r.newChecker()
+	pipeline := startPipeline(pipelineCtx, func() *request {
+		operation := generator.GenerateOperation()
+		if !r.Spec.ClosedLoop && operation.At >= r.Duration {
+			return nil
+		}
+		return r.buildRequest(builder, operation, metrics.start)
+	})
+
+	for {
+		elapsed, timeout := r.Now()-metrics.start, time.Duration(0)
+		if elapsed >= r.Duration && (r.Spec.ClosedLoop || pipeline.peekRequest() == nil) {
+			return nil
+		}
+		// At most one batch is sent between two calls of processEvents.
+		for range requestBatchSize {
+			next := pipeline.peekRequest()
+			switch {
+			case next == nil:
+				timeout = r.Duration - elapsed
+			case !r.Spec.ClosedLoop:
+				timeout = next.schedule.At - elapsed
+			case dispatch.getOutstandingCount() >= r.Concurrency || metrics.paymentCount >= maxPaymentCount:
+				timeout = maxIdleTime
+			default:
+				next.schedule.At, timeout = max(elapsed, 0), -elapsed
+			}
+			if next == nil || timeout > 0 {
+				break
+			}
+			dispatch.startRequest(pipeline.popRequest())
+		}
+		if err := dispatch.processEvents(ctx, timeout); err != nil {
+			return err
+		}
+		r.progress.updatePhase(int64(elapsed), func() string { return metrics.formatProgress(elapsed, dispatch.getOutstandingCount()) })
+	}
+}
+
+// buildRequest converts an operation. builder is a Checker of the calling goroutine.
+func (r *run) buildRequest(builder *checker.Checker, operation workload.Operation, start time.Duration) *request {
+	item := &request{schedule: operation, write: checker.Write{Account: checker.AccountIndex(operation.Account)}}
+	switch {
+	case operation.Kind == workload.Read:
+		read := &pb.GetAccountRequest{Id: r.workload.GetAccountID(operation.Account)}
+		item.operation = &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: read}}
+	case !operation.IsRetry:
+		// The ID's time is that of sending, as with an ID that the SDK mints.
+		sendTime := r.epoch.Add(start + operation.At)
+		if r.Spec.ClosedLoop {
+			sendTime = time.Now()
+		}
+		item.write.ID = ids.MintOrdered(r.regions[operation.Owner], sendTime, rand.Uint64)
+		item.write.Kind, item.write.Amount = paymentKinds[operation.Kind], operation.Amount
+		item.write.Payee = checker.AccountIndex(operation.Payee)
+		item.operation = builder.BuildOperation(item.write)
+	}
+	return item
+}
+
+// sleepFor reports whether duration passed before ctx ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,144 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
+
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+// onTimeLimit is the latency up to which a confirmation counts toward on_time_share.
+const onTimeLimit = 30 * time.Millisecond
+
+// paymentRecord is what the report needs beyond the checker's record. It takes 8 bytes.
+type paymentRecord struct {
+	// latencyMicroseconds runs from the scheduled start to the first final answer, or to the first attempt until then.
+	latencyMicroseconds uint32
+	class               uint16
+	flags               uint8
+}
+
+const (
+	flagAnswered uint8 = 1 << iota
+	flagLocal
+	flagConfirmedDuringLoad
+)
+
+// recordIndex locates a paymentRecord.
+type recordIndex struct{ second, offset int32 }
+
+// secondMetrics holds the payments that were scheduled in one second, and counts the confirmations that arrived in it.
+type secondMetrics struct {
+	payments       []paymentRecord
+	confirmedCount int
+}
+
+// loadMetrics collects the measurements of the load. Payments are summarised after the run, because only the checker's
+// final pass tells justified refusals from false ones.
+type loadMetrics struct {
+	start, duration time.Duration
+	seconds         []secondMetrics
+	// The payments have consecutive write indexes from firstWrite, in the order of seconds.
+	firstWrite                               checker.WriteIndex
+	paymentCount                             int
+	answeredCount, onTimeCount, refusedCount int
+	unknownAttemptCount, readErrorCount      int
+	generatorLag, readLatency                latencyHistogram
+}
+
+func newLoadMetrics(start, duration time.Duration) *loadMetrics {
+	return &loadMetrics{
+		start: start, duration: duration, seconds: make([]secondMetrics, (duration+time.Second-1)/time.Second),
+		generatorLag: newLatencyHistogram(), readLatency: newLatencyHistogram(),
+	}
+}
+
+func (m *loadMetrics) addPayment(operation workload.Operation, index checker.WriteIndex, sentAt time.Duration) recordIndex {
+	if m.paymentCount == 0 {
+		m.firstWrite = index
+	}
+	m.paymentCount++
+	lag := sentAt - m.start - operation.At
+	m.generatorLag.recordLatency(lag)
+	second := operation.At / time.Second
+	payments := &m.seconds[second].payments
+	*payments = append(*payments, paymentRecord{latencyMicroseconds: toMicroseconds(lag), class: uint16(operation.Class)})
+	return recordIndex{int32(second), int32(len(*payments) - 1)}
+}
+
+func (m *loadMetrics) addAnswer(item *request, outcome checker.Outcome) {
+	record := &m.seconds[item.record.second].payments[item.record.offset]
+	if outcome == checker.Unknown {
+		m.unknownAttemptCount++
+	}
+	if !outcome.IsFinal() || record.flags&flagAnswered != 0 {
+		return
+	}
+	m.answeredCount++
+	elapsed := item.attempt.AnsweredAt - m.start
+	record.latencyMicroseconds, record.flags = toMicroseconds(elapsed-item.schedule.At), flagAnswered
+	if !item.result.GetWrite().GetCrossRegion() {
+		record.flags |= flagLocal
+	}
+	if outcome != checker.Confirmed {
+		m.refusedCount++
+		return
+	}
+	if elapsed-item.schedule.At <= onTimeLimit {
+		m.onTimeCount++
+	}
+	if elapsed < m.duration {
+		record.flags |= flagConfirmedDuringLoad
+		m.seconds[elapsed/time.Second].confirmedCount++
+	}
+}
+
+func (m *loadMetrics) addRead(scheduledAt, answeredAt time.Duration, succeeded bool) {
+	if succeeded {
+		m.readLatency.recordLatency(answeredAt - m.start - scheduledAt)
+	} else {
+		m.readErrorCount++
+	}
+}
+
+// formatProgress describes the last complete second and the totals so far.
+func (m *loadMetrics) formatProgress(elapsed time.Duration, outstandingCount int) string {
+	confirmedCount := 0
+	if second := min(int(elapsed/time.Second), len(m.seconds)); second > 0 {
+		confirmedCount = m.seconds[second-1].confirmedCount
+	}
+	return fmt.Sprintf("%d confirmed/s, %.2f%% on time, %d refused, %d outstanding", confirmedCount,
+		100*divide(float64(m.onTimeCount), float64(m.answeredCount-m.refusedCount)), m.refusedCount, outstandingCount)
+}
+
+// toMicroseconds saturates at 71 minutes.
+func toMicroseconds(duration time.Duration) uint32 {
+	return uint32(min(max(duration.Microseconds(), 0), math.MaxUint32))
+}
+
+// divide returns 0 for a denominator of 0, because JSON has no NaN.
+func divide(numerator, denominator float64) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return numerator / denominator
+}
+
+// latencyHistogram is an HDR histogram of microseconds, with three significant digits.
+type latencyHistogram struct{ *hdrhistogram.Histogram }
+
+func newLatencyHistogram() latencyHistogram {
+	return latencyHistogram{hdrhistogram.New(1, math.MaxUint32, 3)}
+}
+
+func (h latencyHistogram) recordLatency(latency time.Duration) {
+	_ = h.RecordValue(int64(toMicroseconds(latency))) // Every uint32 is in range.
+}
+
+func (h latencyHistogram) getMilliseconds(percentile float64) float64 {
+	return float64(h.ValueAtPercentile(percentile)) / 1000
+}

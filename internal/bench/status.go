@@ -1,0 +1,174 @@
+package bench
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+)
+
+const (
+	statusInterval = 250 * time.Millisecond
+	statusTimeout  = time.Second
+	cpuCounter     = "cpu_microseconds"
+	// caughtUpLagSeconds is the replication lag of a region that has caught up. An idle region cuts once a second.
+	caughtUpLagSeconds = 2
+)
+
+// statusMonitor polls every node for its counters and the state of its links.
+type statusMonitor struct {
+	clock
+	regions []*monitoredRegion
+
+	mutex sync.Mutex
+	nodes map[nodeKey]*monitoredNode
+	// counters and countersBySecond hold increases since each node's first answer, summed over the nodes.
+	counters         map[string]uint64
+	countersBySecond map[int]map[string]uint64
+	// heals holds the times at which a node stopped reporting an unreachable region, in ascending order.
+	heals []time.Duration
+	// caughtUpAt is the first time after the last heal at which no node lagged, or 0.
+	caughtUpAt time.Duration
+}
+
+type monitoredRegion struct {
+	client *client.Client
+	// pollMutex orders a node's samples, since a sample out of order would look like a restart.
+	pollMutex sync.Mutex
+}
+
+// monitoredNode is a node's last sample.
+type monitoredNode struct {
+	counters                 map[string]uint64
+	isPartitioned, isLagging bool
+}
+
+// nodeKey holds the indexes of a region and of one of its nodes.
+type nodeKey struct{ region, node int }
+
+func newStatusMonitor(clients []*client.Client, clock clock) *statusMonitor {
+	monitor := &statusMonitor{
+		clock: clock, nodes: map[nodeKey]*monitoredNode{}, counters: map[string]uint64{}, countersBySecond: map[int]map[string]uint64{},
+	}
+	for _, regionClient := range clients {
+		monitor.regions = append(monitor.regions, &monitoredRegion{client: regionClient})
+	}
+	return monitor
+}
+
+// noSecond attributes a sample to no second of the load.
+const noSecond = -1
+
+// pollAllNodes polls each node once and returns the counters' increases so far.
+func (m *statusMonitor) pollAllNodes(ctx context.Context) map[string]uint64 {
+	var polls sync.WaitGroup
+	for region := range m.regions {
+		polls.Go(func() { m.pollRegion(ctx, region, noSecond) })
+	}
+	polls.Wait()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return maps.Clone(m.counters)
+}
+
+// startPolling polls each node at multiples of statusInterval after start, until ctx ends.
+func (m *statusMonitor) startPolling(ctx context.Context, group *sync.WaitGroup, start time.Duration) {
+	for region := range m.regions {
+		group.Go(func() {
+			for {
+				intervalStart := max(m.Now()-start, 0).Truncate(statusInterval)
+				if !sleepFor(ctx, start+intervalStart+statusInterval-m.Now()) {
+					return
+				}
+				m.pollRegion(ctx, region, int(intervalStart/time.Second))
+			}
+		})
+	}
+}
+
+func (m *statusMonitor) pollRegion(ctx context.Context, index, second int) {
+	region := m.regions[index]
+	region.pollMutex.Lock()
+	defer region.pollMutex.Unlock()
+	pollCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	reports := region.client.GetStatus(pollCtx)
+	if ctx.Err() != nil {
+		return
+	}
+	for nodeIndex, report := range reports {
+		m.addSample(nodeKey{index, nodeIndex}, report.Status, second, m.Now())
+	}
+}
+
+// addSample takes a nil status for a node that did not answer.
+func (m *statusMonitor) addSample(key nodeKey, status *pb.NodeStatus, second int, now time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.nodes[key] == nil {
+		m.nodes[key] = &monitoredNode{}
+	}
+	node := m.nodes[key]
+	if status != nil {
+		m.addCounters(node, status.GetCounters(), second)
+	}
+	wasPartitioned := node.isPartitioned
+	node.isPartitioned, node.isLagging = false, false
+	for _, peer := range status.GetPeers() {
+		node.isPartitioned = node.isPartitioned || peer.GetLink() == "unreachable"
+		node.isLagging = node.isLagging || peer.GetLagSeconds() > caughtUpLagSeconds
+	}
+	// A node that is down or leads no shard reports no peers, which is not a heal.
+	if wasPartitioned && !node.isPartitioned && len(status.GetPeers()) > 0 {
+		m.heals, m.caughtUpAt = append(m.heals, now), 0
+	}
+	if len(m.heals) == 0 || m.caughtUpAt != 0 {
+		return
+	}
+	for _, other := range m.nodes {
+		if other.isPartitioned || other.isLagging {
+			return
+		}
+	}
+	m.caughtUpAt = now
+}
+
+// addCounters treats a decrease of the CPU counter as a restart, after which every counter began at 0.
+func (m *statusMonitor) addCounters(node *monitoredNode, counters map[string]uint64, second int) {
+	previous := node.counters
+	if node.counters = counters; previous == nil {
+		return
+	}
+	if counters[cpuCounter] < previous[cpuCounter] {
+		previous = nil
+	}
+	if m.countersBySecond[second] == nil {
+		m.countersBySecond[second] = map[string]uint64{}
+	}
+	for name, value := range counters {
+		increase := value - min(previous[name], value)
+		m.counters[name] += increase
+		m.countersBySecond[second][name] += increase
+	}
+}
+
+// getLastHeal returns the last heal that was observed up to the given time, or 0. Polling must have stopped.
+func (m *statusMonitor) getLastHeal(until time.Duration) (last time.Duration) {
+	for _, heal := range m.heals {
+		if heal <= until {
+			last = heal
+		}
+	}
+	return last
+}
+
+// getCatchUpSeconds returns the time from the last heal until no node lagged, or nil. Polling must have stopped.
+func (m *statusMonitor) getCatchUpSeconds() *float64 {
+	if m.caughtUpAt == 0 {
+		return nil
+	}
+	return new((m.caughtUpAt - m.getLastHeal(m.caughtUpAt)).Seconds())
+}
