@@ -19,6 +19,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newInitCommand(),
+		newVersionCommand(),
 		newAccountCommand(),
 		newDepositCommand(),
 		newWithdrawCommand(),

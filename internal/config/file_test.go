@@ -57,6 +57,7 @@ func TestLoadNamesTheInvalidField(t *testing.T) {
 		{`"127.0.0.1:4"`, `"127.0.0.1"`, "expected host:port"},
 		{`"127.0.0.1:4"`, `"0.0.0.0:4"`, "other hosts can dial"},
 		{`"127.0.0.1:4"`, `"127.0.0.1:65536"`, "expected a port"},
+		{`"127.0.0.1:2"`, `"db.example:2"`, "both or neither on loopback"},
 		{`"write"`, `"root"`, `scope is "root"`},
 		{cluster.Tokens[0].SHA256, "abc", "sha256 must be"},
 	} {

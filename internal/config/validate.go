@@ -98,6 +98,11 @@ func (c *Cluster) validateNode(node *Node, addressOwners map[string]string) erro
 		}
 		addressOwners[key] = node.Name
 	}
+	// Clients choose TLS by address, and a node has one TLS setting for both listeners.
+	if IsLoopback(node.HTTPAddress) != IsLoopback(node.GRPCAddress) {
+		return fmt.Errorf("http_address is %q and grpc_address is %q, expected both or neither on loopback",
+			node.HTTPAddress, node.GRPCAddress)
+	}
 	for region, address := range node.PeerAddressFrom {
 		if _, found := c.FindRegion(region); !found {
 			return fmt.Errorf("peer_address_from names the unknown region %q", region)

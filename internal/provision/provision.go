@@ -92,9 +92,11 @@ func NeedsWitness(region *config.Region) bool { return len(region.Nodes) == conf
 // NewWitness returns the witness-only node of a region for which NeedsWitness holds.
 func NewWitness(region *config.Region, peerAddress string) config.Node {
 	return config.Node{
-		Name:        region.Name + "-witness",
+		Name:        getWitnessName(region.Name),
 		Zone:        region.Nodes[len(region.Nodes)-1].Zone,
 		Witness:     true,
 		PeerAddress: peerAddress,
 	}
 }
+
+func getWitnessName(regionName string) string { return regionName + "-witness" }

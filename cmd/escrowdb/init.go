@@ -1,0 +1,126 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/provision"
+)
+
+func newInitCommand() *cobra.Command {
+	var (
+		hostsPath, outputDirectory string
+		hostFlags                  []string
+		shardCount                 int
+	)
+	command := &cobra.Command{
+		Use:   "init (--hosts FILE | --host REGION,ADDRESS...) [--output-dir D]",
+		Short: "Write the configuration and credentials of a new cluster",
+		Long: fmt.Sprintf(`Write cluster.json, credentials/ and endpoints.json for a list of hosts.
+
+A host is "REGION ADDRESS [OPTION...]", separated by spaces or commas. The options are zone=NAME (default: the
+address), name=NAME, peer_port=%d, http_port=%d, grpc_port=%d and witness. A region needs three hosts in
+different zones. A region of exactly three also gets a witness-only node on its third host, at port %d.`,
+			provision.DefaultPeerPort, provision.DefaultHTTPPort, provision.DefaultGRPCPort, provision.DefaultWitnessPort),
+		Example: "  escrowdb init --host us,10.0.1.1,zone=a --host us,10.0.2.1,zone=b --host us,10.0.3.1,zone=c",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			hosts, err := readHosts(hostsPath, hostFlags)
+			if err != nil {
+				return err
+			}
+			cluster, err := provision.NewCluster(hosts, shardCount)
+			if err != nil {
+				return err
+			}
+			if err := writeClusterFiles(outputDirectory, cluster); err != nil {
+				return err
+			}
+			return printInitSummary(command.OutOrStdout(), outputDirectory, cluster)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&hostsPath, "hosts", "", "file with one host per line")
+	flags.StringArrayVar(&hostFlags, "host", nil, "one host, as REGION,ADDRESS[,OPTION...]; repeatable")
+	flags.StringVar(&outputDirectory, "output-dir", "cluster", "directory to write to")
+	flags.IntVar(&shardCount, "shards", 0, "shards per region, which cannot change later (default: nodes in the largest region)")
+	command.MarkFlagsOneRequired("hosts", "host")
+	command.MarkFlagsMutuallyExclusive("hosts", "host")
+	return command
+}
+
+func readHosts(path string, hostFlags []string) ([]provision.Host, error) {
+	if path != "" {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("--hosts: %w", err)
+		}
+		hosts, err := provision.ParseHosts(string(content))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		return hosts, nil
+	}
+	hosts := make([]provision.Host, len(hostFlags))
+	for index, text := range hostFlags {
+		var err error
+		if hosts[index], err = provision.ParseHost(text); err != nil {
+			return nil, fmt.Errorf("--host %s: %w", text, err)
+		}
+	}
+	return hosts, nil
+}
+
+func writeClusterFiles(directory string, cluster *config.Cluster) error {
+	endpointsPath := filepath.Join(directory, "endpoints.json")
+	if err := provision.CheckAbsent(provision.GetConfigPath(directory), endpointsPath); err != nil {
+		return fmt.Errorf("%w; use another --output-dir", err)
+	}
+	token, err := provision.Write(directory, cluster)
+	if err != nil {
+		return err
+	}
+	certificate, err := credentials.ReadCACertificate(credentials.GetDirectory(provision.GetConfigPath(directory)))
+	if err != nil {
+		return err
+	}
+	endpoints := client.Endpoints{Token: token, CACertificate: string(certificate), Regions: map[string]client.RegionEndpoints{}}
+	for _, region := range cluster.Regions {
+		var nodes []client.NodeEndpoint
+		for _, node := range region.Nodes {
+			if node.Witness {
+				continue
+			}
+			scheme := "http://"
+			if node.UsesAPITLS() {
+				scheme = "https://"
+			}
+			nodes = append(nodes, client.NodeEndpoint{Name: node.Name, HTTP: scheme + node.HTTPAddress, GRPC: node.GRPCAddress})
+		}
+		endpoints.Regions[region.Name] = client.RegionEndpoints{Nodes: nodes}
+	}
+	return endpoints.Save(endpointsPath)
+}
+
+func printInitSummary(output io.Writer, directory string, cluster *config.Cluster) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Wrote cluster.json, credentials/ and endpoints.json to %s (%d shards).\n\n", directory, cluster.ShardCount)
+	fmt.Fprintln(table, "NODE\tZONE\tPEER ADDRESS")
+	for _, node := range cluster.IterateNodes() {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", node.Name, node.Zone, node.PeerAddress)
+	}
+	fmt.Fprint(table, `
+Copy cluster.json, credentials/ca.pem and credentials/nodes/NODE.pem to each node's host, then run there:
+  escrowdb node --config cluster.json --name NODE --data-dir D --format   # once, for this new cluster only
+  escrowdb node --config cluster.json --name NODE --data-dir D
+`)
+	return table.Flush()
+}
