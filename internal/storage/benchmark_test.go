@@ -12,6 +12,9 @@ import (
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
+// batchSize is the number of operations between two polls of the scheduler.
+const batchSize = 10_000
+
 // getCPUTime returns the CPU time of the process, background lanes included.
 func getCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
@@ -79,15 +82,19 @@ func BenchmarkLog(b *testing.B) {
 	log, err := storage.OpenLog(createOSFS(b), scheduler, "history", storage.LogState{})
 	require.NoError(b, err)
 	record := make([]byte, recordSize)
+	var loopTime time.Duration
 	measurePhase(b, "append", recordCount, func() {
-		for number := range recordCount {
-			log.Append(record)
-			if number%4096 == 0 {
-				scheduler.runUntilPending(64)
+		for range recordCount / batchSize {
+			start := time.Now()
+			for range batchSize {
+				log.Append(record)
 			}
+			loopTime += time.Since(start)
+			scheduler.runUntilPending(8)
 		}
+		scheduler.runUntilPending(0)
 	})
-	scheduler.runUntilPending(0)
+	b.ReportMetric(float64(loopTime)/recordCount, "loop-ns/append")
 	readRecord := func(number uint64) {
 		if _, err := log.Read(number*recordSize, recordSize); err != nil {
 			b.Fatal(err)
@@ -118,9 +125,9 @@ func benchmarkIndex(b *testing.B, isOrdered bool) {
 	require.NoError(b, err)
 	var loopTime time.Duration
 	measurePhase(b, "insert", keyCount, func() {
-		for first := uint64(0); first < keyCount; first += 10_000 {
+		for first := uint64(0); first < keyCount; first += batchSize {
 			start := time.Now()
-			for number := first; number < first+10_000; number++ {
+			for number := first; number < first+batchSize; number++ {
 				index.Insert(getKey(number, isOrdered), number)
 			}
 			loopTime += time.Since(start)

@@ -99,9 +99,12 @@ func FuzzReadRun(f *testing.F) {
 	block[runCountOffset] = runBlockCapacity
 	f.Add(slices.Concat(block, block, block), uint64(0))
 	f.Fuzz(func(t *testing.T, data []byte, hash uint64) {
-		blocks := addBlockTrailers(data, runBlockSize)
-		blockCount := uint64(len(blocks) / runBlockSize)
+		blockCount := uint64(len(data)/runBlockSize + 1)
 		r := &run{runInfo: runInfo{entryCount: blockCount * runBlockLoad, blockCount: blockCount}}
+		// The filter admits every hash.
+		filter := addBlockTrailers(bytes.Repeat([]byte{0xff}, int(r.getFilterBlockCount())*runBlockSize), filterLineSize)
+		blocks := addBlockTrailers(slices.Concat(filter, data, []byte{0}), runBlockSize)
+		copy(blocks, filter)
 		r.file = readOnlyFile{content: bytes.NewReader(blocks)}
 		var entries []indexEntry
 		for stream := newMergedStream([]*run{r}); ; {

@@ -29,7 +29,7 @@ type IndexOptions struct {
 //
 // Entries collect in a memtable, which is flushed to an immutable run. Runs of one level are merged into a run of the
 // next, so their number is logarithmic in the entry count, and memory holds only a few integers for each. A lookup
-// reads once from each run whose range of orders contains the key's: for a new time-ordered ID, from none.
+// probes the filter of each run whose range of orders contains the key's: for a new time-ordered ID, of none.
 //
 // The index has no log of its own. Values never decrease and a memtable ends only between two values, so the runs hold
 // exactly the values below Covered. After a restart the caller inserts the others again.
@@ -76,10 +76,13 @@ func (x *Index) restoreState(encoded []byte) error {
 	listed := map[string]bool{}
 	for _, info := range state.runs {
 		r := x.newRun(info)
-		if r.file, _, err = openRequired(x.fs, r.name, int64(r.blockCount)*runBlockSize); err != nil {
+		if r.file, _, err = openRequired(x.fs, r.name, int64(r.getFilterBlockCount()+r.blockCount)*runBlockSize); err != nil {
 			return err
 		}
 		x.runs, listed[r.name] = append(x.runs, r), true
+		if err := r.mapFilter(); err != nil {
+			return err
+		}
 	}
 	return removeUnlisted(x.fs, x.prefix+runNameInfix, listed)
 }

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 )
 
-// A run is an immutable file of entries sorted by hash, in blocks of:
+// A run is an immutable file: a filter, then the entries sorted by hash, in blocks of:
 //
 //	entries (hash uint64, value uint48) | padding | entry count uint16 | trailer
 //
@@ -30,7 +30,7 @@ type runInfo struct {
 	id         uint64
 	level      uint64 // number of merges that its entries went through
 	entryCount uint64
-	blockCount uint64
+	blockCount uint64 // of entries, without the filter
 	orders     orderRange
 }
 
@@ -53,7 +53,7 @@ func getHomeBlock(hash, homeBlockCount uint64) uint64 {
 // readBlocks reads as many blocks from firstBlock on as buffer holds and the run has.
 func (r *run) readBlocks(buffer []byte, firstBlock uint64) ([]byte, error) {
 	buffer = buffer[:min(uint64(len(buffer)), (r.blockCount-firstBlock)*runBlockSize)]
-	return buffer, readBlocks(r.file, r.name, r.seed, buffer, firstBlock, runBlockSize)
+	return buffer, readBlocks(r.file, r.name, r.seed, buffer, r.getFilterBlockCount()+firstBlock, runBlockSize)
 }
 
 // getBlockEntries returns the encoded entries of the first block of blocks.
@@ -71,9 +71,13 @@ func decodeRunEntry(encoded []byte) indexEntry {
 
 // findValues appends the values stored under hash. buffer is scratch space of whole blocks.
 func (r *run) findValues(hash uint64, values []uint64, buffer []byte) ([]uint64, error) {
+	home := getHomeBlock(hash, r.getHomeBlockCount())
+	isCandidate, err := r.mayContain(hash, home, buffer)
+	if !isCandidate {
+		return values, err
+	}
 	var blocks []byte
-	var err error
-	for block := getHomeBlock(hash, r.getHomeBlockCount()); block < r.blockCount; block, blocks = block+1, blocks[runBlockSize:] {
+	for block := home; block < r.blockCount; block, blocks = block+1, blocks[runBlockSize:] {
 		if len(blocks) == 0 {
 			if blocks, err = r.readBlocks(buffer, block); err != nil {
 				return values, err
@@ -96,73 +100,4 @@ func (r *run) findValues(hash uint64, values []uint64, buffer []byte) ([]uint64,
 		}
 	}
 	return values, nil
-}
-
-// runWriter writes a run from entries in hash order. It is owned by LaneBulk, and counts the blocks in run.blockCount.
-type runWriter struct {
-	run            *run
-	homeBlockCount uint64
-	buffer         []byte
-	offset         int // of the current block in buffer
-	entryCount     int // in the current block
-}
-
-func newRunWriter(fs FS, r *run) (*runWriter, error) {
-	file, err := fs.Create(r.name)
-	if err != nil {
-		return nil, err
-	}
-	r.file = file
-	homeBlockCount := r.getHomeBlockCount()
-	buffer := make([]byte, min(homeBlockCount, streamBlockCount)*runBlockSize)
-	return &runWriter{run: r, homeBlockCount: homeBlockCount, buffer: buffer}, nil
-}
-
-func (w *runWriter) addEntries(entries []indexEntry) error {
-	for _, entry := range entries {
-		for home := getHomeBlock(entry.hash, w.homeBlockCount); w.run.blockCount < home || w.entryCount == runBlockCapacity; {
-			if err := w.finishBlock(); err != nil {
-				return err
-			}
-		}
-		// The value's two high bytes are zero, and the next entry or the padding follows.
-		encoded := w.buffer[w.offset+w.entryCount*runEntrySize:][:16]
-		binary.LittleEndian.PutUint64(encoded, entry.hash)
-		binary.LittleEndian.PutUint64(encoded[8:], entry.value)
-		w.entryCount++
-	}
-	return nil
-}
-
-func (w *runWriter) finishBlock() error {
-	block := w.buffer[w.offset:][:runBlockSize]
-	clear(block[w.entryCount*runEntrySize:])
-	binary.LittleEndian.PutUint16(block[runCountOffset:], uint16(w.entryCount))
-	putTrailer(block, w.run.seed+uint32(w.run.blockCount))
-	w.run.blockCount++
-	w.offset, w.entryCount = w.offset+runBlockSize, 0
-	if w.offset < len(w.buffer) {
-		return nil
-	}
-	return w.writeBuffer()
-}
-
-func (w *runWriter) writeBuffer() error {
-	_, err := w.run.file.WriteAt(w.buffer[:w.offset], int64(w.run.blockCount)*runBlockSize-int64(w.offset))
-	w.offset = 0
-	return err
-}
-
-// finishRun makes the run and its directory entry durable. Home blocks after the last entry are omitted.
-func (w *runWriter) finishRun(fs FS) error {
-	if err := w.finishBlock(); err != nil {
-		return err
-	}
-	if err := w.writeBuffer(); err != nil {
-		return err
-	}
-	if err := w.run.file.Sync(); err != nil {
-		return err
-	}
-	return fs.SyncDirectory()
 }

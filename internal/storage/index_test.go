@@ -126,11 +126,18 @@ func TestIndexReportsDamage(t *testing.T) {
 		return storage.OpenIndex(fs, &memfs.Scheduler{}, "index", state, storage.IndexOptions{})
 	}
 	name := listFiles(t, fs)[0]
-	flipByte(t, fs, name, 3)
 	index, err := openIndex(state)
 	require.NoError(t, err)
-	_, err = index.Find(storage.IndexKey{}, nil)
-	require.ErrorIs(t, err, storage.ErrCorrupt)
+	const filterOffset, entriesOffset = 3, 10_000
+	for _, offset := range []int64{filterOffset, entriesOffset} {
+		flipByte(t, fs, name, offset)
+		var findErr error
+		for number := uint64(0); number < index.Covered() && findErr == nil; number++ {
+			_, findErr = index.Find(getKey(number, false), nil)
+		}
+		require.ErrorIs(t, findErr, storage.ErrCorrupt)
+		flipByte(t, fs, name, offset)
+	}
 
 	_, err = openIndex(state[1:])
 	require.ErrorIs(t, err, storage.ErrCorrupt)

@@ -120,7 +120,7 @@ func (fs *OSFS) Close() error {
 	}
 	err := fs.directory.Close()
 	for file := range fs.files {
-		err = errors.Join(err, file.File.Close())
+		err = errors.Join(err, file.closeHandle())
 	}
 	fs.files = nil
 	return err
@@ -134,6 +134,30 @@ type osFile struct {
 	*os.File
 	fs            *OSFS
 	writesThrough bool // opened with O_DSYNC: every write is durable when it returns
+
+	mutex   sync.RWMutex // keeps Close from unmapping during a read
+	mapping []byte
+}
+
+// mapPrefix implements prefixMapper.
+func (file *osFile) mapPrefix(length int64) error {
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, int(length), syscall.PROT_READ, syscall.MAP_SHARED)
+	if err != nil {
+		return &os.PathError{Op: "mmap", Path: file.Name(), Err: err}
+	}
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	file.mapping = mapping
+	return nil
+}
+
+func (file *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	file.mutex.RLock()
+	defer file.mutex.RUnlock()
+	if offset >= 0 && offset < int64(len(file.mapping)) && len(buffer) <= len(file.mapping[offset:]) {
+		return copy(buffer, file.mapping[offset:]), nil
+	}
+	return file.File.ReadAt(buffer, offset)
 }
 
 func (file *osFile) Sync() error {
@@ -162,5 +186,16 @@ func (file *osFile) Close() error {
 	file.fs.mutex.Lock()
 	delete(file.fs.files, file)
 	file.fs.mutex.Unlock()
-	return file.File.Close()
+	return file.closeHandle()
+}
+
+func (file *osFile) closeHandle() error {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	var err error
+	if file.mapping != nil {
+		err = syscall.Munmap(file.mapping)
+		file.mapping = nil
+	}
+	return errors.Join(err, file.File.Close())
 }

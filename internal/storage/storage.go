@@ -66,6 +66,11 @@ type File interface {
 	Size() (int64, error)
 }
 
+// prefixMapper is a File that can serve reads of its first length bytes, which must exist, from a memory mapping.
+type prefixMapper interface {
+	mapPrefix(length int64) error
+}
+
 func newCorruptError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 }

@@ -1,0 +1,44 @@
+package storage
+
+// A run starts with a Bloom filter that has one line per home block, for the entries of that home block. A line is one
+// cache line with its own trailer: 16 bits per entry on average. The filter is memory-mapped, so ruling out a run
+// takes no system call, and its pages remain reclaimable page cache.
+const (
+	filterLineSize   = 64
+	filterBitCount   = (filterLineSize - trailerSize) * 8
+	filterProbeCount = 4
+	// filterProbeBits low bits of the hash select each probe's bit. The high bits select the line.
+	filterProbeBits = 10
+)
+
+// getFilterBit returns the position in a line of one probe of hash.
+func getFilterBit(hash uint64, probe int) (byteIndex uint64, mask byte) {
+	bit := hash >> (probe * filterProbeBits) % (1 << filterProbeBits) * filterBitCount >> filterProbeBits
+	return bit / 8, 1 << (bit % 8)
+}
+
+// getFilterBlockCount returns the number of blocks that the filter occupies before the first block of entries.
+func (r *run) getFilterBlockCount() uint64 {
+	return divideRoundingUp(r.getHomeBlockCount(), runBlockSize/filterLineSize)
+}
+
+func (r *run) mapFilter() error {
+	if mapper, canMap := r.file.(prefixMapper); canMap {
+		return mapper.mapPrefix(int64(r.getFilterBlockCount()) * runBlockSize)
+	}
+	return nil
+}
+
+// mayContain reports whether the filter admits hash, whose home block is home. buffer is scratch space.
+func (r *run) mayContain(hash, home uint64, buffer []byte) (bool, error) {
+	line := buffer[:filterLineSize]
+	if err := readBlocks(r.file, r.name, r.seed, line, home, filterLineSize); err != nil {
+		return false, err
+	}
+	for probe := range filterProbeCount {
+		if byteIndex, mask := getFilterBit(hash, probe); line[byteIndex]&mask == 0 {
+			return false, nil
+		}
+	}
+	return true, nil
+}
