@@ -55,7 +55,7 @@ func removeTrailer(unit []byte, description string) ([]byte, error) {
 // allocateAligned returns a zeroed buffer whose address is a multiple of blockSize, as direct I/O requires.
 func allocateAligned(size int) []byte {
 	buffer := make([]byte, size+blockSize)
-	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) % blockSize) //nolint:gosec // The address is only read.
+	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) % blockSize)
 	return buffer[padding : padding+size : padding+size]
 }
 

@@ -237,3 +237,37 @@ func TestWALLargeBaseRecordsAreNotRewrittenForever(t *testing.T) {
 	}
 	require.Empty(t, f.GetStaleKeys())
 }
+
+// A process crash during segment preparation can leave a manifest that is visible but not durable.
+func TestWALSurvivesPowerLossAfterInterruptedPreparation(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, random *rand.Rand) {
+		for operationCount := range 14 {
+			f := newWALFixture(t)
+			f.Append(1, true, make([]byte, 5*blockSize))
+			f.Flush()
+			f.fs.FailAfter(operationCount)
+			if err := f.scheduler.RunAll(); err != nil {
+				require.ErrorIs(t, err, memfs.ErrInjected)
+			}
+			f.fs.FailAfter(-1)
+			f.reopenWAL()
+
+			// Only the commit's write and sync succeed.
+			record := generateBytes(random, 5*blockSize)
+			for _, data := range [][]byte{nil, record} {
+				f.fs.FailAfter(2)
+				f.Append(1, true, data)
+				f.Flush()
+				if f.scheduler.RunAll() != nil {
+					record = data
+					break
+				}
+			}
+			require.False(t, f.IsSyncing())
+			f.fs.Crash(random)
+			records := f.reopenWAL()[1]
+			require.Len(t, records, 1)
+			require.True(t, bytes.Equal(record, records[0]))
+		}
+	})
+}
