@@ -80,7 +80,7 @@ func (p *checkPass) checkParties(index WriteIndex) {
 	write := p.getWrite(index)
 	if write.getKind() == pb.PaymentKind_opening {
 		if write.outcome.isRefusal() {
-			p.reportFalseRefusal(index, RuleFalseRefusal, "an opening has no reason to be refused")
+			p.reportFalseRefusal(index, "an opening has no reason to be refused")
 		}
 		return
 	}
@@ -96,17 +96,17 @@ func (p *checkPass) checkParties(index WriteIndex) {
 	case write.outcome == Confirmed && (!allOpened || !sameCurrency):
 		p.found.addf(RuleValidAnswer, "%s: an account does not exist or has another currency", p.describeWrite(index))
 	case write.outcome == AccountNotFound && allOpenBefore:
-		p.reportFalseRefusal(index, RuleFalseRefusal, "its accounts were open before the request")
+		p.reportFalseRefusal(index, "its accounts were open before the request")
 	case write.outcome == CurrencyMismatch && sameCurrency:
-		p.reportFalseRefusal(index, RuleFalseRefusal, "its accounts have one currency")
+		p.reportFalseRefusal(index, "its accounts have one currency")
 	case write.getKind() == pb.PaymentKind_deposit && (write.outcome == InsufficientFunds || write.outcome == RightsUnavailable):
-		p.reportFalseRefusal(index, RuleFalseRefusal, "a deposit needs no funds")
+		p.reportFalseRefusal(index, "a deposit needs no funds")
 	}
 }
 
-func (p *checkPass) reportFalseRefusal(index WriteIndex, rule Rule, evidence string) {
+func (p *checkPass) reportFalseRefusal(index WriteIndex, evidence string) {
 	p.getWrite(index).flags |= flagFalseRefusal
-	p.found.addf(rule, "%s: %s", p.describeWrite(index), evidence)
+	p.found.addf(RuleFalseRefusal, "%s: %s", p.describeWrite(index), evidence)
 }
 
 func (c *Checker) getRepeats(index WriteIndex) []repeatRecord {

@@ -43,6 +43,8 @@ type VerifyOptions struct {
 	SampleCount int
 	// BalanceCount limits how many further accounts are read, each in one region. Default: all.
 	BalanceCount int
+	// HistoryCount limits how many of the sampled accounts are listed. Default: all.
+	HistoryCount int
 	// MaxHistoryLength skips the listing of accounts with more entries. Default: no limit.
 	MaxHistoryLength int
 	// StepTimeout bounds the retries of one request, and the wait for convergence. Default 30 s.
@@ -66,12 +68,7 @@ type verifier struct {
 //
 // It returns the time at which all regions were first seen equal, and whether they were.
 func (c *Checker) Verify(cluster Cluster, options VerifyOptions) (convergedAt time.Duration, converged bool) {
-	options.SampleCount = cmp.Or(options.SampleCount, defaultSampleCount)
-	options.StepTimeout = cmp.Or(options.StepTimeout, defaultStepTimeout)
-	v := verifier{Checker: c, VerifyOptions: options, cluster: cluster}
-	if !v.resolvePendingWrites() {
-		return 0, false
-	}
+	v := c.newVerifier(cluster, options)
 	audit := v.waitForConvergence()
 	if audit == nil {
 		return 0, false
@@ -82,7 +79,7 @@ func (c *Checker) Verify(cluster Cluster, options VerifyOptions) (convergedAt ti
 	v.verifyAllBalances()
 	for region := range c.options.Regions {
 		v.verifyBalances(region, sample)
-		for _, account := range sample {
+		for _, account := range sample[:min(len(sample), cmp.Or(options.HistoryCount, len(sample)))] {
 			v.verifyHistory(region, account)
 		}
 	}
@@ -91,6 +88,18 @@ func (c *Checker) Verify(cluster Cluster, options VerifyOptions) (convergedAt ti
 		v.replayRecord(audit)
 	}
 	return convergedAt, true
+}
+
+// WaitForConvergence is the first step of Verify: it resolves unknown outcomes, and returns the audit on which all
+// regions agree. Otherwise it records a violation and returns nil.
+func (c *Checker) WaitForConvergence(cluster Cluster, options VerifyOptions) *pb.Audit {
+	return c.newVerifier(cluster, options).waitForConvergence()
+}
+
+func (c *Checker) newVerifier(cluster Cluster, options VerifyOptions) *verifier {
+	options.SampleCount = cmp.Or(options.SampleCount, defaultSampleCount)
+	options.StepTimeout = cmp.Or(options.StepTimeout, defaultStepTimeout)
+	return &verifier{Checker: c, VerifyOptions: options, cluster: cluster}
 }
 
 // retryUntil calls try until it returns true or StepTimeout has passed.
@@ -155,8 +164,10 @@ func (v *verifier) resolvePendingWrites() bool {
 	return len(v.pendingIDs) == 0
 }
 
-// waitForConvergence returns the audit on which all regions agree, or nil.
 func (v *verifier) waitForConvergence() *pb.Audit {
+	if !v.resolvePendingWrites() {
+		return nil
+	}
 	var first *pb.Audit
 	var difference string
 	converged := v.retryUntil(func() bool {
@@ -234,7 +245,9 @@ func (v *verifier) drawSample() []AccountIndex {
 			sample[account] = true
 		}
 	}
-	return slices.Sorted(maps.Keys(sample))
+	accounts := slices.Sorted(maps.Keys(sample))
+	random.Shuffle(len(accounts), func(a, b int) { accounts[a], accounts[b] = accounts[b], accounts[a] })
+	return accounts
 }
 
 // verifyAllBalances reads each account in one region. Equal digests extend the result to the other regions.
