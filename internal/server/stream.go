@@ -44,6 +44,8 @@ type executeStream struct {
 	receiverReady sync.Cond
 	completions   []completion
 	inFlightCount int
+	// isProbePending is set by an empty batch, with which a client tests whether the node is running.
+	isProbePending bool
 	// closeReason is set once the stream takes no more batches; io.EOF if the client has finished.
 	closeReason error
 }
@@ -87,6 +89,10 @@ func (e *executeStream) receiveBatches() error {
 		if err := e.reserveCapacity(len(message.batch.Operations)); err != nil {
 			return err
 		}
+		if len(message.batch.Operations) == 0 {
+			e.scheduleProbeAnswer()
+			continue
+		}
 		requests, tags, rejections := e.service.convertBatch(&message.batch, options)
 		if len(rejections) > 0 {
 			e.appendCompletions(rejections...)
@@ -122,22 +128,29 @@ func (e *executeStream) appendCompletions(completions ...completion) {
 	}
 }
 
+func (e *executeStream) scheduleProbeAnswer() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isProbePending = true
+	e.senderReady.Signal()
+}
+
 // exchangeCompletions releases the capacity of the sent completions and reuses their slice. It blocks until there are
-// new completions, or returns the close reason when none can follow or the call is canceled.
+// new completions or a probe, or returns the close reason when none can follow or the call is canceled.
 func (e *executeStream) exchangeCompletions(sent []completion) ([]completion, error) {
 	clear(sent)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.inFlightCount -= len(sent)
 	e.receiverReady.Signal()
-	for len(e.completions) == 0 {
+	for len(e.completions) == 0 && !e.isProbePending {
 		if e.closeReason != nil && (e.inFlightCount == 0 || e.stream.Context().Err() != nil) {
 			return nil, e.closeReason
 		}
 		e.senderReady.Wait()
 	}
 	completions := e.completions
-	e.completions = sent[:0]
+	e.completions, e.isProbePending = sent[:0], false
 	return completions, nil
 }
 
@@ -150,6 +163,12 @@ func (e *executeStream) sendResults() error {
 		var err error
 		if completions, err = e.exchangeCompletions(completions); err != nil {
 			return err
+		}
+		// Any message answers a probe.
+		if len(completions) == 0 {
+			if err := e.stream.Send(&pb.ResultBatch{}); err != nil {
+				return err
+			}
 		}
 		for chunk := range slices.Chunk(completions, maxResultsPerMessage) {
 			if err := e.stream.Send(renderer.renderResults(chunk)); err != nil {
