@@ -41,9 +41,9 @@ type Options struct {
 	SilenceTimeout time.Duration
 	// MaxPendingOperations limits the operations that are submitted and not complete. More fail with [ErrQueueFull].
 	MaxPendingOperations int
-	// BatchDelay is how long an operation waits for others to share its message. It saves CPU on client and server
-	// at thousands of calls per second, and is off because it adds to every call's latency. Set it to about 1 ms in
-	// a process that is short of CPU. See journal/sdk-batching.md.
+	// BatchDelay is how long an operation waits for others to share its message. With 256 concurrent callers, 1 ms
+	// gives 16 times fewer messages. It is off because it adds to every call's latency and saves no client CPU. Set
+	// it when the nodes or the network are limited by the number of messages. See journal/sdk-batching.md.
 	BatchDelay time.Duration
 	// DisableLeaderRouting spreads operations over all nodes instead of sending each to its shard's leader. That costs
 	// a hop inside the region and saves polling the nodes' status, so it suits short-lived processes.

@@ -251,3 +251,22 @@ func TestOperationsFollowTheShardLeader(t *testing.T) {
 	offset.Store(1)
 	waitUntil(t, isRoutedToLeaders)
 }
+
+func TestStreamStaysWithinTheServerLimit(t *testing.T) {
+	const limit = 4 * client.MaxBatchOperations
+	var receivedCount atomic.Int64
+	stalled := &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
+		receivedCount.Add(1)
+		return nil
+	}}
+	ledger := openClient(t, client.Options{AttemptTimeout: testTimeout}, stalled)
+	ledger.Submit(t.Context(), newDeposits(limit+10), client.SubmitOptions{}, func(int, *result, error) {})
+	waitUntil(t, func() bool { return receivedCount.Load() >= limit })
+	probeCount := stalled.GetProbeCount()
+	waitUntil(t, func() bool { return stalled.GetProbeCount() > probeCount+1 })
+	require.EqualValues(t, limit, receivedCount.Load())
+
+	ledger = openClient(t, client.Options{AttemptTimeout: testTimeout}, &clienttest.Node{HandleOperation: clienttest.Confirm})
+	_, errs := submitAndWait(t.Context(), ledger, newDeposits(limit+10), client.SubmitOptions{})
+	require.NoError(t, errors.Join(errs...))
+}

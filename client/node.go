@@ -19,6 +19,9 @@ const (
 	resetTimeout = 3 * time.Second
 	// maxRoundTrip bounds the measured round trip, which is too high if the node stalled during the measurement.
 	maxRoundTrip = 500 * time.Millisecond
+	// maxUnansweredOperations is the number of operations at which a server stops reading a stream. Staying within it
+	// keeps probes answered, so that a busy node is not taken for a silent one.
+	maxUnansweredOperations = 4 * MaxBatchOperations
 )
 
 // node is the client's state for one server process.
@@ -41,8 +44,10 @@ type node struct {
 	mutex    sync.Mutex
 	attempts attemptTable
 	// unsent is the subset of attempts that the sender has yet to take.
-	unsent     []attempt
-	unaryCalls map[*call]context.CancelFunc
+	unsent []attempt
+	// unansweredCount is the number of operations sent on the stream without a result, abandoned ones included.
+	unansweredCount int
+	unaryCalls      map[*call]context.CancelFunc
 	// streamStart is zero while there is no stream.
 	streamStart time.Time
 	// roundTrip is the time until the stream's first message, and zero before that.
@@ -83,13 +88,21 @@ func (n *node) enqueue(operations []*operation, now time.Time) bool {
 	return true
 }
 
-// takeUnsent exchanges the unsent attempts for buffer, which must be empty.
+// takeUnsent moves as many unsent attempts to buffer as the stream has capacity for.
 func (n *node) takeUnsent(buffer []attempt) (attempts []attempt, needsProbe bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	attempts, needsProbe = n.unsent, n.isProbeUnsent
-	n.unsent, n.isProbeUnsent = buffer, false
-	return attempts, needsProbe
+	count := min(len(n.unsent), maxUnansweredOperations-n.unansweredCount)
+	n.unansweredCount += count
+	buffer = append(buffer, n.unsent[:count]...)
+	clear(n.unsent[:count])
+	if count == len(n.unsent) {
+		n.unsent = n.unsent[:0]
+	} else {
+		n.unsent = n.unsent[count:]
+	}
+	needsProbe, n.isProbeUnsent = n.isProbeUnsent, false
+	return buffer, needsProbe
 }
 
 // takeAnswered records that the node is responsive. It appends to buffer, for each result, its operation or nil.
@@ -105,6 +118,10 @@ func (n *node) takeAnswered(results []*escrowdbv1.Result, buffer []*operation) [
 		n.client.retries.nodeRecovered.notify()
 		n.client.staleLeaders.notify()
 	}
+	if n.unansweredCount == maxUnansweredOperations {
+		n.hasWork.notify()
+	}
+	n.unansweredCount -= len(results)
 	for _, result := range results {
 		buffer = append(buffer, n.attempts.remove(result.GetTag()))
 	}
@@ -126,7 +143,7 @@ func (n *node) getFailure(result *escrowdbv1.Result) *attemptError {
 func (n *node) handleStreamStart() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.streamStart, n.roundTrip, n.silence = time.Now(), 0, 0
+	n.streamStart, n.roundTrip, n.silence, n.unansweredCount = time.Now(), 0, 0, 0
 	n.requestProbeLocked()
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -72,6 +73,8 @@ func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
 		if delay := n.client.options.BatchDelay; delay > 0 && !waitFor(ctx, delay) {
 			return
 		}
+		// The scheduler runs a woken goroutine next. Yielding lets callers that are already runnable join the batch.
+		runtime.Gosched()
 		attempts, needsProbe := n.takeUnsent(buffer)
 		if needsProbe && stream.SendMsg(encodedBatch{}) != nil || n.sendAttempts(stream, attempts) != nil {
 			return
@@ -92,7 +95,7 @@ func (n *node) sendAttempts(stream grpc.ClientStream, attempts []attempt) error 
 		latest := slices.MaxFunc(attempts[:count], func(a, b attempt) int {
 			return a.operation.call.deadline.Compare(b.operation.call.deadline)
 		}).operation.call
-		timeout := min(time.Until(latest.deadline), n.client.options.AttemptTimeout)
+		timeout := min(time.Until(latest.deadline), n.client.options.AttemptTimeout, maxBatchTimeout)
 		if err := stream.SendMsg(encodeBatch(attempts[:count], bodySize, n.client.resolveToken(latest.token), timeout)); err != nil {
 			return err
 		}
