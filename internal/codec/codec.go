@@ -1,0 +1,87 @@
+// Package codec reads and writes the compact binary fields of postings, commands and account images.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed means that the input ended inside a field or held a value out of range.
+var ErrMalformed = errors.New("malformed binary field")
+
+// AppendBytes appends value with its length.
+func AppendBytes[T ~string | ~[]byte](buffer []byte, value T) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+// Reader decodes consecutive fields without copying. After the first failure every read returns zero.
+type Reader struct {
+	data   []byte
+	offset int
+	failed bool
+}
+
+// NewReader returns a Reader over data.
+func NewReader(data []byte) Reader { return Reader{data: data} }
+
+// HasMore reports whether unread input remains.
+func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
+
+// Err returns ErrMalformed if any read failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.failed, r.offset = true, len(r.data) }
+
+// ReadUint8 reads one byte.
+func (r *Reader) ReadUint8() uint8 {
+	if !r.HasMore() {
+		r.Fail()
+		return 0
+	}
+	r.offset++
+	return r.data[r.offset-1]
+}
+
+// ReadUint64 reads eight little-endian bytes.
+func (r *Reader) ReadUint64() uint64 {
+	if len(r.data)-r.offset < 8 {
+		r.Fail()
+		return 0
+	}
+	r.offset += 8
+	return binary.LittleEndian.Uint64(r.data[r.offset-8:])
+}
+
+// ReadUvarint reads a varint of at most limit.
+func (r *Reader) ReadUvarint(limit uint64) uint64 {
+	value, size := binary.Uvarint(r.data[r.offset:])
+	if size <= 0 || value > limit {
+		r.Fail()
+		return 0
+	}
+	r.offset += size
+	return value
+}
+
+// ReadBytes reads what AppendBytes wrote.
+func (r *Reader) ReadBytes() []byte {
+	length := int(r.ReadUvarint(uint64(len(r.data))))
+	if length > len(r.data)-r.offset {
+		r.Fail()
+		return nil
+	}
+	r.offset += length
+	return r.data[r.offset-length : r.offset : r.offset]
+}
+
+// ReadVarint reads a signed varint.
+func (r *Reader) ReadVarint() int64 {
+	zigzag := r.ReadUvarint(1<<64 - 1)
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+// AccountKey addresses an account within its shard, identically in every region: the owner region in the low 4 bits,
+// and above them a counter that the owner assigns.
+type AccountKey uint32
+
+const (
+	ownerBits = 4
+	// MaxAccountsPerOwner is the limit on the accounts that one region opens on one shard.
+	MaxAccountsPerOwner = 1 << (32 - ownerBits)
+)
+
+func newAccountKey(owner, counter int) AccountKey { return AccountKey(counter<<ownerBits | owner) }
+
+// Owner returns the index of the region that opened the account.
+func (k AccountKey) Owner() int { return int(k & (config.MaxRegions - 1)) }
+
+func (k AccountKey) counter() int { return int(k >> ownerBits) }
+
+// row is an account's fixed-size state. With five regions it is one cache line.
+//
+//	word 0: currency (16 bits) | link to the newest arrival (48 bits)
+//	word 1: hash of the ID (24 bits) | number of postings (40 bits)
+//	word 2: position of the ID in accountTable.idChunks
+//	word 3+r: share of region r, or wideShare
+type row []uint64
+
+const (
+	rowHeaderWords = 3
+	// wideShare marks a share that exceeds int64 and is stored in accountTable.wideShares.
+	wideShare = 1 << 63
+)
+
+func (r row) getNewest() link             { return link(r[0] & (1<<48 - 1)) }
+func (r row) getCurrency() money.Currency { return money.Currency(r[0] >> 48) }
+func (r row) getPostingCount() uint64     { return r[1] & (1<<40 - 1) }
+func (r row) getIDHash() uint32           { return uint32(r[1] >> 40) }
+
+func (r row) setNewest(newest link, postingCount uint64) {
+	r[0] = r[0]>>48<<48 | uint64(newest)
+	r[1] = r[1]>>40<<40 | postingCount
+}
+
+func hashAccountID(accountID []byte) uint32 { return uint32(xxhash.Sum64(accountID)) }
+
+// shortenIDHash returns the part of an ID's hash that a row stores.
+func shortenIDHash(hash uint32) uint32 { return hash >> 8 }
+
+type shareKey struct {
+	account AccountKey
+	region  int32
+}
+
+// Rows and IDs are stored in chunks, so that growth never copies much.
+const (
+	rowsPerChunk = 1 << 12
+	idChunkSize  = 1 << 16
+)
+
+// accountTable holds a shard's accounts in memory that has no pointer per account, so that the garbage collector's
+// work does not depend on their number.
+type accountTable struct {
+	rowWords int
+	// rowChunks and counts are indexed by owner.
+	rowChunks [config.MaxRegions][][]uint64
+	counts    [config.MaxRegions]int
+	// idChunks holds each ID after its length.
+	idChunks [][]byte
+	// keysByHash resolves collisions by probing the following hashes.
+	keysByHash map[uint32]AccountKey
+	wideShares map[shareKey]money.Sum
+}
+
+func newAccountTable(regionCount int) accountTable {
+	return accountTable{
+		rowWords:   rowHeaderWords + regionCount,
+		keysByHash: map[uint32]AccountKey{},
+		wideShares: map[shareKey]money.Sum{},
+	}
+}
+
+func (t *accountTable) contains(key AccountKey) bool { return key.counter() < t.counts[key.Owner()] }
+
+func (t *accountTable) getRow(key AccountKey) row {
+	start := key.counter() % rowsPerChunk * t.rowWords
+	return t.rowChunks[key.Owner()][key.counter()/rowsPerChunk][start : start+t.rowWords]
+}
+
+func (t *accountTable) getID(account row) []byte {
+	stored := t.idChunks[account[2]/idChunkSize][account[2]%idChunkSize:]
+	return stored[1 : 1+int(stored[0])]
+}
+
+func (t *accountTable) find(accountID []byte) (AccountKey, bool) {
+	for hash := hashAccountID(accountID); ; hash++ {
+		key, found := t.keysByHash[hash]
+		if !found || bytes.Equal(t.getID(t.getRow(key)), accountID) {
+			return key, found
+		}
+	}
+}
+
+// getNextKey returns the key that add will assign next.
+func (t *accountTable) getNextKey(owner int) AccountKey { return newAccountKey(owner, t.counts[owner]) }
+
+// add creates an account with no postings.
+func (t *accountTable) add(owner int, accountID []byte, currency money.Currency) {
+	key := t.getNextKey(owner)
+	if key.counter()%rowsPerChunk == 0 {
+		t.rowChunks[owner] = append(t.rowChunks[owner], makeChunk[uint64](len(t.rowChunks[owner]), rowsPerChunk*t.rowWords))
+	}
+	rows := &t.rowChunks[owner][key.counter()/rowsPerChunk]
+	*rows = append(*rows, make([]uint64, t.rowWords)...)
+	t.counts[owner]++
+
+	if len(t.idChunks) == 0 || len(t.idChunks[len(t.idChunks)-1])+1+len(accountID) > idChunkSize {
+		t.idChunks = append(t.idChunks, makeChunk[byte](len(t.idChunks), idChunkSize))
+	}
+	idChunk := &t.idChunks[len(t.idChunks)-1]
+	hash := hashAccountID(accountID)
+	account := t.getRow(key)
+	account[0] = uint64(currency) << 48
+	account[1] = uint64(shortenIDHash(hash)) << 40
+	account[2] = uint64((len(t.idChunks)-1)*idChunkSize + len(*idChunk))
+	*idChunk = append(append(*idChunk, byte(len(accountID))), accountID...)
+
+	for ; ; hash++ {
+		if _, taken := t.keysByHash[hash]; !taken {
+			t.keysByHash[hash] = key
+			return
+		}
+	}
+}
+
+// makeChunk preallocates every chunk but the first, so that a small shard stays small.
+func makeChunk[T any](index, capacity int) []T {
+	if index == 0 {
+		return nil
+	}
+	return make([]T, 0, capacity)
+}
+
+func (t *accountTable) getShare(key AccountKey, account row, region int) money.Sum {
+	if word := account[rowHeaderWords+region]; word != wideShare {
+		return money.NewSum(int64(word))
+	}
+	return t.wideShares[shareKey{key, int32(region)}]
+}
+
+func (t *accountTable) setShare(key AccountKey, account row, region int, share money.Sum) {
+	word := &account[rowHeaderWords+region]
+	if !share.FitsInt64() || share.Clamp() == math.MinInt64 {
+		*word = wideShare
+		t.wideShares[shareKey{key, int32(region)}] = share
+		return
+	}
+	if *word == wideShare {
+		delete(t.wideShares, shareKey{key, int32(region)})
+	}
+	*word = share.Low
+}
+
+func (t *accountTable) countAccounts() int { return len(t.keysByHash) }
+
+// accountIterator visits every account once, and tolerates accounts being added between calls.
+type accountIterator struct{ owner, counter int }
+
+func (i *accountIterator) next(table *accountTable) (AccountKey, bool) {
+	for ; i.owner < len(table.counts); i.owner, i.counter = i.owner+1, 0 {
+		if i.counter < table.counts[i.owner] {
+			i.counter++
+			return newAccountKey(i.owner, i.counter-1), true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// ErrInvariant means that committed input contradicts the ledger's state. The replica must stop.
+var ErrInvariant = errors.New("ledger invariant broken")
+
+// A Raft entry is a sequence of commands, each starting with its type. The values are stored.
+const (
+	commandClock       = 1
+	commandWrite       = 2
+	commandGrant       = 3
+	commandCredits     = 4
+	commandTrimCredits = 5
+	commandReplicate   = 6
+	commandCut         = 7
+)
+
+// Payee is what the payer's shard must know about a payee. All of it is immutable.
+type Payee struct {
+	Shard    int
+	Key      AccountKey
+	Currency money.Currency
+}
+
+// Write is a client's opening, deposit, withdrawal or transfer, as the leader proposes it.
+type Write struct {
+	// Posting has an AccountID, but neither Timestamp nor Account. Its Refusal is the reason to record if the write
+	// cannot be executed; with none, such a write leaves no record.
+	Posting
+	// Reserve is the part of the local share that a debit must leave for older debits.
+	Reserve int64
+	// Payees matches the payee list in Detail, or is empty if a payee does not exist.
+	Payees []Payee
+}
+
+// AppendClock appends the command that raises the shard's clock to the leader's wall time.
+func AppendClock(entry []byte, wallTime cut.Timestamp) []byte {
+	return binary.LittleEndian.AppendUint64(append(entry, commandClock), wallTime)
+}
+
+// AppendWrite appends a write command. Applying it adds one Result.
+func AppendWrite(entry []byte, write *Write) []byte {
+	entry = write.AppendTo(append(entry, commandWrite))
+	entry = binary.AppendUvarint(binary.AppendUvarint(entry, uint64(write.Reserve)), uint64(len(write.Payees)))
+	for _, payee := range write.Payees {
+		entry = binary.AppendUvarint(entry, uint64(payee.Shard))
+		entry = binary.AppendUvarint(entry, uint64(payee.Key))
+		entry = binary.AppendUvarint(entry, uint64(payee.Currency))
+	}
+	return entry
+}
+
+// AppendGrant appends the command to grant amounts, by region, as far as the local share exceeds reserve. Applying
+// it adds one GrantResult.
+func AppendGrant(entry []byte, account AccountKey, amounts []int64, reserve int64) []byte {
+	entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, commandGrant), uint64(account)), uint64(reserve))
+	var list [64]byte
+	return codec.AppendBytes(entry, appendShareList(list[:0], amounts))
+}
+
+// AppendCredits appends the command to receive a batch of the credit stream from shard.
+func AppendCredits(entry []byte, shard int, batch stream.Batch) []byte {
+	return appendBatch(append(entry, commandCredits), shard, batch)
+}
+
+// AppendTrimCredits appends the command to drop the credits before offset, which shard has committed.
+func AppendTrimCredits(entry []byte, shard int, offset uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(entry, commandTrimCredits), uint64(shard)), offset)
+}
+
+// AppendReplicate appends the command to receive a batch of the replication stream of origin.
+func AppendReplicate(entry []byte, origin int, batch stream.Batch) []byte {
+	return appendBatch(append(entry, commandReplicate), origin, batch)
+}
+
+// AppendCut appends the command to apply the region's next cut.
+func AppendCut(entry []byte, next *cut.Cut, regionCount int) []byte {
+	entry = binary.LittleEndian.AppendUint64(binary.AppendUvarint(append(entry, commandCut), next.Number), next.Clock)
+	for _, component := range next.Vector[:regionCount] {
+		entry = binary.LittleEndian.AppendUint64(entry, component)
+	}
+	return entry
+}
+
+func appendBatch(entry []byte, sender int, batch stream.Batch) []byte {
+	entry = binary.AppendUvarint(binary.AppendUvarint(entry, uint64(sender)), batch.Start.Offset)
+	return codec.AppendBytes(binary.AppendUvarint(entry, uint64(batch.Start.Hash)), batch.Records)
+}
+
+func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.Batch) {
+	sender = int(reader.ReadUvarint(uint64(senderCount - 1)))
+	batch.Start = stream.Cursor{Offset: reader.ReadUvarint(math.MaxUint64), Hash: uint32(reader.ReadUvarint(math.MaxUint32))}
+	batch.Records = reader.ReadBytes()
+	return sender, batch
+}
+
+// Apply executes the commands of one committed entry. After an error the Ledger must not be used.
+func (l *Ledger) Apply(entry []byte) error {
+	l.results, l.grants = l.results[:0], l.grants[:0]
+	var write Write
+	for reader := codec.NewReader(entry); reader.HasMore(); {
+		if err := l.applyCommand(&reader, &write); err != nil {
+			return fmt.Errorf("shard %d: %w", l.options.Shard, err)
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) applyCommand(reader *codec.Reader, write *Write) error {
+	lastShard := uint64(l.options.ShardCount - 1)
+	switch reader.ReadUint8() {
+	case commandClock:
+		l.clock = max(l.clock, reader.ReadUint64())
+	case commandWrite:
+		write.readFrom(reader)
+		write.Reserve, write.Payees = int64(reader.ReadUvarint(math.MaxInt64)), write.Payees[:0]
+		for range reader.ReadUvarint(math.MaxUint8) {
+			write.Payees = append(write.Payees, Payee{
+				Shard:    int(reader.ReadUvarint(lastShard)),
+				Key:      AccountKey(reader.ReadUvarint(math.MaxUint32)),
+				Currency: money.Currency(reader.ReadUvarint(math.MaxUint16)),
+			})
+		}
+		if reader.Err() == nil {
+			return l.applyWrite(write)
+		}
+	case commandGrant:
+		account, reserve := AccountKey(reader.ReadUvarint(math.MaxUint32)), int64(reader.ReadUvarint(math.MaxInt64))
+		if list := reader.ReadBytes(); reader.Err() == nil {
+			return l.applyGrant(account, list, reserve)
+		}
+	case commandCredits:
+		if shard, batch := readBatch(reader, l.options.ShardCount); reader.Err() == nil {
+			return l.receiveCredits(shard, batch)
+		}
+	case commandTrimCredits:
+		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
+	case commandReplicate:
+		if origin, batch := readBatch(reader, len(l.origins)); reader.Err() == nil {
+			return l.receivePostings(origin, batch)
+		}
+	case commandCut:
+		next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64()}
+		for origin := range l.origins {
+			next.Vector[origin] = reader.ReadUint64()
+		}
+		if reader.Err() == nil {
+			return l.applyCut(&next)
+		}
+	default:
+		reader.Fail()
+	}
+	return reader.Err()
+}
+
+// Outcome is what became of a write command.
+type Outcome uint8
+
+const (
+	// Decided means that the write is confirmed or refused, by this command or an earlier one.
+	Decided Outcome = iota
+	// Conflict means that the ID was used with another body.
+	Conflict
+	// ShareTooSmall means that nothing was recorded, because the local share does not cover the debit.
+	ShareTooSmall
+	// AccountUnknown means that nothing was recorded, because the account is not known in this region.
+	AccountUnknown
+	// ShardFull means that nothing was recorded, because the region has opened MaxAccountsPerOwner accounts here.
+	ShardFull
+)
+
+// Result answers one write command.
+type Result struct {
+	Outcome Outcome
+	// Refusal and Timestamp are set for Decided.
+	Refusal   escrowdbv1.Reason
+	Timestamp cut.Timestamp
+	// Account is set for ShareTooSmall.
+	Account AccountKey
+}
+
+// GrantResult answers one grant command. Amount is 0 if there was nothing to grant.
+type GrantResult struct {
+	Amount    int64
+	Timestamp cut.Timestamp
+}
+
+// GetResults returns the results of the last entry's commands, in order. They are valid until the next Apply.
+func (l *Ledger) GetResults() ([]Result, []GrantResult) { return l.results, l.grants }

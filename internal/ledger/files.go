@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// FilePrefix starts the name of every file of every shard.
+const FilePrefix = "shard-"
+
+func (l *Ledger) getFileName(suffix string) string {
+	return fmt.Sprintf("%s%d.%s", FilePrefix, l.options.Shard, suffix)
+}
+
+// Open returns the ledger that a checkpoint describes: state from EncodeState, and files from SyncFiles. Both are
+// empty for a new replica.
+func Open(options Options, state, files []byte) (*Ledger, error) {
+	l := &Ledger{
+		options:  options,
+		origins:  make([]originLog, options.RegionCount),
+		credits:  make([]creditStream, options.ShardCount),
+		accounts: newAccountTable(options.RegionCount),
+	}
+	stored := new(wire.LedgerFiles)
+	if err := stored.UnmarshalVT(files); err != nil {
+		return nil, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
+	}
+	var err error
+	for index := range options.RegionCount + 1 {
+		name, file := fmt.Sprintf("stream-%d", index), (*wire.LogFile)(nil)
+		if index == options.RegionCount {
+			name = "arrivals"
+		}
+		if index < len(stored.Logs) {
+			file = stored.Logs[index]
+		}
+		if l.getLog(index).file, err = l.openLog(l.getFileName(name), file); err != nil {
+			return nil, err
+		}
+	}
+	if l.index, err = storage.OpenIndex(options.FS, options.Scheduler, l.getFileName("index"), stored.Index, options.Index); err != nil {
+		return nil, err
+	}
+	if err := l.RestoreState(state); err != nil {
+		return nil, err
+	}
+	if err := l.loadImage(stored.Image); err != nil {
+		return nil, err
+	}
+	// Index values are links, which count from 1.
+	l.indexed = max(l.index.Covered(), 1) - 1
+	l.replayed = min(l.indexed, stored.Image.GetStart())
+	return l, l.replayArrivals(math.MaxInt)
+}
+
+func (l *Ledger) openLog(name string, file *wire.LogFile) (*storage.Log, error) {
+	return storage.OpenLog(l.options.FS, l.options.Scheduler, name, storage.LogState{Length: file.GetLength(), Tail: file.GetTail()})
+}
+
+func encodeLogFile(state storage.LogState) *wire.LogFile {
+	return &wire.LogFile{Length: state.Length, Tail: state.Tail}
+}
+
+// SyncFiles makes the files durable as of this call, and then passes their description to done. The caller stores it
+// in a checkpoint, and calls release once that is durable, which removes the files that only older checkpoints need.
+func (l *Ledger) SyncFiles(done func(files []byte, release func())) {
+	files := &wire.LedgerFiles{Logs: make([]*wire.LogFile, len(l.origins)+1), Image: l.images.current}
+	var releaseIndex func()
+	files.Index, releaseIndex = l.index.Checkpoint()
+	obsoleteImages := l.images.obsolete
+	l.images.obsolete = nil
+	release := func() {
+		releaseIndex()
+		for _, image := range obsoleteImages {
+			image.Remove()
+		}
+	}
+	remaining := len(files.Logs)
+	for index := range files.Logs {
+		l.getLog(index).file.Sync(func(state storage.LogState) {
+			files.Logs[index] = encodeLogFile(state)
+			if remaining--; remaining == 0 {
+				done(wire.Marshal(files), release)
+			}
+		})
+	}
+}
+
+// maxUnwrittenBytes bounds the history that waits in memory for a slow disk.
+const maxUnwrittenBytes = 64 << 20
+
+// IsCurrent reports whether the accounts and the index include all applied postings. Only then may they be read.
+func (l *Ledger) IsCurrent() bool { return l.replayed == l.GetArrivalCount() }
+
+// IsBacklogged reports whether the disk is too far behind for more history to be added.
+func (l *Ledger) IsBacklogged() bool {
+	unwritten := 0
+	for index := range len(l.origins) + 1 {
+		unwritten += l.getLog(index).file.UnwrittenBytes()
+	}
+	return unwritten > maxUnwrittenBytes
+}
+
+// Each step of background work takes a few milliseconds at most.
+const (
+	arrivalsPerStep = 8192
+	accountsPerStep = 4096
+)
+
+// RunBackgroundWork does one bounded step of replaying history or of writing an account image.
+func (l *Ledger) RunBackgroundWork() error {
+	if !l.IsCurrent() {
+		return l.replayArrivals(arrivalsPerStep)
+	}
+	return l.continueImage()
+}
+
+func (l *Ledger) replayArrivals(limit int) error {
+	var record Record
+	for ; limit > 0 && !l.IsCurrent(); limit-- {
+		if err := l.readRecord(link(l.replayed+1), &record); err != nil {
+			return err
+		}
+		account, err := l.resolveAccount(&record)
+		if err != nil {
+			return err
+		}
+		if err := l.deriveState(&record, account); err != nil {
+			return err
+		}
+	}
+	return nil
+}

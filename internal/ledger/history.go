@@ -1,0 +1,240 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// historyLog is a log whose bytes are the same on every replica of a shard. Snapshot transfer may extend the file
+// past length; appending those bytes again only advances length.
+type historyLog struct {
+	file   *storage.Log
+	length uint64
+}
+
+func (h *historyLog) append(data []byte) {
+	if stored := h.file.Length() - h.length; stored < uint64(len(data)) {
+		h.file.Append(data[stored:])
+	}
+	h.length += uint64(len(data))
+}
+
+// originLog is the replication stream of one origin on this shard. It implements stream.Source.
+type originLog struct {
+	historyLog
+	endHash uint32
+	// stagedOffset is where the first posting that no applied cut covers starts.
+	stagedOffset uint64
+	// latest is the highest timestamp of any posting.
+	latest cut.Timestamp
+	// marker is the last cut in the stream.
+	marker cut.Cut
+}
+
+func (o *originLog) Start() stream.Cursor { return stream.Cursor{} }
+func (o *originLog) End() stream.Cursor   { return stream.Cursor{Offset: o.length, Hash: o.endHash} }
+
+func (o *originLog) Read(offset uint64, length int) ([]byte, error) { return o.file.Read(offset, length) }
+
+func (o *originLog) appendRecords(records []byte) {
+	o.append(records)
+	o.endHash = stream.GetHash(records)
+}
+
+// link refers to an arrival by its index plus 1. The zero link refers to none.
+type link uint64
+
+// arrival is a record of the arrival log, which lists a shard's postings in the order that this region applied them.
+// The postings of one account form a chain, newest first.
+type arrival struct {
+	previous link
+	// ordinal is the posting's position in its account's chain, from 1. It is 0 for a refusal.
+	ordinal uint64
+	origin  int
+	offset  uint64
+}
+
+// An arrival is three 48-bit fields: previous, ordinal, and offset with origin.
+const arrivalSize = 18
+
+func (a arrival) encode(buffer *[arrivalSize + 2]byte) []byte {
+	binary.LittleEndian.PutUint64(buffer[0:], uint64(a.previous))
+	binary.LittleEndian.PutUint64(buffer[6:], a.ordinal)
+	binary.LittleEndian.PutUint64(buffer[12:], a.offset<<ownerBits|uint64(a.origin))
+	return buffer[:arrivalSize]
+}
+
+func decodeArrival(data []byte) arrival {
+	location := binary.LittleEndian.Uint64(data[10:]) >> 16
+	return arrival{
+		previous: link(binary.LittleEndian.Uint64(data[0:]) << 16 >> 16),
+		ordinal:  binary.LittleEndian.Uint64(data[6:]) << 16 >> 16,
+		origin:   int(location & (1<<ownerBits - 1)),
+		offset:   location >> ownerBits,
+	}
+}
+
+// Record is a posting with its position in the history.
+type Record struct {
+	Posting
+	arrival
+	// streamHash is the running hash of the origin's stream after the posting.
+	streamHash uint32
+}
+
+// Origin returns the index of the region that made the posting.
+func (r *Record) Origin() int { return r.origin }
+
+// GetArrivalCount returns the number of postings that the shard has applied.
+func (l *Ledger) GetArrivalCount() uint64 { return l.arrivals.length / arrivalSize }
+
+func (l *Ledger) readArrival(target link) (arrival, error) {
+	data, err := l.arrivals.file.Read(uint64(target-1)*arrivalSize, arrivalSize)
+	if err != nil {
+		return arrival{}, err
+	}
+	decoded := decodeArrival(data)
+	if decoded.origin >= len(l.origins) || decoded.offset >= l.origins[decoded.origin].length || decoded.previous >= target {
+		return arrival{}, fmt.Errorf("arrival %d is %+v: %w", target-1, decoded, storage.ErrCorrupt)
+	}
+	return decoded, nil
+}
+
+// typicalRecordSize is enough to read most postings at the first attempt.
+const typicalRecordSize = 96
+
+func (l *Ledger) readRecord(target link, record *Record) error {
+	var err error
+	if record.arrival, err = l.readArrival(target); err != nil {
+		return err
+	}
+	records, err := stream.ReadRecords(&l.origins[record.origin], record.offset, typicalRecordSize)
+	if err != nil {
+		return err
+	}
+	return record.decodeStreamRecord(records)
+}
+
+// decodeStreamRecord decodes the first of records.
+func (r *Record) decodeStreamRecord(records []byte) error {
+	payload, size := stream.SplitRecord(records)
+	if err := r.Decode(payload); err != nil {
+		return err
+	}
+	r.streamHash = stream.GetHash(records[:size])
+	return nil
+}
+
+// anchorInterval is the distance between the postings of an account that the index can find by ordinal.
+const anchorInterval = 128
+
+func mixHash(a, b uint64) uint64 {
+	high, low := bits.Mul64(a^0x9e3779b97f4a7c15, b^0xd6e8feb86659fd93)
+	high, low = bits.Mul64(high^0xa0761d6478bd642f, low^0xe7037ed1a0b428db)
+	return high ^ low
+}
+
+func newPaymentKey(shortIDHash uint32, origin int, paymentName []byte) storage.IndexKey {
+	return storage.IndexKey{
+		Hash:  mixHash(xxhash.Sum64(paymentName), uint64(shortIDHash)<<8|uint64(origin)),
+		Order: ids.GetOrder(paymentName),
+	}
+}
+
+func newAnchorKey(account AccountKey, ordinal uint64) storage.IndexKey {
+	return storage.IndexKey{Hash: mixHash(uint64(account), ordinal)}
+}
+
+// indexRecord adds the keys under which record is looked up. account is nil for a refusal.
+func (l *Ledger) indexRecord(record *Record, account row, self link) {
+	switch {
+	case record.IsRefused():
+		l.index.Insert(newPaymentKey(shortenIDHash(hashAccountID(record.AccountID)), record.origin, record.PaymentName), uint64(self))
+		return
+	case record.isRequested():
+		l.index.Insert(newPaymentKey(account.getIDHash(), record.origin, record.PaymentName), uint64(self))
+	}
+	if record.ordinal%anchorInterval == 0 {
+		l.index.Insert(newAnchorKey(record.Account, record.ordinal), uint64(self))
+	}
+}
+
+// findRecord reads into record the posting that is indexed under key and satisfies matches.
+func (l *Ledger) findRecord(key storage.IndexKey, record *Record, matches func() bool) (link, error) {
+	var err error
+	if l.candidates, err = l.index.Find(key, l.candidates[:0]); err != nil {
+		return 0, err
+	}
+	for _, candidate := range l.candidates {
+		if err := l.readRecord(link(candidate), record); err != nil {
+			return 0, err
+		}
+		if matches() {
+			return link(candidate), nil
+		}
+	}
+	return 0, nil
+}
+
+// FindPayment reads into record the outcome of the payment that origin decided under the given name on an account.
+// An empty name finds the account's opening.
+func (l *Ledger) FindPayment(accountID []byte, origin int, paymentName []byte, record *Record) (bool, error) {
+	key := newPaymentKey(shortenIDHash(hashAccountID(accountID)), origin, paymentName)
+	found, err := l.findRecord(key, record, func() bool {
+		recordAccountID := record.AccountID
+		if !record.IsRefused() {
+			recordAccountID = l.accounts.getID(l.accounts.getRow(record.Account))
+		}
+		return record.isRequested() && record.origin == origin &&
+			string(record.PaymentName) == string(paymentName) && string(recordAccountID) == string(accountID)
+	})
+	return found != 0, err
+}
+
+// ListPostings returns the postings of an account with ordinals from first, at most limit of them and oldest first,
+// and the account's total number of postings.
+func (l *Ledger) ListPostings(key AccountKey, first uint64, limit int) (records []Record, postingCount uint64, err error) {
+	account := l.accounts.getRow(key)
+	postingCount = account.getPostingCount()
+	if first > postingCount {
+		return nil, postingCount, nil
+	}
+	last := min(first+uint64(limit)-1, postingCount)
+	records = make([]Record, last-first+1)
+	next, ordinal := account.getNewest(), postingCount
+	if anchor := (last + anchorInterval - 1) / anchorInterval * anchorInterval; anchor < postingCount {
+		var record Record
+		next, err = l.findRecord(newAnchorKey(key, anchor), &record, func() bool {
+			return record.Account == key && record.ordinal == anchor
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		if next == 0 {
+			return nil, 0, fmt.Errorf("index lacks posting %d of account %d: %w", anchor, key, storage.ErrCorrupt)
+		}
+		ordinal = anchor
+	}
+	for ; ordinal > last; ordinal-- {
+		skipped, err := l.readArrival(next)
+		if err != nil {
+			return nil, 0, err
+		}
+		next = skipped.previous
+	}
+	for index := len(records) - 1; index >= 0; index-- {
+		if err := l.readRecord(next, &records[index]); err != nil {
+			return nil, 0, err
+		}
+		next = records[index].previous
+	}
+	return records, postingCount, nil
+}

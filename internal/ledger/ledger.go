@@ -1,0 +1,230 @@
+// Package ledger is the state machine of one shard in one region. It is deterministic: the same Raft entries give
+// the same state, and the same bytes in the history logs, on every replica.
+package ledger
+
+import (
+	"fmt"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// Options configures a Ledger.
+type Options struct {
+	Region, RegionCount int
+	Shard, ShardCount   int
+	FS                  storage.FS
+	Scheduler           storage.Scheduler
+	// ImageArrivals is the least number of postings between two account images.
+	ImageArrivals uint64
+	Index         storage.IndexOptions
+}
+
+// Ledger holds a shard's accounts and history.
+//
+// The history is the source of truth. It is one append-only stream log per origin, which is also the backlog and the
+// staging area of replication, and an arrival log that lists the applied postings and chains them by account. The
+// account table and the idempotency index are functions of those logs. Hence:
+//
+//   - A checkpoint syncs the logs and stores their lengths; recovery replays the arrivals that an older account image
+//     and index lack.
+//   - A Raft snapshot is the same small state; its receiver fetches the log suffixes that it lacks, and replays them.
+//   - The state at a recent cut is the live state less the end of each account's chain, so no undo log is kept.
+type Ledger struct {
+	options Options
+
+	clock    cut.Timestamp
+	cut      cut.Cut
+	origins  []originLog
+	arrivals historyLog
+	credits  []creditStream
+	totals   totals
+
+	accounts accountTable
+	index    *storage.Index
+	images   imageState
+	// replayed is the number of arrivals that accounts and index include; below GetArrivalCount while recovering.
+	replayed uint64
+	// indexed is the number of arrivals that the index included when it was opened.
+	indexed uint64
+
+	results []Result
+	grants  []GrantResult
+
+	// Buffers that are reused between calls.
+	candidates    []uint64
+	covered       []stagedPosting
+	stagedChunks  [][]byte
+	payloadBuffer []byte
+	recordBuffer  []byte
+	arrivalBuffer [arrivalSize + 2]byte
+}
+
+// creditStream is both directions between this shard and one other shard of the region.
+type creditStream struct {
+	// backlog holds the credits to the other shard that it is not known to have committed, in timestamp order.
+	backlog  stream.Backlog
+	received stream.Cursor
+}
+
+// totals summarises a set of postings for the audit.
+type totals struct {
+	inflows       map[money.Currency]money.Sum
+	paymentCount  uint64
+	historyDigest uint64
+}
+
+// add includes record in the totals if sign is 1, and excludes it if sign is -1.
+func (t *totals) add(record *Record, currency money.Currency, sign int64) {
+	switch record.Kind {
+	case KindGrant:
+		return
+	case KindOpening, KindDeposit, KindWithdrawal:
+		t.inflows[currency] = t.inflows[currency].AddAmount(sign * record.GetBalanceChange())
+	}
+	if record.isRequested() && record.Kind != KindOpening {
+		t.paymentCount += uint64(sign)
+	}
+	t.historyDigest += uint64(sign) * mixHash(record.Timestamp, uint64(record.streamHash)<<8|uint64(record.origin))
+}
+
+// GetClock returns the shard's hybrid logical clock. Every later posting of this shard has a higher timestamp.
+func (l *Ledger) GetClock() cut.Timestamp { return l.clock }
+
+// GetCut returns the last applied cut, which the caller must not modify.
+func (l *Ledger) GetCut() *cut.Cut { return &l.cut }
+
+// GetLatest returns the highest timestamp of a posting in the stream of origin.
+func (l *Ledger) GetLatest(origin int) cut.Timestamp { return l.origins[origin].latest }
+
+// GetMarker returns the last marker in the stream of origin.
+func (l *Ledger) GetMarker(origin int) cut.Cut { return l.origins[origin].marker }
+
+// GetStream returns the replication stream of origin.
+func (l *Ledger) GetStream(origin int) stream.Source { return &l.origins[origin] }
+
+// GetCreditBacklog returns the credit stream to shard, which the caller must not modify.
+func (l *Ledger) GetCreditBacklog(shard int) *stream.Backlog { return &l.credits[shard].backlog }
+
+// GetCreditCursor returns the cursor of the credit stream from shard.
+func (l *Ledger) GetCreditCursor(shard int) stream.Cursor { return l.credits[shard].received }
+
+// CountAccounts returns the number of accounts.
+func (l *Ledger) CountAccounts() int { return l.accounts.countAccounts() }
+
+// FindAccount returns the key of the account with the given ID.
+func (l *Ledger) FindAccount(accountID []byte) (AccountKey, bool) { return l.accounts.find(accountID) }
+
+// HasAccount reports whether key is the key of an account.
+func (l *Ledger) HasAccount(key AccountKey) bool { return l.accounts.contains(key) }
+
+// GetCurrency returns the currency of an account.
+func (l *Ledger) GetCurrency(key AccountKey) money.Currency { return l.accounts.getRow(key).getCurrency() }
+
+// Account is a copy of an account's state.
+type Account struct {
+	Currency money.Currency
+	// Shares is indexed by region.
+	Shares [config.MaxRegions]money.Sum
+}
+
+// GetBalance returns the sum of the shares.
+func (a *Account) GetBalance() money.Sum {
+	var balance money.Sum
+	for _, share := range &a.Shares {
+		balance = balance.Add(share)
+	}
+	return balance
+}
+
+// GetAccount returns the live state of an account.
+func (l *Ledger) GetAccount(key AccountKey) Account {
+	stored := l.accounts.getRow(key)
+	account := Account{Currency: stored.getCurrency()}
+	for region := range l.origins {
+		account.Shares[region] = l.accounts.getShare(key, stored, region)
+	}
+	return account
+}
+
+// post appends a posting of this region to its stream, and applies it.
+func (l *Ledger) post(posting *Posting) error {
+	l.payloadBuffer = posting.AppendTo(l.payloadBuffer[:0])
+	record := Record{Posting: *posting}
+	return l.postEncoded(&record, l.payloadBuffer)
+}
+
+// postEncoded is post for a record whose Posting is already encoded as payload.
+func (l *Ledger) postEncoded(record *Record, payload []byte) error {
+	own := &l.origins[l.options.Region]
+	record.origin, record.offset = l.options.Region, own.length
+	l.appendOwnRecord(payload)
+	record.streamHash = own.endHash
+	own.latest = max(own.latest, record.Timestamp)
+	return l.applyRecord(record)
+}
+
+func (l *Ledger) appendOwnRecord(payload []byte) {
+	own := &l.origins[l.options.Region]
+	l.recordBuffer = own.End().AppendRecord(l.recordBuffer[:0], payload)
+	own.appendRecords(l.recordBuffer)
+}
+
+// applyRecord adds a posting that is in its origin's stream to the arrival log, and to everything derived from that.
+func (l *Ledger) applyRecord(record *Record) error {
+	account, err := l.resolveAccount(record)
+	if err != nil {
+		return err
+	}
+	record.previous, record.ordinal = 0, 0
+	if account != nil {
+		record.previous, record.ordinal = account.getNewest(), account.getPostingCount()+1
+		l.totals.add(record, account.getCurrency(), 1)
+	}
+	l.arrivals.append(record.encode(&l.arrivalBuffer))
+	return l.deriveState(record, account)
+}
+
+// resolveAccount returns the row that record changes, creating it for an opening, or nil for a refusal.
+func (l *Ledger) resolveAccount(record *Record) (row, error) {
+	if record.IsRefused() {
+		return nil, nil
+	}
+	if record.Kind == KindOpening && record.Account == l.accounts.getNextKey(record.origin) {
+		l.accounts.add(record.origin, record.AccountID, record.getCurrency())
+	}
+	if !l.accounts.contains(record.Account) {
+		return nil, fmt.Errorf("%w: posting at offset %d of origin %d is for unknown account %d",
+			ErrInvariant, record.offset, record.origin, record.Account)
+	}
+	return l.accounts.getRow(record.Account), nil
+}
+
+// deriveState brings the account table and the index past the next arrival, unless they already include it.
+func (l *Ledger) deriveState(record *Record, account row) error {
+	l.replayed++
+	self := link(l.replayed)
+	if l.replayed > l.indexed {
+		l.indexRecord(record, account, self)
+	}
+	if account == nil || account.getNewest() >= self {
+		return nil
+	}
+	account.setNewest(self, record.ordinal)
+	valid := true
+	record.visitShareChanges(record.origin, func(region int, change int64) {
+		if valid = valid && region < len(l.origins); valid {
+			share := l.accounts.getShare(record.Account, account, region).AddAmount(change)
+			l.accounts.setShare(record.Account, account, region, share)
+			valid = share.High >= 0
+		}
+	})
+	if !valid {
+		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share of account %q negative",
+			ErrInvariant, record.offset, record.origin, l.accounts.getID(account))
+	}
+	return nil
+}

@@ -1,0 +1,249 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+// Kind is the type of a stream record. The values are stored.
+type Kind uint8
+
+// Each comment gives the layout of Posting.Detail.
+const (
+	KindMarker     Kind = 1 // not a posting; see appendMarker
+	KindOpening    Kind = 2 // the currency (2 bytes), then a share list
+	KindDeposit    Kind = 3 // empty
+	KindWithdrawal Kind = 4 // empty
+	KindDebit      Kind = 5 // a payee list
+	KindCredit     Kind = 6 // the payer's ID
+	KindGrant      Kind = 7 // a share list
+	kindLimit      Kind = 8
+)
+
+// Flags of an encoded posting. Each but the first announces an optional field.
+const (
+	flagLocalOnly = 1 << iota
+	flagRefusal
+	flagAccountID
+	flagAnnotation
+	flagLimit
+)
+
+// headerSize covers the kind and the timestamp, which start every stream record.
+const headerSize = 9
+
+const currencySize = 2
+
+// Posting is one change to one account, made in one origin region, or the refusal of one. Its slices point into the
+// buffer that it was decoded from.
+type Posting struct {
+	Kind      Kind
+	LocalOnly bool
+	// Refusal is set on a refused payment, which has no effect and no Account.
+	Refusal   escrowdbv1.Reason
+	Timestamp cut.Timestamp
+	Account   AccountKey
+	Amount    int64
+	// PaymentName is the payment's ID without its prefix, which is the origin. Openings and grants have none.
+	PaymentName []byte
+	Detail      []byte
+	// AccountID is stored in openings and refusals only.
+	AccountID []byte
+	// Annotation is opaque client data that is part of the payment's body.
+	Annotation []byte
+}
+
+// AppendTo appends the encoded posting to buffer.
+func (p *Posting) AppendTo(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(p.Kind)), p.Timestamp)
+	flagsIndex := len(buffer)
+	buffer = binary.AppendUvarint(append(buffer, 0), uint64(p.Account))
+	buffer = binary.AppendUvarint(buffer, uint64(p.Amount))
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, p.PaymentName), p.Detail)
+	if p.LocalOnly {
+		buffer[flagsIndex] |= flagLocalOnly
+	}
+	if p.IsRefused() {
+		buffer[flagsIndex] |= flagRefusal
+		buffer = append(buffer, byte(p.Refusal))
+	}
+	if len(p.AccountID) > 0 {
+		buffer[flagsIndex] |= flagAccountID
+		buffer = codec.AppendBytes(buffer, p.AccountID)
+	}
+	if len(p.Annotation) > 0 {
+		buffer[flagsIndex] |= flagAnnotation
+		buffer = codec.AppendBytes(buffer, p.Annotation)
+	}
+	return buffer
+}
+
+// readFrom decodes a posting, and fails the reader if it is malformed.
+func (p *Posting) readFrom(reader *codec.Reader) {
+	*p = Posting{Kind: Kind(reader.ReadUint8()), Timestamp: reader.ReadUint64()}
+	flags := reader.ReadUint8()
+	p.LocalOnly = flags&flagLocalOnly != 0
+	p.Account = AccountKey(reader.ReadUvarint(math.MaxUint32))
+	p.Amount = int64(reader.ReadUvarint(math.MaxInt64))
+	p.PaymentName = reader.ReadBytes()
+	p.Detail = reader.ReadBytes()
+	if flags&flagRefusal != 0 {
+		p.Refusal = escrowdbv1.Reason(reader.ReadUint8())
+	}
+	if flags&flagAccountID != 0 {
+		p.AccountID = reader.ReadBytes()
+	}
+	if flags&flagAnnotation != 0 {
+		p.Annotation = reader.ReadBytes()
+	}
+	if p.Kind <= KindMarker || p.Kind >= kindLimit || flags >= flagLimit ||
+		(p.Kind == KindOpening && len(p.Detail) < currencySize) {
+		reader.Fail()
+	}
+}
+
+// Decode replaces p with the posting in payload.
+func (p *Posting) Decode(payload []byte) error {
+	reader := codec.NewReader(payload)
+	p.readFrom(&reader)
+	if reader.Err() != nil || reader.HasMore() {
+		return fmt.Errorf("decode posting of %d bytes: %w", len(payload), codec.ErrMalformed)
+	}
+	return nil
+}
+
+// IsRefused reports whether p records a refusal.
+func (p *Posting) IsRefused() bool { return p.Refusal != escrowdbv1.Reason_none }
+
+// isRequested reports whether a client's request made p, so that a retry must find it.
+func (p *Posting) isRequested() bool { return p.Kind != KindCredit && p.Kind != KindGrant }
+
+// HasSameBody reports whether p and other, which have the same ID, stand for the same request.
+func (p *Posting) HasSameBody(other *Posting) bool {
+	if p.Kind != other.Kind || p.Amount != other.Amount || p.LocalOnly != other.LocalOnly ||
+		!bytes.Equal(p.Annotation, other.Annotation) {
+		return false
+	}
+	if p.Kind == KindOpening {
+		return p.getCurrency() == other.getCurrency()
+	}
+	return bytes.Equal(p.Detail, other.Detail)
+}
+
+func (p *Posting) getCurrency() money.Currency {
+	return money.Currency(binary.LittleEndian.Uint16(p.Detail))
+}
+
+// GetBalanceChange returns what p adds to its account's balance.
+func (p *Posting) GetBalanceChange() int64 {
+	switch p.Kind {
+	case KindOpening, KindDeposit, KindCredit:
+		return p.Amount
+	case KindWithdrawal, KindDebit:
+		return -p.Amount
+	default:
+		return 0
+	}
+}
+
+// visitShareChanges calls visit with each addition to a share that p stands for.
+func (p *Posting) visitShareChanges(origin int, visit func(region int, change int64)) {
+	switch p.Kind {
+	case KindOpening:
+		visitShareList(p.Detail[currencySize:], visit)
+	case KindGrant:
+		visit(origin, -p.Amount)
+		visitShareList(p.Detail, visit)
+	default:
+		visit(origin, p.GetBalanceChange())
+	}
+}
+
+// AppendOpeningDetail appends the Detail of an opening whose balance is split into shares, by region.
+func AppendOpeningDetail(buffer []byte, currency money.Currency, shares []int64) []byte {
+	return appendShareList(binary.LittleEndian.AppendUint16(buffer, uint16(currency)), shares)
+}
+
+func appendShareList(buffer []byte, amounts []int64) []byte {
+	for region, amount := range amounts {
+		if amount > 0 {
+			buffer = binary.AppendUvarint(append(buffer, byte(region)), uint64(amount))
+		}
+	}
+	return buffer
+}
+
+func visitShareList(list []byte, visit func(region int, amount int64)) {
+	for reader := codec.NewReader(list); reader.HasMore(); {
+		visit(int(reader.ReadUvarint(config.MaxRegions-1)), int64(reader.ReadUvarint(math.MaxInt64)))
+	}
+}
+
+// AppendPayeeList appends the Detail of a debit. The last amount is implied by the debit's.
+func AppendPayeeList(buffer []byte, payees []*escrowdbv1.Payee) []byte {
+	for index, payee := range payees {
+		buffer = codec.AppendBytes(buffer, payee.To)
+		if index < len(payees)-1 {
+			buffer = binary.AppendUvarint(buffer, uint64(payee.Amount))
+		}
+	}
+	return buffer
+}
+
+// visitPayees calls visit with each payee of a debit.
+func (p *Posting) visitPayees(visit func(accountID []byte, amount int64)) {
+	if p.Kind != KindDebit {
+		return
+	}
+	remaining := p.Amount
+	for reader := codec.NewReader(p.Detail); reader.HasMore(); {
+		accountID, amount := reader.ReadBytes(), remaining
+		if reader.HasMore() {
+			amount = int64(reader.ReadUvarint(uint64(remaining)))
+		}
+		remaining -= amount
+		visit(accountID, amount)
+	}
+}
+
+// GetPayees returns the payees of a debit.
+func (p *Posting) GetPayees() []*escrowdbv1.Payee {
+	var payees []*escrowdbv1.Payee
+	p.visitPayees(func(accountID []byte, amount int64) {
+		payees = append(payees, &escrowdbv1.Payee{To: string(accountID), Amount: amount})
+	})
+	return payees
+}
+
+// GetTimestamp returns the timestamp of an encoded posting, or the origin's component of an encoded marker.
+func GetTimestamp(payload []byte) cut.Timestamp { return binary.LittleEndian.Uint64(payload[1:]) }
+
+func isMarker(payload []byte) bool { return Kind(payload[0]) == KindMarker }
+
+// appendMarker appends the stream record of a cut of origin.
+func appendMarker(buffer []byte, marker *cut.Cut, origin, regionCount int) []byte {
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(KindMarker)), marker.Vector[origin])
+	buffer = binary.AppendUvarint(buffer, marker.Number)
+	for _, component := range marker.Vector[:regionCount] {
+		buffer = binary.AppendVarint(buffer, int64(component-marker.Vector[origin]))
+	}
+	return buffer
+}
+
+func decodeMarker(payload []byte, regionCount int) (cut.Cut, error) {
+	reader := codec.NewReader(payload[1:])
+	base := reader.ReadUint64()
+	marker := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64)}
+	for origin := range regionCount {
+		marker.Vector[origin] = base + uint64(reader.ReadVarint())
+	}
+	return marker, reader.Err()
+}

@@ -1,0 +1,149 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// ValidateRecords checks that a peer's stream records decode, so that committing them cannot stop the replicas.
+func ValidateRecords(records []byte, regionCount int) error {
+	var posting Posting
+	return stream.VisitRecords(records, func(payload []byte) error {
+		if len(payload) >= headerSize && isMarker(payload) {
+			_, err := decodeMarker(payload, regionCount)
+			return err
+		}
+		return posting.Decode(payload)
+	})
+}
+
+// acceptBatch returns the records of batch that follow cursor. A batch that does not fit changes nothing: its
+// sender resends from the cursor, and the leader that received it reports a fork.
+func acceptBatch(cursor stream.Cursor, batch stream.Batch) []byte {
+	records, _ := cursor.Accept(batch)
+	return records
+}
+
+// receiveCredits posts the new credits in a batch from another shard of this region.
+func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
+	received := &l.credits[shard].received
+	records := acceptBatch(*received, batch)
+	*received = received.Advance(records)
+	var record Record
+	return stream.VisitRecords(records, func(payload []byte) error {
+		if err := record.Decode(payload); err != nil {
+			return err
+		}
+		l.clock = max(l.clock, record.Timestamp)
+		return l.postEncoded(&record, payload)
+	})
+}
+
+// receivePostings stages the new records in a batch of another region's stream.
+func (l *Ledger) receivePostings(origin int, batch stream.Batch) error {
+	log := &l.origins[origin]
+	records := acceptBatch(log.End(), batch)
+	if len(records) == 0 || origin == l.options.Region {
+		return nil
+	}
+	err := stream.VisitRecords(records, func(payload []byte) (err error) {
+		switch {
+		case len(payload) < headerSize:
+			err = codec.ErrMalformed
+		case isMarker(payload):
+			log.marker, err = decodeMarker(payload, len(l.origins))
+		default:
+			log.latest = max(log.latest, GetTimestamp(payload))
+		}
+		return err
+	})
+	if err == nil {
+		log.appendRecords(records)
+	}
+	return err
+}
+
+// stagedPosting locates a remote posting that a cut covers.
+type stagedPosting struct {
+	timestamp cut.Timestamp
+	offset    uint64
+	// The record starts at Ledger.stagedChunks[chunk][start].
+	chunk, start int32
+	origin       int32
+}
+
+// applyCut applies the remote postings that next newly covers, and appends next to this region's stream.
+func (l *Ledger) applyCut(next *cut.Cut) error {
+	if next.Number != l.cut.Number+1 {
+		return nil
+	}
+	l.covered = l.covered[:0]
+	for origin := range l.origins {
+		l.clock = max(l.clock, next.Vector[origin])
+		if origin != l.options.Region && next.Vector[origin] > l.cut.Vector[origin] {
+			if err := l.collectCovered(origin, next.Vector[origin]); err != nil {
+				return err
+			}
+		}
+	}
+	// Timestamp order is causal order: an opening precedes its account's postings, and funding precedes spending.
+	slices.SortFunc(l.covered, func(a, b stagedPosting) int {
+		if a.timestamp != b.timestamp {
+			return cmp.Compare(a.timestamp, b.timestamp)
+		}
+		return cmp.Or(cmp.Compare(a.origin, b.origin), cmp.Compare(a.offset, b.offset))
+	})
+	var record Record
+	for _, staged := range l.covered {
+		if err := record.decodeStreamRecord(l.stagedChunks[staged.chunk][staged.start:]); err != nil {
+			return err
+		}
+		record.origin, record.offset = int(staged.origin), staged.offset
+		if err := l.applyRecord(&record); err != nil {
+			return err
+		}
+	}
+	clear(l.stagedChunks)
+	l.stagedChunks = l.stagedChunks[:0]
+
+	l.cut, l.origins[l.options.Region].marker = *next, *next
+	l.clock = max(l.clock, next.Clock) + 1
+	l.payloadBuffer = appendMarker(l.payloadBuffer[:0], next, l.options.Region, len(l.origins))
+	l.appendOwnRecord(l.payloadBuffer)
+	return nil
+}
+
+const stagedChunkSize = 32 << 10
+
+// collectCovered adds to l.covered the postings of origin that are above the applied cut and at or below limit. They
+// all precede the origin's first marker at or past limit, but may be mixed with later postings.
+func (l *Ledger) collectCovered(origin int, limit cut.Timestamp) error {
+	log := &l.origins[origin]
+	for offset := log.stagedOffset; offset < log.length; {
+		chunk, err := stream.ReadRecords(log, offset, stagedChunkSize)
+		if err != nil {
+			return err
+		}
+		l.stagedChunks = append(l.stagedChunks, chunk)
+		for start := 0; start < len(chunk); {
+			payload, size := stream.SplitRecord(chunk[start:])
+			timestamp := GetTimestamp(payload)
+			if isMarker(payload) && timestamp >= limit {
+				return nil
+			}
+			if !isMarker(payload) && timestamp > l.cut.Vector[origin] && timestamp <= limit {
+				l.covered = append(l.covered, stagedPosting{timestamp, offset, int32(len(l.stagedChunks) - 1), int32(start), int32(origin)})
+			}
+			if timestamp <= limit && offset == log.stagedOffset {
+				log.stagedOffset += uint64(size)
+			}
+			start, offset = start+size, offset+uint64(size)
+		}
+	}
+	return fmt.Errorf("%w: a cut covers timestamp %d of origin %d, whose marker has not arrived", ErrInvariant, limit, origin)
+}

@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"fmt"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+)
+
+// applyWrite decides a write: it loads, checks every refusal, and only then changes state.
+func (l *Ledger) applyWrite(write *Write) error {
+	key, exists := l.accounts.find(write.AccountID)
+	if exists || write.Kind != KindOpening {
+		var first Record
+		found, err := l.FindPayment(write.AccountID, l.options.Region, write.PaymentName, &first)
+		if err != nil {
+			return err
+		}
+		if found && first.HasSameBody(&write.Posting) {
+			return l.addResult(Result{Refusal: first.Refusal, Timestamp: first.Timestamp})
+		}
+		if found || write.Kind == KindOpening {
+			return l.addResult(Result{Outcome: Conflict})
+		}
+	}
+
+	result := l.checkWrite(write, key, exists)
+	if result.Outcome != Decided {
+		return l.addResult(result)
+	}
+	l.clock++
+	posting := write.Posting
+	posting.Timestamp, posting.Refusal, result.Timestamp = l.clock, result.Refusal, l.clock
+	switch {
+	case posting.IsRefused():
+	case posting.Kind == KindOpening:
+		posting.Account = l.accounts.getNextKey(l.options.Region)
+	default:
+		posting.Account, posting.AccountID = key, nil
+	}
+	if err := l.post(&posting); err != nil {
+		return err
+	}
+	if !posting.IsRefused() {
+		if err := l.issueCredits(write); err != nil {
+			return err
+		}
+	}
+	return l.addResult(result)
+}
+
+func (l *Ledger) addResult(result Result) error {
+	l.results = append(l.results, result)
+	return nil
+}
+
+// checkWrite returns the result of a write whose ID is new, without its timestamp.
+func (l *Ledger) checkWrite(write *Write, key AccountKey, exists bool) Result {
+	switch {
+	case write.Kind == KindOpening && l.accounts.counts[l.options.Region] == MaxAccountsPerOwner:
+		return Result{Outcome: ShardFull}
+	case write.Kind == KindOpening:
+		return Result{}
+	case write.Kind == KindDebit && len(write.Payees) == 0:
+		return Result{Refusal: escrowdbv1.Reason_account_not_found}
+	case !exists && write.Refusal == escrowdbv1.Reason_account_not_found:
+		return Result{Refusal: write.Refusal}
+	case !exists:
+		return Result{Outcome: AccountUnknown}
+	}
+
+	account := l.accounts.getRow(key)
+	for _, payee := range write.Payees {
+		if payee.Currency != account.getCurrency() {
+			return Result{Refusal: escrowdbv1.Reason_currency_mismatch}
+		}
+	}
+	share := l.accounts.getShare(key, account, l.options.Region)
+	if write.Kind == KindDeposit || share.AddAmount(-write.Reserve).Clamp() >= write.Amount {
+		return Result{}
+	}
+	if write.LocalOnly || write.Refusal == escrowdbv1.Reason_rights_unavailable {
+		return Result{Refusal: escrowdbv1.Reason_rights_unavailable}
+	}
+	if write.Refusal == escrowdbv1.Reason_insufficient_funds {
+		// A credit may have arrived since the leader looked.
+		if live := l.GetAccount(key); live.GetBalance().Clamp() < write.Amount {
+			return Result{Refusal: write.Refusal}
+		}
+	}
+	return Result{Outcome: ShareTooSmall, Account: key}
+}
+
+// issueCredits posts or enqueues the credits of the debit that was just posted. They keep its timestamp.
+func (l *Ledger) issueCredits(write *Write) error {
+	credit := Posting{
+		Kind: KindCredit, Timestamp: l.clock, PaymentName: write.PaymentName, Detail: write.AccountID,
+		Annotation: write.Annotation,
+	}
+	var err error
+	payees := write.Payees
+	write.visitPayees(func(_ []byte, amount int64) {
+		if err == nil && len(payees) == 0 {
+			err = fmt.Errorf("%w: debit %q has more payees than keys", ErrInvariant, write.PaymentName)
+		}
+		if err != nil {
+			return
+		}
+		credit.Account, credit.Amount = payees[0].Key, amount
+		if shard := payees[0].Shard; shard == l.options.Shard {
+			err = l.post(&credit)
+		} else {
+			l.payloadBuffer = credit.AppendTo(l.payloadBuffer[:0])
+			l.credits[shard].backlog.Append(l.payloadBuffer)
+		}
+		payees = payees[1:]
+	})
+	return err
+}
+
+// applyGrant moves rights to other regions, as far as the local share exceeds reserve.
+func (l *Ledger) applyGrant(key AccountKey, requested []byte, reserve int64) error {
+	grant := Posting{Kind: KindGrant, Account: key}
+	var amounts [config.MaxRegions]int64
+	if l.accounts.contains(key) {
+		spare := max(0, l.accounts.getShare(key, l.accounts.getRow(key), l.options.Region).AddAmount(-reserve).Clamp())
+		visitShareList(requested, func(region int, amount int64) {
+			if region != l.options.Region && region < len(l.origins) {
+				amount = min(amount, spare-grant.Amount)
+				amounts[region] += amount
+				grant.Amount += amount
+			}
+		})
+	}
+	if grant.Amount == 0 {
+		l.grants = append(l.grants, GrantResult{})
+		return nil
+	}
+	l.clock++
+	var list [64]byte
+	grant.Timestamp, grant.Detail = l.clock, appendShareList(list[:0], amounts[:len(l.origins)])
+	l.grants = append(l.grants, GrantResult{Amount: grant.Amount, Timestamp: grant.Timestamp})
+	return l.post(&grant)
+}

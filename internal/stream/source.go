@@ -1,0 +1,85 @@
+package stream
+
+import (
+	"fmt"
+
+	"woodhaven.example/escrowdb/internal/codec"
+)
+
+// Source is the committed records of a stream.
+type Source interface {
+	// Start returns the first cursor that is still stored.
+	Start() Cursor
+	// End returns the cursor after the last record.
+	End() Cursor
+	// Read returns stored bytes, which stay valid and must not be modified.
+	Read(offset uint64, length int) ([]byte, error)
+}
+
+// ReadCursor returns the cursor at offset.
+func ReadCursor(source Source, offset uint64) (Cursor, error) {
+	start := source.Start()
+	if offset == start.Offset {
+		return start, nil
+	}
+	if offset < start.Offset+hashSize {
+		return Cursor{}, ErrFork
+	}
+	hash, err := source.Read(offset-hashSize, hashSize)
+	if err != nil {
+		return Cursor{}, err
+	}
+	return Cursor{offset, GetHash(hash)}, nil
+}
+
+// ReadRecords returns the whole records from offset that fit in sizeLimit bytes, and at least one.
+func ReadRecords(source Source, offset uint64, sizeLimit int) ([]byte, error) {
+	remaining := source.End().Offset - offset
+	data, err := source.Read(offset, int(min(remaining, uint64(sizeLimit))))
+	if err != nil || uint64(len(data)) == remaining {
+		return data, err
+	}
+	end := 0
+	for _, size := SplitRecord(data); size > 0; _, size = SplitRecord(data[end:]) {
+		end += size
+	}
+	if end > 0 {
+		return data[:end], nil
+	}
+	size := GetRecordSize(data)
+	if size == 0 || uint64(size) > remaining {
+		return nil, fmt.Errorf("stream record at offset %d: %w", offset, codec.ErrMalformed)
+	}
+	return source.Read(offset, size)
+}
+
+// Backlog is a Source in memory that drops acknowledged records. Its zero value is an empty stream.
+type Backlog struct {
+	Batch
+}
+
+// Start implements Source.
+func (b *Backlog) Start() Cursor { return b.Batch.Start }
+
+// End implements Source.
+func (b *Backlog) End() Cursor { return b.Batch.Start.Advance(b.Records) }
+
+// Read implements Source.
+func (b *Backlog) Read(offset uint64, length int) ([]byte, error) {
+	return b.GetRecordsFrom(offset)[:length:length], nil
+}
+
+// GetRecordsFrom returns the records at and after offset.
+func (b *Backlog) GetRecordsFrom(offset uint64) []byte { return b.Records[offset-b.Batch.Start.Offset:] }
+
+// Append adds a record.
+func (b *Backlog) Append(payload []byte) { b.Records = b.End().AppendRecord(b.Records, payload) }
+
+// Trim drops the records before offset, if that lies within the backlog.
+func (b *Backlog) Trim(offset uint64) {
+	if offset < b.Batch.Start.Offset+hashSize || offset > b.End().Offset {
+		return
+	}
+	size := offset - b.Batch.Start.Offset
+	b.Batch = Batch{b.Batch.Start.Advance(b.Records[:size]), b.Records[size:]}
+}
