@@ -1,0 +1,85 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft draws its election timeouts from crypto/rand, which would make runs irreproducible. So only a leader's Raft
+// clock ticks, and followers keep the timers below.
+const (
+	heartbeatInterval = 40 * time.Millisecond
+	// leaderTimeout is the silence after which a follower grants pre-votes. It campaigns one campaignStagger later for
+	// each replica up to its own in the placement, so that votes rarely split.
+	leaderTimeout   = 200 * time.Millisecond
+	campaignStagger = 30 * time.Millisecond
+	// quorumTimeout is the silence of a majority after which a leader steps down. It also limits a handover.
+	quorumTimeout = 480 * time.Millisecond
+	// maxTickStep limits what one tick adds to the silence, so that a replica does not blame the leader for its own
+	// stall.
+	maxTickStep = 40 * time.Millisecond
+)
+
+type timers struct {
+	heartbeatTime time.Duration
+	// silence is the time since the last message from a leader.
+	silence         time.Duration
+	campaignSilence time.Duration
+}
+
+func (g *Group) resetElectionTimer() {
+	rank := slices.Index(g.Placement, g.Self)
+	if rank < 0 {
+		rank = len(g.Placement)
+	}
+	g.timers.silence, g.timers.campaignSilence = 0, leaderTimeout+time.Duration(rank+1)*campaignStagger
+}
+
+// observeMessage postpones the campaign if message is from the leader, or from a candidate that is ahead.
+func (g *Group) observeMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if message.GetTerm() >= g.GetTerm() {
+			g.resetElectionTimer()
+		}
+	case raftpb.MsgVote:
+		if message.GetTerm() > g.GetTerm() {
+			g.timers.campaignSilence = max(g.timers.campaignSilence, g.timers.silence+3*campaignStagger)
+		}
+	}
+}
+
+// Tick runs the timers. now is monotonic.
+func (g *Group) Tick(now time.Duration) {
+	elapsed := min(now-g.now, maxTickStep)
+	g.now = now
+	if g.checkpoints.appliedBytes >= g.CheckpointBytes {
+		g.StartCheckpoint()
+	}
+	if g.transfer.snapshot != nil {
+		g.continueTransfer()
+	}
+	if g.IsRaftLeader() {
+		g.resetElectionTimer()
+		if now >= g.timers.heartbeatTime {
+			g.timers.heartbeatTime, g.probed = now+heartbeatInterval, g.probed[:0]
+			g.raft.Tick()
+			g.superviseFollowers()
+		}
+		return
+	}
+
+	g.timers.silence += elapsed
+	if g.timers.silence >= leaderTimeout && g.state.Lead != raft.None {
+		_ = g.raft.ForgetLeader() // It cannot fail on a follower.
+	}
+	if g.timers.silence >= g.timers.campaignSilence && g.isVoter(g.id) && g.machine.CanApply() {
+		// The wait grows with the silence, so that an election can finish on a disk of any speed.
+		retry := min(4*campaignStagger+g.timers.silence/8, time.Second)
+		g.timers.campaignSilence = g.timers.silence + retry + time.Duration(g.Random.Int64N(int64(retry)))
+		_ = g.raft.Campaign() // A declined campaign is repeated.
+	}
+}

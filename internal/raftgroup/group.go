@@ -1,0 +1,298 @@
+// Package raftgroup runs one replica of an etcd raft group: its log, elections, reads, checkpoints, snapshot transfer
+// and membership. It is deterministic: it has no goroutine, and reads neither a clock nor a source of randomness
+// other than those in its Options.
+package raftgroup
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// StateMachine is what a group replicates. Its state has two parts: a small one that a snapshot carries, and
+// append-only history logs that a lagging replica fetches from the others.
+type StateMachine interface {
+	// Apply executes a committed entry.
+	Apply(entry []byte) error
+	// CanApply reports whether Apply may be called now.
+	CanApply() bool
+	// IsBacklogged reports whether the disk is too far behind for more history to be added.
+	IsBacklogged() bool
+	EncodeState() []byte
+	RestoreState(state []byte) error
+	// SyncFiles makes the local files durable as of the call, and passes their description to done. release is called
+	// once a checkpoint that holds the description is durable.
+	SyncFiles(done func(files []byte, release func()))
+	// FindMissingHistory returns the position of the next bytes that RestoreState(state) needs, or nil.
+	FindMissingHistory(state []byte) (*wire.LogChunk, error)
+	ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, error)
+	ExtendHistory(chunk *wire.LogChunk) bool
+}
+
+// Node is what a group needs from the node that hosts it.
+type Node interface {
+	// GetEnvelope returns the envelope that goes to a node at the end of this turn of the event loop.
+	GetEnvelope(to config.NodeID, bulk bool) *wire.Envelope
+	// AppendRecord adds a record to the write-ahead log. A base record supersedes the group's earlier ones.
+	AppendRecord(group uint32, base bool, record []byte)
+	// AfterSync calls done once all appended records are durable.
+	AfterSync(done func())
+	// GetIncarnation returns the newest known incarnation of a node, or 0.
+	GetIncarnation(node config.NodeID) uint64
+	// IsStopping reports whether this node wants to give up leadership.
+	IsStopping() bool
+	// CanLead reports whether another node is healthy enough to take over leadership.
+	CanLead(node config.NodeID) bool
+	// Count adds 1 to a named counter.
+	Count(name string)
+	// Fail stops the node.
+	Fail(err error)
+}
+
+// Options configures a Group.
+type Options struct {
+	Group uint32
+	Self  config.NodeID
+	// Placement lists the nodes that should hold the replicas, the preferred leader first.
+	Placement []config.NodeID
+	// CheckpointBytes is the volume of applied entries between checkpoints.
+	CheckpointBytes int
+	Node            Node
+	Random          *rand.Rand
+	Logger          *slog.Logger
+	// OnLeadership is called with true once this replica leads and has applied all entries of earlier terms, and with
+	// false when that ends. In between, applied entries are exactly those that Propose accepted, in order.
+	OnLeadership func(leading bool)
+}
+
+// A Raft ID is a node's incarnation followed by its NodeID, so a node that lost its disk never reuses one.
+const nodeIDBits = 16
+
+func newRaftID(node config.NodeID, incarnation uint64) uint64 { return incarnation<<nodeIDBits | uint64(node) }
+
+func getNodeID(raftID uint64) config.NodeID { return config.NodeID(raftID) }
+
+// Group is one replica of a Raft group.
+type Group struct {
+	Options
+	id      uint64
+	raft    *raft.RawNode
+	log     *logStore
+	machine StateMachine
+
+	state   raft.SoftState
+	leading bool
+	// applied is the index of the last entry that machine includes.
+	applied uint64
+	// pendingApplies wait for machine.CanApply.
+	pendingApplies []*raftpb.Message
+	// probed lists the followers that were sent an empty append since the last heartbeat.
+	probed []uint64
+
+	now         time.Duration
+	timers      timers
+	reads       readQueue
+	checkpoints checkpointState
+	transfer    transferState
+	membership  membershipState
+}
+
+// Start returns a running replica whose machine is in the state of stored's checkpoint.
+func Start(options Options, stored *Stored, machine StateMachine, now time.Duration) (*Group, error) {
+	g := &Group{
+		Options: options, machine: machine, now: now, applied: stored.checkpoint.GetIndex(),
+		id: newRaftID(options.Self, options.Node.GetIncarnation(options.Self)),
+	}
+	var err error
+	if g.log, err = newLogStore(g, stored); err != nil {
+		return nil, fmt.Errorf("restore log of group %d: %w", options.Group, err)
+	}
+	g.checkpoints.index = g.applied
+	g.raft, err = raft.NewRawNode(&raft.Config{
+		ID: g.id, Storage: g.log, Applied: g.applied, Logger: raftLogger{options.Logger},
+		HeartbeatTick: 1, ElectionTick: int(quorumTimeout / heartbeatInterval),
+		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 256, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 1 << 20,
+	})
+	g.resetElectionTimer()
+	return g, err
+}
+
+// Receive processes a message from another replica.
+func (g *Group) Receive(encoded *wire.RaftMessage) {
+	if encoded.To != g.id {
+		return
+	}
+	message := decodeMessage(encoded)
+	if g.observeMessage(message); message.GetType() == raftpb.MsgSnap && g.beginTransfer(message) {
+		return
+	}
+	g.step(message)
+}
+
+// step ignores errors, which only say that the message was dropped.
+func (g *Group) step(message *raftpb.Message) { _ = g.raft.Step(message) }
+
+// Propose appends an entry to the log, which then owns it. It returns false during a transfer of leadership.
+func (g *Group) Propose(entry []byte) bool { return g.leading && g.raft.Propose(entry) == nil }
+
+// Process does all work that Raft has ready, and reports whether there was any.
+func (g *Group) Process() bool {
+	g.startRead()
+	worked := g.applyPending()
+	for ; g.raft.HasReady(); worked = true {
+		ready := g.raft.Ready()
+		if ready.SoftState != nil {
+			g.state = *ready.SoftState
+		}
+		if g.leading && (g.state.RaftState != raft.StateLeader || (ready.HardState != nil && ready.GetTerm() != g.GetTerm())) {
+			g.setLeading(false)
+		}
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				g.persist(message)
+			case raft.LocalApplyThread:
+				g.pendingApplies = append(g.pendingApplies, message)
+			default:
+				g.send(message)
+			}
+		}
+		g.confirmReads(ready.ReadStates)
+		g.applyPending()
+	}
+	return worked
+}
+
+func (g *Group) setLeading(leading bool) {
+	g.leading, g.reads, g.membership = leading, readQueue{}, membershipState{}
+	g.Logger.Info("leadership changed", "leading", leading, "term", g.GetTerm())
+	g.OnLeadership(leading)
+}
+
+func (g *Group) send(message *raftpb.Message) {
+	if message.GetTo() == g.id {
+		g.step(message)
+		return
+	}
+	if message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !g.admitProbe(message.GetTo()) {
+		return
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		g.Node.Count("snapshots_sent")
+	}
+	envelope := g.Node.GetEnvelope(getNodeID(message.GetTo()), false)
+	envelope.RaftMessages = append(envelope.RaftMessages, encodeMessage(g.Group, message))
+}
+
+// admitProbe allows one empty append per follower and heartbeat. Raft sends one after every commit and read, which
+// would double the messages; the next append or heartbeat carries the commit index anyway.
+func (g *Group) admitProbe(follower uint64) bool {
+	for _, probed := range g.probed {
+		if probed == follower {
+			return false
+		}
+	}
+	g.probed = append(g.probed, follower)
+	return true
+}
+
+// persist handles a MsgStorageAppend: its responses are sent once its contents are durable.
+func (g *Group) persist(message *raftpb.Message) {
+	mustSync := len(message.Entries) > 0
+	if message.Term != nil {
+		mustSync = mustSync || message.GetTerm() != g.log.hardState.GetTerm() || message.GetVote() != g.log.hardState.GetVote()
+		g.log.hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
+	}
+	if message.Snapshot != nil {
+		g.installSnapshot(message)
+	} else if err := g.log.Append(message.Entries); err != nil {
+		g.Node.Fail(err)
+	} else if mustSync {
+		// The commit index is stored only along with entries. That is enough to recover the membership they were
+		// proposed under.
+		g.Node.AppendRecord(g.Group, false, wire.Marshal(g.log.newRecord(message.Entries)))
+	}
+	if len(message.Responses) > 0 {
+		g.Node.AfterSync(func() { g.sendResponses(message) })
+	}
+}
+
+func (g *Group) sendResponses(message *raftpb.Message) {
+	for _, response := range message.Responses {
+		g.send(response)
+	}
+}
+
+func (g *Group) applyPending() (worked bool) {
+	for ; len(g.pendingApplies) > 0 && g.machine.CanApply(); worked = true {
+		message := g.pendingApplies[0]
+		g.pendingApplies[0], g.pendingApplies = nil, g.pendingApplies[1:]
+		for _, entry := range message.Entries {
+			if err := g.applyEntry(entry); err != nil {
+				g.pendingApplies = nil
+				g.Node.Fail(fmt.Errorf("apply entry %d of group %d: %w", entry.GetIndex(), g.Group, err))
+				return false
+			}
+		}
+		g.sendResponses(message)
+	}
+	g.serveReads()
+	return worked
+}
+
+func (g *Group) applyEntry(entry *raftpb.Entry) error {
+	if entry.GetIndex() <= g.applied {
+		return nil // A snapshot has overtaken it.
+	}
+	g.applied = entry.GetIndex()
+	g.checkpoints.appliedBytes += len(entry.Data) + entryOverhead
+	switch {
+	case entry.GetType() != raftpb.EntryNormal:
+		return g.applyMembershipChange(entry)
+	case len(entry.Data) > 0:
+		return g.machine.Apply(entry.Data)
+	case !g.leading && g.state.RaftState == raft.StateLeader && entry.GetTerm() == g.GetTerm():
+		g.Node.Count("elections")
+		g.setLeading(true)
+	}
+	return nil
+}
+
+// GetTerm returns the replica's Raft term.
+func (g *Group) GetTerm() uint64 { return g.log.hardState.GetTerm() }
+
+// IsRaftLeader reports whether the replica has won its term, even if it has not applied the earlier ones yet.
+func (g *Group) IsRaftLeader() bool { return g.state.RaftState == raft.StateLeader }
+
+// Status describes a replica.
+type Status struct {
+	Role         string
+	Term         uint64
+	AppliedIndex uint64
+	VoterCount   int
+}
+
+// GetStatus describes the replica.
+func (g *Group) GetStatus() Status {
+	status := Status{Role: "candidate", Term: g.GetTerm(), AppliedIndex: g.applied, VoterCount: len(g.log.members.Voters)}
+	switch {
+	case !g.machine.CanApply() || g.transfer.snapshot != nil:
+		status.Role = "recovering"
+	case g.leading:
+		status.Role = "leader"
+	case !g.isVoter(g.id):
+		status.Role = "learner"
+	case g.state.RaftState == raft.StateFollower:
+		status.Role = "follower"
+	}
+	return status
+}

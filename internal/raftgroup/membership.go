@@ -1,0 +1,122 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// snapshotResendInterval is how often a leader repeats a snapshot that has not been acknowledged.
+	snapshotResendInterval = time.Second
+	// slowDiskTimeout is how long a leader's disk may trail both followers before it hands over.
+	slowDiskTimeout = 120 * time.Millisecond
+	// preferredLeaderDelay is how long the preferred leader must have been fit to lead before it gets leadership back.
+	preferredLeaderDelay = 2 * time.Second
+)
+
+// membershipState is a leader's volatile state for supervising its followers.
+type membershipState struct {
+	changePending bool
+	snapshotTime  time.Duration
+	// previousCommit is the commit index at the previous heartbeat. A follower that has reached it is caught up.
+	previousCommit uint64
+	// slowFor is how long this replica has not been caught up, and preferredFor how long the preferred leader has been.
+	slowFor, preferredFor time.Duration
+}
+
+func (g *Group) isVoter(id uint64) bool { return slices.Contains(g.log.members.Voters, id) }
+
+// superviseFollowers runs on the leader at every heartbeat.
+func (g *Group) superviseFollowers() {
+	state := &g.membership
+	var caughtUp, awaitingSnapshot []uint64
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.State == tracker.StateSnapshot {
+			awaitingSnapshot = append(awaitingSnapshot, id)
+		} else if progress.Match >= state.previousCommit && state.previousCommit > 0 {
+			caughtUp = append(caughtUp, id)
+		}
+	})
+	state.previousCommit = g.log.hardState.GetCommit()
+	if len(awaitingSnapshot) == 0 {
+		state.snapshotTime = g.now
+	} else if g.now-state.snapshotTime >= snapshotResendInterval {
+		state.snapshotTime = g.now
+		for _, id := range awaitingSnapshot {
+			g.raft.ReportSnapshot(id, raft.SnapshotFailure)
+		}
+	}
+
+	if change := g.planMembershipChange(caughtUp); change != nil && g.leading && !state.changePending {
+		state.changePending = g.raft.ProposeConfChange(change) == nil
+	}
+	g.balanceLeadership(caughtUp)
+}
+
+// planMembershipChange returns the next single step toward a membership that holds, as voters, the current
+// incarnation of each node in the placement. A new replica is a learner until it has caught up.
+func (g *Group) planMembershipChange(caughtUp []uint64) *raftpb.ConfChange {
+	newChange := func(kind raftpb.ConfChangeType, id uint64) *raftpb.ConfChange {
+		return &raftpb.ConfChange{Type: &kind, NodeId: &id}
+	}
+	members := slices.Concat(g.log.members.Voters, g.log.members.Learners)
+	for _, id := range members {
+		if node := getNodeID(id); newRaftID(node, g.Node.GetIncarnation(node)) > id {
+			return newChange(raftpb.ConfChangeRemoveNode, id)
+		}
+	}
+	for _, node := range g.Placement {
+		isMember := slices.ContainsFunc(members, func(id uint64) bool { return getNodeID(id) == node })
+		if incarnation := g.Node.GetIncarnation(node); !isMember && incarnation != 0 {
+			return newChange(raftpb.ConfChangeAddLearnerNode, newRaftID(node, incarnation))
+		}
+	}
+	for _, id := range g.log.members.Learners {
+		if slices.Contains(caughtUp, id) {
+			return newChange(raftpb.ConfChangeAddNode, id)
+		}
+	}
+	return nil
+}
+
+func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
+	change := new(raftpb.ConfChange)
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
+		return err
+	}
+	g.log.members, g.membership.changePending = g.raft.ApplyConfChange(change), false
+	g.Node.Count("membership_changes")
+	g.Logger.Info("membership changed", "change", change.GetType().String(), "raft_id", change.GetNodeId())
+	return nil
+}
+
+// balanceLeadership hands leadership to the first fit replica of the placement if this one is unfit, and otherwise
+// back to the preferred leader once that has been fit for a while.
+func (g *Group) balanceLeadership(caughtUp []uint64) {
+	state := &g.membership
+	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) {
+		state.slowFor = 0
+	}
+	successor := raft.None
+	for _, node := range g.Placement {
+		id := newRaftID(node, g.Node.GetIncarnation(node))
+		if id != g.id && g.isVoter(id) && slices.Contains(caughtUp, id) && g.Node.CanLead(node) {
+			successor = id
+			break
+		}
+	}
+	if state.preferredFor += heartbeatInterval; successor == raft.None || getNodeID(successor) != g.Placement[0] {
+		state.preferredFor = 0
+	}
+	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping()
+	if successor != raft.None && (mustYield || state.preferredFor > preferredLeaderDelay) {
+		state.preferredFor, state.slowFor = 0, 0
+		g.Node.Count("leadership_handovers")
+		g.raft.TransferLeader(successor)
+	}
+}

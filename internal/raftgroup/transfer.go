@@ -1,0 +1,117 @@
+package raftgroup
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	historyChunkSize    = 1 << 20
+	historyFetchTimeout = 500 * time.Millisecond
+)
+
+// transferState is a snapshot transfer at its receiver. Raft gets the MsgSnap only after the history that it needs
+// has been fetched and synced. Fetching changes no state, so a transfer can be abandoned at any point, and its bytes
+// still count toward the next.
+type transferState struct {
+	// snapshot is the withheld MsgSnap, or nil.
+	snapshot    *raftpb.Message
+	requestTime time.Duration
+	// syncing means that the running checkpoint started after the last byte was fetched.
+	syncing bool
+	// files is the result of the last SyncFiles.
+	files []byte
+}
+
+// beginTransfer reports whether it has taken over message. A running transfer from the same leader keeps its
+// snapshot, since it might never finish if it followed each newer one.
+func (g *Group) beginTransfer(message *raftpb.Message) bool {
+	if message.GetTerm() < g.GetTerm() || message.Snapshot.GetMetadata().GetIndex() <= g.applied {
+		return false
+	}
+	if g.transfer.snapshot == nil || g.transfer.snapshot.GetTerm() < message.GetTerm() {
+		g.transfer = transferState{snapshot: message}
+		g.continueTransfer()
+	}
+	return true
+}
+
+// continueTransfer requests the next missing chunk, or starts the sync after the last.
+func (g *Group) continueTransfer() {
+	transfer := &g.transfer
+	if transfer.snapshot.GetTerm() < g.GetTerm() {
+		*transfer = transferState{}
+		return
+	}
+	missing, err := g.machine.FindMissingHistory(transfer.snapshot.Snapshot.Data)
+	switch {
+	case err != nil:
+		g.Logger.Warn("dropped a snapshot", "error", err)
+		*transfer = transferState{}
+	case missing == nil:
+		if !g.checkpoints.running {
+			transfer.syncing = true
+			g.StartCheckpoint()
+		}
+	case g.now >= transfer.requestTime && !g.machine.IsBacklogged():
+		missing.Group, transfer.requestTime = g.Group, g.now+historyFetchTimeout
+		envelope := g.Node.GetEnvelope(getNodeID(transfer.snapshot.GetFrom()), false)
+		envelope.LogRequests = append(envelope.LogRequests, missing)
+	}
+}
+
+// ServeHistory answers another replica's request for history.
+func (g *Group) ServeHistory(from config.NodeID, request *wire.LogChunk) {
+	var err error
+	if request.Data, err = g.machine.ReadHistory(request, historyChunkSize); err != nil {
+		g.Node.Fail(fmt.Errorf("read history of group %d: %w", g.Group, err))
+	} else if len(request.Data) > 0 {
+		envelope := g.Node.GetEnvelope(from, true)
+		envelope.LogChunks = append(envelope.LogChunks, request)
+	}
+}
+
+// ReceiveHistory processes the answer to a request for history.
+func (g *Group) ReceiveHistory(chunk *wire.LogChunk) {
+	if g.transfer.snapshot != nil && g.machine.ExtendHistory(chunk) {
+		g.transfer.requestTime = 0
+		g.continueTransfer()
+	}
+}
+
+// finishTransfer passes the snapshot to Raft if its history has just been synced, and reports whether Raft
+// installed it. Raft declines if its log has caught up by other means.
+func (g *Group) finishTransfer() bool {
+	if !g.transfer.syncing {
+		return false
+	}
+	snapshot, previousIndex := g.transfer.snapshot, g.checkpoints.index
+	g.transfer.snapshot, g.transfer.syncing = nil, false
+	g.step(snapshot)
+	g.Process()
+	return g.checkpoints.index != previousIndex
+}
+
+// installSnapshot handles a MsgStorageAppend that has a snapshot.
+func (g *Group) installSnapshot(message *raftpb.Message) {
+	metadata := message.Snapshot.Metadata
+	err := g.machine.RestoreState(message.Snapshot.Data)
+	if err == nil {
+		err = g.log.ApplySnapshot(&raftpb.Snapshot{Metadata: metadata})
+	}
+	if err == nil {
+		err = g.log.Append(message.Entries)
+	}
+	if err != nil {
+		g.Node.Fail(fmt.Errorf("install snapshot %d of group %d: %w", metadata.GetIndex(), g.Group, err))
+		return
+	}
+	g.applied, g.log.members = metadata.GetIndex(), metadata.ConfState
+	g.storeCheckpoint(message.Snapshot, g.transfer.files)
+	g.Node.Count("snapshots_installed")
+}

@@ -1,0 +1,153 @@
+package witness
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// gracePeriod is how long a starting node waits for silent witnesses, which may know more than the others.
+	gracePeriod = time.Second
+	// maxStarts bounds the stored history of starts.
+	maxStarts = 64
+	// An incarnation is a generation, which orders a node's disks, and random bits, so that none is ever reused.
+	incarnationRandomBits = 32
+)
+
+// Check is a starting node's comparison of its disk with its witnesses' records.
+type Check struct {
+	self      config.NodeID
+	witnesses []config.NodeID
+	// groups is the placement of each group that the node hosts.
+	groups [][]config.NodeID
+	random *rand.Rand
+
+	// starts says where each earlier start of this disk ended. An empty disk has none until it picks an incarnation.
+	starts []*wire.DiskPosition
+	// isNewDisk means that the disk was empty at this start.
+	isNewDisk bool
+	// highestIncarnation is the highest that any witness has reported.
+	highestIncarnation uint64
+
+	nonce     uint64
+	startTime time.Duration
+	// vouches has an entry for each witness that has answered: true if its record matches the disk.
+	vouches map[config.NodeID]bool
+}
+
+// NewCheck starts the check of a disk with the given history of starts, whose log ends at sequence.
+func NewCheck(self config.NodeID, witnesses []config.NodeID, groups [][]config.NodeID, starts []*wire.DiskPosition,
+	sequence uint64, random *rand.Rand, now time.Duration,
+) *Check {
+	if len(starts) > 0 {
+		starts[len(starts)-1].Sequence = sequence
+	}
+	return &Check{
+		self: self, witnesses: witnesses, groups: groups, random: random, starts: starts, isNewDisk: len(starts) == 0,
+		nonce: random.Uint64(), startTime: now, vouches: map[config.NodeID]bool{},
+	}
+}
+
+// VisitQueries calls send with a query for each witness that has not answered.
+func (c *Check) VisitQueries(send func(witness config.NodeID, query *wire.WitnessQuery)) {
+	query := &wire.WitnessQuery{Nonce: c.nonce}
+	if c.isNewDisk && len(c.starts) > 0 {
+		query.NewIncarnation = c.starts[0].Incarnation
+	}
+	for _, witness := range c.witnesses {
+		if _, answered := c.vouches[witness]; !answered {
+			send(witness, query)
+		}
+	}
+}
+
+// ReceiveAnswer returns an error if the answer proves the disk stale. That may happen after the node was vouched for.
+func (c *Check) ReceiveAnswer(witness config.NodeID, answer *wire.WitnessAnswer) error {
+	if answer.Nonce != c.nonce {
+		return nil
+	}
+	record := answer.Record
+	c.vouches[witness] = false
+	c.highestIncarnation = max(c.highestIncarnation, record.GetIncarnation())
+	if len(c.starts) == 0 || record.GetIncarnation() < c.starts[0].Incarnation {
+		return nil
+	}
+	if record.Incarnation == c.starts[0].Incarnation {
+		if record.StartNumber < c.starts[0].StartNumber {
+			return nil
+		}
+		for _, start := range c.starts {
+			if start.StartNumber == record.StartNumber && start.StartId == record.StartId && start.Sequence >= record.Sequence {
+				c.vouches[witness] = true
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("a witness has seen this node at {%v}, but its disk ends at {%v}", record, c.starts[len(c.starts)-1])
+}
+
+// IsVouched reports whether the node may take part in Raft.
+func (c *Check) IsVouched(now time.Duration) bool {
+	// Witnesses in the region answer within milliseconds, and have the most recent records.
+	for _, witness := range c.witnesses {
+		if _, answered := c.vouches[witness]; !answered && witness.Region() == c.self.Region() && now-c.startTime < gracePeriod {
+			return false
+		}
+	}
+	if len(c.starts) == 0 {
+		if len(c.vouches) > 0 {
+			c.pickIncarnation(now)
+		}
+		return false
+	}
+	for _, placement := range c.groups {
+		if !c.isVouchedForGroup(placement) {
+			return false
+		}
+	}
+	return true
+}
+
+// pickIncarnation starts the second round for an empty disk, in which the witnesses record its incarnation. Without
+// those records, nobody could vouch for it after a crash.
+func (c *Check) pickIncarnation(now time.Duration) {
+	generation := c.highestIncarnation>>incarnationRandomBits + 1
+	c.starts = []*wire.DiskPosition{{Incarnation: generation<<incarnationRandomBits | uint64(c.random.Uint32())}}
+	c.nonce, c.startTime = c.random.Uint64(), now
+	clear(c.vouches)
+}
+
+// isVouchedForGroup requires the word of all the group's peers, or of one witness outside the group. One peer is not
+// enough, since the node may have formed a majority with the other.
+func (c *Check) isVouchedForGroup(placement []config.NodeID) bool {
+	peerCount := 0
+	for _, witness := range c.witnesses {
+		if c.vouches[witness] {
+			if !slices.Contains(placement, witness) {
+				return true
+			}
+			peerCount++
+		}
+	}
+	return peerCount == len(placement)-1
+}
+
+// HasIncarnation reports whether the disk has an identity, which BeginStart needs.
+func (c *Check) HasIncarnation() bool { return len(c.starts) > 0 }
+
+// BeginStart adds this start to the history, and returns the history to store. The last position may be announced
+// once that is durable.
+func (c *Check) BeginStart() []*wire.DiskPosition {
+	previous := c.starts[len(c.starts)-1]
+	current := &wire.DiskPosition{
+		Incarnation: previous.Incarnation, StartNumber: previous.StartNumber + 1, StartId: c.random.Uint64(),
+		Sequence: 1<<64 - 1,
+	}
+	c.starts = append(c.starts[max(0, len(c.starts)-maxStarts+1):], current)
+	return c.starts
+}
