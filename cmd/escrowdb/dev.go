@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"runtime"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -12,6 +14,10 @@ import (
 	"woodhaven.example/escrowdb/internal/devcluster"
 	"woodhaven.example/escrowdb/internal/topology"
 )
+
+// proxyThreadCount caps GOMAXPROCS once the nodes run and this process only proxies. With 32 threads, the same
+// traffic costs about twice the CPU: see journal/fault-injection.md.
+const proxyThreadCount = 4
 
 func newDevCommand() *cobra.Command {
 	var options devcluster.Options
@@ -63,6 +69,9 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 			return nil
 		}
 		return err
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), proxyThreadCount))
 	}
 	endpoints, err := cluster.WaitUntilReady(ctx)
 	if err == nil {

@@ -65,7 +65,7 @@ func (p *process) spawnChild(extraArguments ...string) (*child, error) {
 	command := exec.Command(p.executable, append(arguments, extraArguments...)...)
 	command.Env, command.Stdout, command.Stderr = p.environment, logFile, logFile
 	command.ExtraFiles = []*os.File{p.lockFile}
-	command.SysProcAttr = newProcessAttributes()
+	command.SysProcAttr = NewChildAttributes()
 
 	spawned := &child{exited: make(chan struct{})}
 	started := make(chan error)
@@ -134,7 +134,7 @@ func (p *process) getFailure() error {
 	if current == nil || !current.hasExited() || current.isExitExpected.Load() {
 		return nil
 	}
-	return fmt.Errorf("%s exited (%v); %s", p.name, current.exitError, p.describeLog())
+	return errors.Join(fmt.Errorf("%s exited; %s", p.name, p.describeLog()), current.exitError)
 }
 
 // kill returns once the node has exited. It does nothing if the node is not running.

@@ -4,5 +4,5 @@ package devcluster
 
 import "syscall"
 
-// newProcessAttributes returns the defaults, since only Linux has a parent-death signal.
-func newProcessAttributes() *syscall.SysProcAttr { return nil }
+// NewChildAttributes returns the defaults, since only Linux has a parent-death signal.
+func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{} }

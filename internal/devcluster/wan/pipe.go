@@ -17,16 +17,11 @@ const (
 	blockedWindowSize = 256 << 10
 	// chunkOverhead is charged against the window for each chunk, which bounds the memory that tiny chunks use.
 	chunkOverhead = 64
-	// deliveryInterval is the grid that delivery times are rounded up to, so that one wake-up serves many pipes.
-	deliveryInterval = time.Millisecond
 )
 
 type block [blockSize]byte
 
-var (
-	blockPool    = sync.Pool{New: func() any { return new(block) }}
-	deliveryBase = time.Now()
-)
+var blockPool = sync.Pool{New: func() any { return new(block) }}
 
 // chunk is the result of one read. A chunk without data stands for the sender's close.
 type chunk struct {
@@ -64,8 +59,9 @@ func newPipe(ctx context.Context, link *link) *pipe {
 func (p *pipe) receiveFrom(source net.Conn) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	maxReadSize := p.link.getMaxReadSize()
-	current := blockPool.Get().(*block)
-	free := current[:]
+	// The first buffer is small, because during a partition thousands of connections never get past their handshake.
+	free := make([]byte, 2*minReadSize)
+	var current *block
 	var departureTime time.Time
 	for {
 		byteCount, err := source.Read(free[:min(len(free), maxReadSize)])
@@ -100,14 +96,8 @@ func (p *pipe) enqueueChunk(next chunk) {
 	p.chunks = append(p.chunks, next)
 	p.queuedBytes += len(next.data) + chunkOverhead
 	if len(p.chunks) == 1 {
-		p.armTimer()
+		p.deliveryTimer.Reset(time.Until(p.chunks[0].deliveryTime))
 	}
-}
-
-// armTimer schedules the delivery of the first chunk. The caller holds the mutex.
-func (p *pipe) armTimer() {
-	offset := (p.chunks[0].deliveryTime.Sub(deliveryBase) + deliveryInterval - 1).Truncate(deliveryInterval)
-	p.deliveryTimer.Reset(offset - time.Since(deliveryBase))
 }
 
 func (p *pipe) waitForSpace() {
@@ -179,7 +169,7 @@ func (p *pipe) removeChunks(count int) {
 	}
 	clear(p.chunks[:count])
 	if p.chunks = p.chunks[count:]; len(p.chunks) > 0 {
-		p.armTimer()
+		p.deliveryTimer.Reset(time.Until(p.chunks[0].deliveryTime))
 	}
 	select {
 	case p.spaceAvailable <- struct{}{}:
