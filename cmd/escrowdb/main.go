@@ -19,6 +19,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newDemoCommand(),
 		newInitCommand(),
 		newVersionCommand(),
 		newAccountCommand(),
