@@ -193,7 +193,7 @@ func (r *run) measureAndVerify(ctx context.Context, loadSender sender) (*Report,
 	finalPoll.Wait()
 	stopBackground()
 	background.Wait()
-	if err := ctx.Err(); err != nil {
+	if err := dispatch.processEvents(ctx, 0); err != nil { // Records the last snapshot and audit.
 		return nil, err
 	}
 	if r.AssumeHealthy {

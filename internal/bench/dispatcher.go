@@ -24,6 +24,10 @@ const (
 	maxRetryQueueLength = 500_000
 	// tokenSlotCount is the size of the direct-mapped cache of each customer's last confirmed write.
 	tokenSlotCount = 1 << 18
+	// minOffloadedBatchSize is the size from which a batch is encoded on a goroutine of its own.
+	minOffloadedBatchSize = 128
+	// maxAnswersPerStep keeps the burst of answers after an outage from delaying the schedule.
+	maxAnswersPerStep = 2048
 	// maxIdleTime is the longest that the dispatcher blocks.
 	maxIdleTime = 10 * time.Millisecond
 )
@@ -71,8 +75,9 @@ type dispatcher struct {
 	answers    []*request
 	tasks      []func()
 	inboxReady chan struct{}
-	// spareAnswers is the second buffer of answers.
-	spareAnswers []*request
+	// backlog holds the answers that were taken from the inbox, of which handledCount are handled.
+	backlog      []*request
+	handledCount int
 	timer        *time.Timer
 
 	// unsent holds, by region, the attempts that the next call of processEvents sends together.
@@ -150,7 +155,7 @@ func (d *dispatcher) sendBatch(region int, items []*request, consistencyToken st
 	for index, item := range items {
 		operations[index] = item.operation
 	}
-	d.sender.sendOperations(region, operations, consistencyToken, func(index int, result *pb.Result) {
+	done := func(index int, result *pb.Result) {
 		item := items[index]
 		item.result, item.attempt.AnsweredAt = result, d.Now()
 		d.inboxMutex.Lock()
@@ -160,7 +165,12 @@ func (d *dispatcher) sendBatch(region int, items []*request, consistencyToken st
 		if isFirst {
 			d.signalInbox()
 		}
-	})
+	}
+	if len(items) < minOffloadedBatchSize {
+		d.sender.sendOperations(region, operations, consistencyToken, done)
+	} else {
+		go d.sender.sendOperations(region, operations, consistencyToken, done)
+	}
 }
 
 // postTask makes the dispatcher's goroutine call task. It is safe for concurrent use.
@@ -178,10 +188,11 @@ func (d *dispatcher) signalInbox() {
 	}
 }
 
-// processEvents sends the started requests, waits up to timeout for the inbox, empties it, and sends the retries that are due.
+// processEvents sends the started requests, waits up to timeout for the inbox, handles its answers and tasks, and
+// sends the retries that are due.
 func (d *dispatcher) processEvents(ctx context.Context, timeout time.Duration) error {
 	d.flushAttempts()
-	if timeout > 0 {
+	if timeout > 0 && d.handledCount == len(d.backlog) {
 		d.timer.Reset(min(timeout, maxIdleTime))
 		select {
 		case <-d.inboxReady:
@@ -189,14 +200,16 @@ func (d *dispatcher) processEvents(ctx context.Context, timeout time.Duration) e
 		}
 	}
 	d.inboxMutex.Lock()
-	answers, tasks := d.answers, d.tasks
-	d.answers, d.tasks = d.spareAnswers[:0], nil
-	d.inboxMutex.Unlock()
-	for _, item := range answers {
-		d.handleAnswer(item)
+	if d.handledCount == len(d.backlog) {
+		d.backlog, d.answers, d.handledCount = d.answers, d.backlog[:0], 0
 	}
-	clear(answers)
-	d.spareAnswers = answers
+	tasks := d.tasks
+	d.tasks = nil
+	d.inboxMutex.Unlock()
+	for end := min(d.handledCount+maxAnswersPerStep, len(d.backlog)); d.handledCount < end; d.handledCount++ {
+		d.handleAnswer(d.backlog[d.handledCount])
+		d.backlog[d.handledCount] = nil
+	}
 	for _, task := range tasks {
 		task()
 	}

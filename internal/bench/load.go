@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/checker"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/workload"
@@ -15,9 +16,14 @@ import (
 const (
 	// Requests are built ahead of their time on a second goroutine, in batches.
 	requestBatchSize  = 512
-	requestBatchCount = 16
+	requestBatchCount = 32
 	// generatorLeadTime is the time for building the first batches.
 	generatorLeadTime = 20 * time.Millisecond
+	// minSendInterval groups the arrivals of an open loop into fewer messages. The delay counts as latency.
+	// See journal/load-generator.md.
+	minSendInterval = 250 * time.Microsecond
+	// minBatchesInFlight keeps the cluster busy while a closed loop waits for room for a whole batch.
+	minBatchesInFlight = 4
 )
 
 var paymentKinds = map[workload.Kind]pb.PaymentKind{
@@ -163,34 +169,61 @@ func (r *run) applyLoad(ctx context.Context, dispatch *dispatcher) error {
 		return r.buildRequest(builder, operation, metrics.start)
 	})
 
+	startRequests := dispatch.startScheduledRequests
+	if r.Spec.ClosedLoop {
+		startRequests = dispatch.refillClosedLoop
+	}
+	sleepFor(ctx, metrics.start-r.Now())
 	for {
-		elapsed, timeout := r.Now()-metrics.start, time.Duration(0)
+		elapsed := r.Now() - metrics.start
 		if elapsed >= r.Duration && (r.Spec.ClosedLoop || pipeline.peekRequest() == nil) {
 			return nil
 		}
-		// At most one batch is sent between two calls of processEvents.
-		for range requestBatchSize {
-			next := pipeline.peekRequest()
-			switch {
-			case next == nil:
-				timeout = r.Duration - elapsed
-			case !r.Spec.ClosedLoop:
-				timeout = next.schedule.At - elapsed
-			case dispatch.getOutstandingCount() >= r.Concurrency || metrics.paymentCount >= maxPaymentCount:
-				timeout = maxIdleTime
-			default:
-				next.schedule.At, timeout = max(elapsed, 0), -elapsed
-			}
-			if next == nil || timeout > 0 {
-				break
-			}
-			dispatch.startRequest(pipeline.popRequest())
-		}
-		if err := dispatch.processEvents(ctx, timeout); err != nil {
+		if err := dispatch.processEvents(ctx, startRequests(pipeline, max(elapsed, 0))); err != nil {
 			return err
 		}
 		r.progress.updatePhase(int64(elapsed), func() string { return metrics.formatProgress(elapsed, dispatch.getOutstandingCount()) })
 	}
+}
+
+// startScheduledRequests starts the requests that are due, and sleeps until the next. It returns a timeout of 0 for
+// processEvents: an open loop need not wake for answers, since they are timestamped on arrival.
+func (d *dispatcher) startScheduledRequests(pipeline *requestPipeline, elapsed time.Duration) time.Duration {
+	for range client.MaxBatchOperations {
+		nextAt := d.Duration
+		if next := pipeline.peekRequest(); next != nil {
+			if nextAt = next.schedule.At; nextAt <= elapsed {
+				d.startRequest(pipeline.popRequest())
+				continue
+			}
+		}
+		d.flushAttempts()
+		wakeAt := min(max(nextAt, elapsed+minSendInterval), elapsed+maxIdleTime)
+		time.Sleep(d.metrics.start + wakeAt - d.Now())
+		break
+	}
+	return 0
+}
+
+// refillClosedLoop starts one batch if the concurrency allows it, and returns the timeout for processEvents.
+func (d *dispatcher) refillClosedLoop(pipeline *requestPipeline, elapsed time.Duration) time.Duration {
+	batchSize := 1
+	if d.Interface == InterfaceSDK {
+		batchSize = min(max(d.Concurrency/minBatchesInFlight, 1), client.MaxBatchOperations)
+	}
+	freeCount := d.Concurrency - d.getOutstandingCount()
+	if freeCount < batchSize || d.metrics.paymentCount >= maxPaymentCount {
+		return maxIdleTime
+	}
+	for range min(freeCount, client.MaxBatchOperations) {
+		if pipeline.peekRequest() == nil { // The run was cancelled.
+			break
+		}
+		item := pipeline.popRequest()
+		item.schedule.At = elapsed
+		d.startRequest(item)
+	}
+	return 0
 }
 
 // buildRequest converts an operation. builder is a Checker of the calling goroutine.

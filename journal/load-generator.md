@@ -1,0 +1,74 @@
+# Load generator
+
+## Problem
+
+One tool must produce 60,000 open-loop payments/s over 40 million accounts, and 600,000/s in a closed loop, while it
+records every answer for the checker and nodes fail. The simulator must run the same traffic from a seed.
+
+All figures: shared 32-core AMD EPYC with other load, `GOMAXPROCS=4`, the SDK, five regions of one node in a separate
+process that confirms everything at once. They measure the generator only. Versions ran alternately.
+
+## Workload model
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Account attributes | A hash of seed and index; no memory per account | A table: 9 bytes or more per account, in every simulator run too |
+| Zipf 1.0 | Rejection-inversion, constant memory | `math/rand`'s Zipf needs an exponent above 1; a cumulative table takes 8 bytes per account |
+| When a hot account is depleted | A balance modelled from the schedule | Reacting to refusals: the traffic would depend on the policy under test, and a false refusal would earn a top-up |
+| Parts | Every part draws all arrivals and drops the others' | A seed per part: the parts would disagree about the hot account |
+| `retail`'s read | After the payment | Before it: a policy that moves rights on reads would always be warned |
+
+Generating one operation takes 0.31 µs for `bulk` and 0.69 µs for `peak` at 40 million accounts (`BenchmarkGenerateOperation`).
+
+## Closed-loop throughput
+
+One goroutine builds requests ahead. A second, the dispatcher, owns the checker and the metrics, so neither has a lock.
+`bulk`, 3 s:
+
+| Version | Payments/s, three runs | CPU per payment |
+| --- | --- | --- |
+| Refill 512 at a time | 580,000; 632,000; 650,000 | 4.9 to 5.3 µs |
+| Refill 8,192 at a time | 553,000; 559,000; 685,000 | 4.1 to 4.7 µs |
+| The same, and `Submit` on a goroutine per batch of 128 or more (chosen) | 797,000; 756,000; 729,000 | 4.6 to 4.9 µs |
+
+I expected larger batches to raise throughput. They only saved CPU: the profile showed the dispatcher at a full core, a
+third of it encoding inside `Submit`. Moving that off the dispatcher gave the gain, and the limit is now the four cores.
+Large batches raise the p50 from 1.5 ms to 14 ms, which `bulk` accepts by definition.
+
+## Open-loop pacing
+
+`peak` at 60,000/s with its reads, 5 s:
+
+| Version | Cores | Lag p99 | Latency p99 |
+| --- | --- | --- | --- |
+| Wake for every arrival and answer | 2.7; 2.7; 2.8 | 0.9; 1.3; 0.8 ms | 4.2; 7.8; 3.9 ms |
+| Send at most every 250 µs, never wake for answers (chosen) | 2.0; 2.1; 2.0 | 1.1; 1.1; 1.0 ms | 2.7; 2.9; 2.3 ms |
+
+The second row also includes the goroutine per large batch, which batches of this rate rarely reach. In the first, a fifth
+of the CPU went to socket writes. Answers are timestamped on the SDK's goroutine, so handling them late adds no latency.
+
+## Outages
+
+The server process was paused for 6 s at 30,000/s. Every payment was resolved, but the run was invalid.
+
+| Version | Lag p99 |
+| --- | --- |
+| Handle all waiting answers, then send | 25; 36; 19 ms |
+| At most 2,048 answers between sends (chosen) | 34; 15; 13 ms |
+| The same with `GOGC=off`, one run | 5.2 ms |
+| The same on 8 cores, one run | 5.7 ms |
+
+My guess was the burst of answers after the pause. Bounding it gained little that three runs can show; most of the lag is
+garbage collection while some 250,000 requests are outstanding. The bound stays because the burst grows with the outage.
+Retries are limited to 50,000/s and 500,000 queued; further payments wait for the final verification, which keeps their IDs.
+
+## Summaries after the run
+
+`on_time_share` excludes justified refusals, which are known only after the checker's last pass. So the run keeps 8 bytes
+per payment and builds the histograms afterwards, one second at a time, instead of keeping two histograms per second.
+
+## Not built
+
+Several generator machines. The workload can be divided, but the checker's bounds on a read need every write to that
+account on one clock, and a merchant is paid from every part. Merged histograms alone would report unchecked answers, and
+could not tell false refusals from justified ones. One process covers the target rates.
