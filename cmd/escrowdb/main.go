@@ -21,6 +21,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(),
 		newInitCommand(),
+		newNodeCommand(),
 		newVersionCommand(),
 		newAccountCommand(),
 		newDepositCommand(),

@@ -42,7 +42,9 @@ type originLog struct {
 func (o *originLog) Start() stream.Cursor { return stream.Cursor{} }
 func (o *originLog) End() stream.Cursor   { return stream.Cursor{Offset: o.length, Hash: o.endHash} }
 
-func (o *originLog) Read(offset uint64, length int) ([]byte, error) { return o.file.Read(offset, length) }
+func (o *originLog) Read(offset uint64, length int) ([]byte, error) {
+	return o.file.Read(offset, length)
+}
 
 func (o *originLog) appendRecords(records []byte) {
 	o.append(records)
@@ -199,13 +201,12 @@ func (l *Ledger) FindPayment(accountID []byte, origin int, paymentName []byte, r
 	return found != 0, err
 }
 
-// ListPostings returns the postings of an account with ordinals from first, at most limit of them and oldest first,
-// and the account's total number of postings.
-func (l *Ledger) ListPostings(key AccountKey, first uint64, limit int) (records []Record, postingCount uint64, err error) {
+// ListPostings returns the postings of an account with ordinals from first, at most limit of them and oldest first.
+func (l *Ledger) ListPostings(key AccountKey, first uint64, limit int) (records []Record, err error) {
 	account := l.accounts.getRow(key)
-	postingCount = account.getPostingCount()
+	postingCount := account.getPostingCount()
 	if first > postingCount {
-		return nil, postingCount, nil
+		return nil, nil
 	}
 	last := min(first+uint64(limit)-1, postingCount)
 	records = make([]Record, last-first+1)
@@ -216,25 +217,25 @@ func (l *Ledger) ListPostings(key AccountKey, first uint64, limit int) (records 
 			return record.Account == key && record.ordinal == anchor
 		})
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if next == 0 {
-			return nil, 0, fmt.Errorf("index lacks posting %d of account %d: %w", anchor, key, storage.ErrCorrupt)
+			return nil, fmt.Errorf("index lacks posting %d of account %d: %w", anchor, key, storage.ErrCorrupt)
 		}
 		ordinal = anchor
 	}
 	for ; ordinal > last; ordinal-- {
 		skipped, err := l.readArrival(next)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		next = skipped.previous
 	}
 	for index := len(records) - 1; index >= 0; index-- {
 		if err := l.readRecord(next, &records[index]); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		next = records[index].previous
 	}
-	return records, postingCount, nil
+	return records, nil
 }

@@ -39,7 +39,9 @@ const (
 	maxUnwrittenImageBytes = 4 << 20
 )
 
-func (l *Ledger) getImageName(start uint64) string { return l.getFileName(fmt.Sprintf("image-%d", start)) }
+func (l *Ledger) getImageName(start uint64) string {
+	return l.getFileName(fmt.Sprintf("image-%d", start))
+}
 
 // continueImage starts an image once replay would take longer than loading one, and writes its next block.
 func (l *Ledger) continueImage() error {

@@ -122,7 +122,9 @@ func (l *Ledger) FindAccount(accountID []byte) (AccountKey, bool) { return l.acc
 func (l *Ledger) HasAccount(key AccountKey) bool { return l.accounts.contains(key) }
 
 // GetCurrency returns the currency of an account.
-func (l *Ledger) GetCurrency(key AccountKey) money.Currency { return l.accounts.getRow(key).getCurrency() }
+func (l *Ledger) GetCurrency(key AccountKey) money.Currency {
+	return l.accounts.getRow(key).getCurrency()
+}
 
 // Account is a copy of an account's state.
 type Account struct {

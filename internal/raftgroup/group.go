@@ -75,7 +75,9 @@ type Options struct {
 // A Raft ID is a node's incarnation followed by its NodeID, so a node that lost its disk never reuses one.
 const nodeIDBits = 16
 
-func newRaftID(node config.NodeID, incarnation uint64) uint64 { return incarnation<<nodeIDBits | uint64(node) }
+func newRaftID(node config.NodeID, incarnation uint64) uint64 {
+	return incarnation<<nodeIDBits | uint64(node)
+}
 
 func getNodeID(raftID uint64) config.NodeID { return config.NodeID(raftID) }
 

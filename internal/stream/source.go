@@ -70,7 +70,9 @@ func (b *Backlog) Read(offset uint64, length int) ([]byte, error) {
 }
 
 // GetRecordsFrom returns the records at and after offset.
-func (b *Backlog) GetRecordsFrom(offset uint64) []byte { return b.Records[offset-b.Batch.Start.Offset:] }
+func (b *Backlog) GetRecordsFrom(offset uint64) []byte {
+	return b.Records[offset-b.Batch.Start.Offset:]
+}
 
 // Append adds a record.
 func (b *Backlog) Append(payload []byte) { b.Records = b.End().AppendRecord(b.Records, payload) }

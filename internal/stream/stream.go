@@ -51,7 +51,9 @@ func (c Cursor) Advance(records []byte) Cursor {
 }
 
 // GetHash returns the running hash at the end of one or more records.
-func GetHash(records []byte) uint32 { return binary.LittleEndian.Uint32(records[len(records)-hashSize:]) }
+func GetHash(records []byte) uint32 {
+	return binary.LittleEndian.Uint32(records[len(records)-hashSize:])
+}
 
 // AppendRecord appends to buffer the record that holds payload and starts at c.
 func (c Cursor) AppendRecord(buffer, payload []byte) []byte {

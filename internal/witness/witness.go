@@ -79,7 +79,9 @@ func (t *Table) Encode() []byte {
 func (t *Table) IsDirty() bool { return t.dirty }
 
 // GetRecord returns the highest position seen of node, or nil.
-func (t *Table) GetRecord(node config.NodeID) *wire.DiskPosition { return t.records[node].GetPosition() }
+func (t *Table) GetRecord(node config.NodeID) *wire.DiskPosition {
+	return t.records[node].GetPosition()
+}
 
 // Register adds node to those whose positions Observe records.
 func (t *Table) Register(node config.NodeID) {

@@ -55,7 +55,7 @@ func generateCode() error {
 	}
 	for _, plugin := range []plugin{
 		{"protoc-gen-go", "paths=source_relative", allFiles},
-		{"protoc-gen-go-vtproto", "paths=source_relative,features=marshal+unmarshal+size", allFiles},
+		{"protoc-gen-go-vtproto", "paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size", allFiles},
 		{"protoc-gen-go-grpc", "paths=source_relative", apiFiles},
 		{"protoc-gen-grpc-gateway", "paths=source_relative", apiFiles},
 		{"protoc-gen-openapiv2", "json_names_for_fields=false,disable_default_errors=true,allow_merge=true," +

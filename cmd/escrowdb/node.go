@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var (
+		options    node.Options
+		configPath string
+		format     bool
+	)
+	command := &cobra.Command{
+		Use:   "node --config FILE --name NAME --data-dir D",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster that "escrowdb init" configured. Credentials are read from credentials/ beside the
+configuration file. Logs go to standard error as JSON. SIGTERM hands over leadership and stops the node.
+
+Run it once with --format on every node of a new cluster. Never format a replacement disk: a node with an empty
+data directory rejoins by itself.
+
+If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Cluster, err = config.Load(configPath); err != nil {
+				return err
+			}
+			if isSameFile(options.DataDirectory, filepath.Dir(configPath)) {
+				return fmt.Errorf("--data-dir %s contains the configuration file, expected a directory for the node's data only", options.DataDirectory)
+			}
+			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("node", options.Name)
+			if format {
+				if err := node.Format(options.Cluster, options.Name, options.DataDirectory); err != nil {
+					return err
+				}
+				options.Logger.Info("formatted", "data_directory", options.DataDirectory)
+				return nil
+			}
+			options.CredentialsDirectory = credentials.GetDirectory(configPath)
+			options.ProfileDirectory = os.Getenv("ESCROWDB_PPROF_DIRECTORY")
+			return node.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "the cluster.json file")
+	flags.StringVar(&options.Name, "name", "", "this node's name in the configuration")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "directory for this node's data, created if missing")
+	flags.BoolVar(&format, "format", false, "initialize the data directory for a new cluster, then exit")
+	flags.BoolVar(&options.SkipWitnessCheck, "skip-witness-check", false,
+		"vote without a witness's confirmation that the disk is current; a rolled-back disk can then lose confirmed payments")
+	flags.StringVar(&options.ProfileAddress, "pprof", "", "loopback host:port on which to serve /debug/pprof/")
+	for _, name := range []string{"config", "name", "data-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}

@@ -1,0 +1,130 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/server"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// expiryInterval is the longest that a TIMEOUT answer is late while the event loop is blocked.
+const expiryInterval = 20 * time.Millisecond
+
+// backend implements server.Backend. It queues requests for the event loop, and answers them itself when the queue
+// is full, there is no host, or the host misses a deadline, as it does while it opens or reads from a stalled disk.
+type backend struct {
+	inbox *inbox
+	// addCounters adds the process's counters to those of a STATUS response.
+	addCounters func(counters map[string]uint64)
+	// unavailableReason is non-nil while there is no host.
+	unavailableReason atomic.Pointer[string]
+
+	mutex sync.Mutex
+	// accepted holds the submissions that expireRequests has not yet seen.
+	accepted []*submission
+}
+
+// submission is one call of Submit. The event loop and the expiry goroutine race to answer each of its requests.
+type submission struct {
+	backend         *backend
+	requests        []*wire.Request
+	states          []requestState
+	done            func(index int, response *wire.Response)
+	startTime       time.Time
+	shortestTimeout time.Duration
+	unansweredCount atomic.Int32
+}
+
+type requestState struct {
+	timeout  time.Duration
+	answered atomic.Bool
+}
+
+// Submit implements server.Backend.
+func (b *backend) Submit(requests []*wire.Request, done func(index int, response *wire.Response)) {
+	if len(requests) == 0 {
+		return
+	}
+	s := &submission{
+		backend: b, requests: requests, states: make([]requestState, len(requests)), done: done,
+		startTime: time.Now(), shortestTimeout: server.MaxTimeout,
+	}
+	s.unansweredCount.Store(int32(len(requests)))
+	for index, request := range requests {
+		timeout := time.Duration(request.TimeoutMs) * time.Millisecond
+		if timeout == 0 {
+			timeout = server.DefaultTimeout
+		}
+		s.states[index].timeout, s.shortestTimeout = timeout, min(s.shortestTimeout, timeout)
+	}
+	if reason := b.unavailableReason.Load(); reason != nil {
+		s.rejectAll(wire.Code_UNAVAILABLE, *reason)
+		return
+	}
+	if !b.inbox.addSubmission(s) {
+		s.rejectAll(wire.Code_OVERLOADED, "the node's request queue is full")
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.accepted = append(b.accepted, s)
+}
+
+// answer passes the first response for a request to the caller of Submit, and ignores later ones.
+func (s *submission) answer(index int, response *wire.Response) {
+	if s.states[index].answered.Swap(true) {
+		return
+	}
+	s.unansweredCount.Add(-1)
+	if status := response.Status; status != nil {
+		if status.Counters == nil {
+			status.Counters = map[string]uint64{}
+		}
+		s.backend.addCounters(status.Counters)
+	}
+	s.done(index, response)
+}
+
+func (s *submission) rejectAll(code wire.Code, message string) {
+	response := &wire.Response{Code: code, Message: message}
+	for index := range s.states {
+		s.answer(index, response)
+	}
+}
+
+// expire answers the requests whose timeout has passed, and reports whether all requests are answered.
+func (s *submission) expire(now time.Time) bool {
+	if elapsed := now.Sub(s.startTime); elapsed >= s.shortestTimeout {
+		for index := range s.states {
+			if state := &s.states[index]; elapsed >= state.timeout && !state.answered.Load() {
+				s.answer(index, &wire.Response{Code: wire.Code_TIMEOUT, Message: "no outcome within the timeout of " + state.timeout.String()})
+			}
+		}
+	}
+	return s.unansweredCount.Load() == 0
+}
+
+// expireRequests enforces timeouts until ctx ends. A periodic scan is cheaper than a timer per request.
+func (b *backend) expireRequests(ctx context.Context) {
+	ticker := time.NewTicker(expiryInterval)
+	defer ticker.Stop()
+	var pending []*submission
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		b.mutex.Lock()
+		pending = append(pending, b.accepted...)
+		clear(b.accepted)
+		b.accepted = b.accepted[:0]
+		b.mutex.Unlock()
+		now := time.Now()
+		pending = slices.DeleteFunc(pending, func(s *submission) bool { return s.expire(now) })
+	}
+}

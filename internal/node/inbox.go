@@ -1,0 +1,139 @@
+package node
+
+import (
+	"sync"
+
+	"woodhaven.example/escrowdb/internal/config"
+)
+
+const (
+	maxQueuedFrameSize = 128 << 20
+	// frameOverhead makes the size limit bound the number of small frames too.
+	frameOverhead         = 64
+	maxQueuedRequestCount = 1 << 16
+	// maxRequestsPerIteration keeps a backlog of client requests from delaying Raft messages and ticks.
+	maxRequestsPerIteration = 1 << 13
+)
+
+type frame struct {
+	from    config.NodeID
+	payload []byte
+}
+
+// completion is the result of scheduled disk work.
+type completion struct {
+	done func()
+	err  error
+}
+
+// inputs is what one iteration of the event loop processes.
+type inputs struct {
+	completions []completion
+	frames      []frame
+	submissions []*submission
+}
+
+// reset keeps the slices' capacity and releases their elements.
+func (i *inputs) reset() {
+	clear(i.completions)
+	clear(i.frames)
+	clear(i.submissions)
+	*i = inputs{i.completions[:0], i.frames[:0], i.submissions[:0]}
+}
+
+// inbox queues the event loop's inputs. Producers never block, and only the first input after a take signals the loop.
+type inbox struct {
+	ready chan struct{}
+
+	mutex             sync.Mutex
+	queued            inputs
+	signaled          bool
+	frameSize         int
+	requestCount      int
+	droppedFrameCount uint64
+}
+
+func newInbox() *inbox { return &inbox{ready: make(chan struct{}, 1)} }
+
+func (i *inbox) signalLocked() {
+	if !i.signaled {
+		i.signaled = true
+		select {
+		case i.ready <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// addFrame drops the frame if the queue is full.
+func (i *inbox) addFrame(from config.NodeID, payload []byte) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	size := frameOverhead + len(payload)
+	if i.frameSize+size > maxQueuedFrameSize {
+		i.droppedFrameCount++
+		return
+	}
+	i.frameSize += size
+	i.queued.frames = append(i.queued.frames, frame{from, payload})
+	i.signalLocked()
+}
+
+// addSubmission returns false if the queue is full.
+func (i *inbox) addSubmission(submission *submission) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.requestCount+len(submission.requests) > maxQueuedRequestCount {
+		return false
+	}
+	i.requestCount += len(submission.requests)
+	i.queued.submissions = append(i.queued.submissions, submission)
+	i.signalLocked()
+	return true
+}
+
+// addCompletion needs no limit, because the host bounds the work that it schedules.
+func (i *inbox) addCompletion(result completion) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.queued.completions = append(i.queued.completions, result)
+	i.signalLocked()
+}
+
+// take replaces the contents of batch with the queued inputs.
+func (i *inbox) take(batch *inputs) {
+	batch.reset()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	*batch, i.queued = i.queued, *batch
+	i.signaled, i.frameSize = false, 0
+	select {
+	case <-i.ready:
+	default:
+	}
+	takenCount := 0
+	for index, submission := range batch.submissions {
+		if takenCount >= maxRequestsPerIteration {
+			i.queued.submissions = append(i.queued.submissions, batch.submissions[index:]...)
+			clear(batch.submissions[index:])
+			batch.submissions = batch.submissions[:index]
+			i.signalLocked()
+			break
+		}
+		takenCount += len(submission.requests)
+	}
+	i.requestCount -= takenCount
+}
+
+// discardCompletions removes the completions of a closed host, whose scheduler has stopped.
+func (i *inbox) discardCompletions() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.queued.completions = nil
+}
+
+func (i *inbox) getDroppedFrameCount() uint64 {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.droppedFrameCount
+}

@@ -1,0 +1,193 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const defaultReopenDelay = time.Second
+
+// host is the deterministic core as the event loop uses it. *replica.Host implements it.
+type host interface {
+	Receive(from config.NodeID, payload []byte)
+	Submit(request *wire.Request, index int, done func(index int, response *wire.Response))
+	Tick()
+	Flush() error
+	Close()
+	BeginShutdown()
+	IsLeading() bool
+}
+
+// recovery is how the event loop responds to a host's failure.
+type recovery int
+
+const (
+	recoverByReopening recovery = iota
+	recoverByQuarantine
+	recoverByExiting
+)
+
+// eventLoop is the only goroutine that calls the host. It replaces a host that fails.
+type eventLoop struct {
+	directory      *dataDirectory
+	backend        *backend
+	logger         *slog.Logger
+	openHost       func(fs storage.FS, scheduler storage.Scheduler) (host, error)
+	chooseRecovery func(failure error) recovery
+	flushNetwork   func()
+	tickInterval   time.Duration
+	reopenDelay    time.Duration
+
+	shutdownRequested atomic.Bool
+	// handedOver is closed once the host leads no group after beginShutdown.
+	handedOver     chan struct{}
+	handedOverOnce sync.Once
+	batch          inputs
+}
+
+// beginShutdown makes the host hand over its leadership. It may be called from any goroutine.
+func (l *eventLoop) beginShutdown() { l.shutdownRequested.Store(true) }
+
+// run returns nil once ctx has ended, or the failure from which the node cannot recover.
+func (l *eventLoop) run(ctx context.Context) error {
+	defer l.rejectRequests("the node is stopping")
+	for failedBefore := false; ; failedBefore = true {
+		failure := l.directory.resumeQuarantine()
+		if failure == nil {
+			failure = l.runHost(ctx)
+		}
+		if failure == nil {
+			return nil
+		}
+		l.rejectRequests(storageFailedMessage)
+		switch l.chooseRecovery(failure) {
+		case recoverByExiting:
+			return failure
+		case recoverByQuarantine:
+			path, err := l.directory.quarantine()
+			if err != nil {
+				l.logger.Error("cannot quarantine the unusable disk; retrying", "cause", failure, "error", err)
+				break
+			}
+			l.logger.Error("the disk is unusable; rejoining with an empty one", "error", failure, "quarantine_directory", path)
+			if !failedBefore {
+				continue
+			}
+		case recoverByReopening:
+			l.logger.Error("storage failed; reopening", "error", failure, "delay", l.reopenDelay.String())
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(l.reopenDelay):
+		}
+	}
+}
+
+const storageFailedMessage = "the node's storage has failed and is being reopened; its log has the cause"
+
+// rejectRequests answers queued and future requests with UNAVAILABLE, until a host opens.
+func (l *eventLoop) rejectRequests(message string) {
+	l.backend.unavailableReason.Store(&message)
+	for {
+		l.backend.inbox.take(&l.batch)
+		if len(l.batch.submissions) == 0 {
+			return
+		}
+		for _, submission := range l.batch.submissions {
+			submission.rejectAll(wire.Code_UNAVAILABLE, message)
+		}
+	}
+}
+
+// runHost opens a host and runs it until it fails or ctx ends. No disk work is in progress when it returns.
+func (l *eventLoop) runHost(ctx context.Context) (failure error) {
+	fs, err := storage.NewOSFS(l.directory.path)
+	if err != nil {
+		return err
+	}
+	defer func() { failure = errors.Join(failure, fs.Close()) }()
+	scheduler := startScheduler(l.backend.inbox)
+	defer scheduler.stop()
+	startTime := time.Now()
+	host, err := l.openHost(fs, scheduler)
+	if err != nil {
+		scheduler.cancel()
+		return err
+	}
+	defer host.Close()
+	l.logger.Info("storage opened", "seconds", time.Since(startTime).Seconds())
+	l.backend.unavailableReason.Store(nil)
+	if failure = l.processInputs(ctx, host); failure != nil {
+		scheduler.cancel()
+		l.rejectRequests(storageFailedMessage)
+	}
+	return failure
+}
+
+func (l *eventLoop) processInputs(ctx context.Context, host host) error {
+	ticker := time.NewTicker(l.tickInterval)
+	defer ticker.Stop()
+	shuttingDown := false
+	// Cancellation is polled, at least once per tick, to keep the select small.
+	for ctx.Err() == nil {
+		tickDue := false
+		select {
+		case <-l.backend.inbox.ready:
+		case <-ticker.C:
+			tickDue = true
+		}
+		if !shuttingDown && l.shutdownRequested.Load() {
+			shuttingDown = true
+			host.BeginShutdown()
+		}
+		if err := l.deliverInputs(host); err != nil {
+			return err
+		}
+		if tickDue {
+			host.Tick()
+		}
+		if err := host.Flush(); err != nil {
+			return err
+		}
+		l.flushNetwork()
+		if shuttingDown && !host.IsLeading() {
+			l.handedOverOnce.Do(func() { close(l.handedOver) })
+		}
+	}
+	return nil
+}
+
+// deliverInputs passes the queued inputs to host: first those that advance accepted work, then new requests.
+func (l *eventLoop) deliverInputs(host host) error {
+	l.backend.inbox.take(&l.batch)
+	for _, completion := range l.batch.completions {
+		if completion.err != nil {
+			for _, submission := range l.batch.submissions {
+				submission.rejectAll(wire.Code_UNAVAILABLE, storageFailedMessage)
+			}
+			return completion.err
+		}
+		completion.done()
+	}
+	for _, frame := range l.batch.frames {
+		host.Receive(frame.from, frame.payload)
+	}
+	for _, submission := range l.batch.submissions {
+		answer := submission.answer
+		for index, request := range submission.requests {
+			if !submission.states[index].answered.Load() {
+				host.Submit(request, index, answer)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,234 @@
+// Package node runs one node: it drives the deterministic core of package replica with real timers, sockets and disks.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/replica"
+	"woodhaven.example/escrowdb/internal/server"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/transport"
+)
+
+// The limits on the consecutive phases of a shutdown.
+const (
+	handoverTimeout = time.Second
+	drainTimeout    = time.Second
+	closeTimeout    = 2 * time.Second
+)
+
+// Options configures Run.
+type Options struct {
+	Cluster              *config.Cluster
+	Name                 string
+	CredentialsDirectory string
+	DataDirectory        string
+	// SkipWitnessCheck lets the node vote although no witness has confirmed that its disk is current.
+	SkipWitnessCheck bool
+	// ProfileAddress is an optional loopback address for /debug/pprof/.
+	ProfileAddress string
+	// ProfileDirectory, if set, receives a 10-second CPU profile for each SIGUSR1.
+	ProfileDirectory string
+	Logger           *slog.Logger
+}
+
+// Format initializes the data directory of a node of a new cluster. It must not be used to replace a lost disk.
+func Format(cluster *config.Cluster, name, dataDirectory string) error {
+	id, err := findNode(cluster, name)
+	if err != nil {
+		return err
+	}
+	directory, err := lockDataDirectory(dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.unlock()
+	fs, err := storage.NewOSFS(dataDirectory)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(replica.Format(fs, cluster, id), fs.Close()); err != nil {
+		return fmt.Errorf("format %s: %w", dataDirectory, err)
+	}
+	return nil
+}
+
+func findNode(cluster *config.Cluster, name string) (config.NodeID, error) {
+	id, found := cluster.FindNode(name)
+	if !found {
+		return 0, fmt.Errorf("node name is %q, expected one in the cluster configuration, such as %q", name, cluster.GetNode(0).Name)
+	}
+	return id, nil
+}
+
+// Run runs a node until ctx ends, then hands over its leadership and stops. It configures the garbage collector, and
+// may return while a stalled disk operation is in progress, so the process should exit afterwards.
+func Run(ctx context.Context, options Options) error {
+	id, err := findNode(options.Cluster, options.Name)
+	if err != nil {
+		return err
+	}
+	identity, err := credentials.Load(options.CredentialsDirectory, options.Cluster, id)
+	if err != nil {
+		return err
+	}
+	// The node keeps running after ctx ends, until the handover is complete.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	if options.ProfileAddress != "" {
+		if err := serveProfiles(running, options.ProfileAddress, options.Logger); err != nil {
+			return err
+		}
+	}
+	if options.ProfileDirectory != "" {
+		go profileOnSignal(running, options.ProfileDirectory, options.Name, options.Logger)
+	}
+	directory, err := lockDataDirectory(options.DataDirectory)
+	if err != nil {
+		return err
+	}
+	loop, stopAPI, closeNetwork, err := startServices(running, options, id, identity, directory)
+	if err != nil {
+		directory.unlock()
+		return err
+	}
+	defer closeNetwork()
+
+	var failure error
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		defer directory.unlock()
+		failure = loop.run(running)
+	}()
+	select {
+	case <-exited:
+	case <-ctx.Done():
+		options.Logger.Info("stopping")
+		loop.beginShutdown()
+		select {
+		case <-exited:
+		case <-loop.handedOver:
+		case <-time.After(handoverTimeout):
+		}
+	}
+	stopAPI()
+	stop()
+	select {
+	case <-exited:
+		return failure
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("storage did not close within %v; the next start recovers from the log", closeTimeout)
+	}
+}
+
+// startServices starts the transport and, except on a witness, the API. It returns the event loop that serves them.
+func startServices(ctx context.Context, options Options, id config.NodeID, identity *credentials.Identity, directory *dataDirectory,
+) (loop *eventLoop, stopAPI, closeNetwork func(), err error) {
+	self := options.Cluster.GetNode(id)
+	addresses := []string{self.PeerAddress}
+	if !self.Witness {
+		addresses = append(addresses, self.HTTPAddress, self.GRPCAddress)
+	}
+	listeners, err := openListeners(addresses)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	inbox := newInbox()
+	network := transport.Start(transport.Options{
+		Cluster: options.Cluster, Node: id, Identity: identity, Receive: inbox.addFrame, Logger: options.Logger,
+	}, listeners[0])
+	loop, stopAPI = newEventLoop(options, id, directory, inbox, network), func() {}
+	if !self.Witness {
+		api, err := server.Start(server.Options{
+			Cluster: options.Cluster, Node: id, Backend: loop.backend, TLS: identity.NewAPIConfig(), Logger: options.Logger,
+		}, listeners[1], listeners[2])
+		if err != nil {
+			network.Close()
+			closeListeners(listeners)
+			return nil, nil, nil, err
+		}
+		go loop.backend.expireRequests(ctx)
+		stopAPI = func() {
+			ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+			defer cancel()
+			api.Stop(ctx)
+		}
+	}
+	options.Logger.Info("listening", "peer_address", self.PeerAddress, "http_address", self.HTTPAddress, "grpc_address", self.GRPCAddress)
+	return loop, stopAPI, network.Close, nil
+}
+
+func newEventLoop(options Options, id config.NodeID, directory *dataDirectory, inbox *inbox, network *transport.Transport) *eventLoop {
+	ballast, clock := configureGC(), systemClock{startTime: time.Now()}
+	return &eventLoop{
+		directory: directory,
+		logger:    options.Logger,
+		backend: &backend{inbox: inbox, addCounters: func(counters map[string]uint64) {
+			addProcessCounters(counters, ballast)
+			statistics := network.GetStatistics()
+			counters["wan_bytes_sent"], counters["lan_bytes_sent"] = statistics.WANBytesSent, statistics.LANBytesSent
+			counters["peer_messages_dropped"] = statistics.DroppedMessageCount + inbox.getDroppedFrameCount()
+		}},
+		openHost: func(fs storage.FS, scheduler storage.Scheduler) (host, error) {
+			return replica.NewHost(replica.Options{
+				Cluster: options.Cluster, Node: id, FS: fs, Scheduler: scheduler, Network: network, Clock: clock,
+				Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+				Logger: options.Logger, SkipWitnessCheck: options.SkipWitnessCheck,
+			})
+		},
+		chooseRecovery: chooseRecovery,
+		flushNetwork:   network.Flush,
+		tickInterval:   replica.TickInterval,
+		reopenDelay:    defaultReopenDelay,
+		handedOver:     make(chan struct{}),
+	}
+}
+
+func chooseRecovery(failure error) recovery {
+	switch {
+	case errors.Is(failure, replica.ErrWrongDisk):
+		return recoverByExiting
+	case errors.Is(failure, replica.ErrDiskUnusable), errors.Is(failure, storage.ErrCorrupt):
+		return recoverByQuarantine
+	default:
+		return recoverByReopening
+	}
+}
+
+// openListeners binds a loopback address as given, and any other on all interfaces, since it may be a NAT address.
+func openListeners(addresses []string) ([]net.Listener, error) {
+	var listeners []net.Listener
+	for _, address := range addresses {
+		if _, port, err := net.SplitHostPort(address); err == nil && !config.IsLoopback(address) {
+			address = ":" + port
+		}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			closeListeners(listeners)
+			return nil, err
+		}
+		listeners = append(listeners, listener)
+	}
+	return listeners, nil
+}
+
+func closeListeners(listeners []net.Listener) {
+	for _, listener := range listeners {
+		_ = listener.Close()
+	}
+}
+
+// systemClock implements replica.Clock.
+type systemClock struct{ startTime time.Time }
+
+func (c systemClock) Elapsed() time.Duration { return time.Since(c.startTime) }
+func (systemClock) WallTime() int64          { return time.Now().UnixNano() }

@@ -1,0 +1,304 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/rights"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// requestInterval is the least time between two rounds of barrier and borrow requests for one account.
+	requestInterval = 125 * time.Millisecond
+	// reviewInterval is the longest that a queue goes without a review, which timeouts need.
+	reviewInterval = 25 * time.Millisecond
+	// priorityLifetime is how long a debit that timed out keeps its priority for a retry.
+	priorityLifetime = 5 * time.Second
+	maxWaitingDebits = 1 << 16
+)
+
+// borrowing holds the debits that the local share does not cover, in one queue per account, and gets them rights or
+// refuses them.
+type borrowing struct {
+	*shardLeader
+	// queues is in order of creation, and the maps index it.
+	queues       []*debitQueue
+	queuesByID   map[string]*debitQueue
+	queuesByKey  map[ledger.AccountKey]*debitQueue
+	due          []*debitQueue
+	waitingCount int
+	reviewTime   time.Duration
+}
+
+type debitQueue struct {
+	accountID string
+	key       ledger.AccountKey
+	// debits is in ascending order of priority, so the oldest is first.
+	debits []*waitingDebit
+	// reserve is the sum of the debits that wait for rights, which later debits must leave to them.
+	reserve     int64
+	isDue       bool
+	requestTime time.Duration
+	// expired keeps the priorities of debits that timed out, by payment ID.
+	expired map[string]expiredDebit
+}
+
+type expiredDebit struct {
+	priority cut.Timestamp
+	time     time.Duration
+}
+
+type waitingDebit struct {
+	*operation
+	queue *debitQueue
+	// priority is the shard's clock when the debit first had to wait.
+	priority cut.Timestamp
+	// ticket has no nonce until the queue's next round of requests.
+	ticket barrierTicket
+	state  debitState
+}
+
+type debitState uint8
+
+const (
+	// debitUncovered waits for the barrier, or for older debits to be decided.
+	debitUncovered debitState = iota
+	// debitBorrowing waits for rights that reachable regions hold.
+	debitBorrowing
+	debitExecuting
+	debitRefusing
+	debitEnded
+)
+
+func newBorrowing(leader *shardLeader) borrowing {
+	return borrowing{shardLeader: leader, queuesByID: map[string]*debitQueue{}, queuesByKey: map[ledger.AccountKey]*debitQueue{}}
+}
+
+func (b *borrowing) getReserve(accountID string) int64 {
+	if queue := b.queuesByID[accountID]; queue != nil {
+		return queue.reserve
+	}
+	return 0
+}
+
+// enqueue adds a debit to its account's queue, or returns it there after a proposal that did not decide it.
+func (b *borrowing) enqueue(operation *operation, key ledger.AccountKey) {
+	if operation.waiter != nil {
+		operation.waiter.state = debitUncovered
+		b.markDue(operation.waiter.queue)
+		return
+	}
+	if b.waitingCount >= maxWaitingDebits {
+		b.replyFailure(operation, wire.Code_OVERLOADED, "shard %d has %d debits waiting for rights", b.shard, maxWaitingDebits)
+		return
+	}
+	queue := b.queuesByKey[key]
+	if queue == nil {
+		queue = &debitQueue{accountID: strings.Clone(operation.Account), key: key, requestTime: b.host.now - requestInterval}
+		b.queues, b.queuesByID[queue.accountID], b.queuesByKey[key] = append(b.queues, queue), queue, queue
+	}
+	debit := &waitingDebit{operation: operation, queue: queue, priority: b.ledger.GetClock()}
+	if earlier, found := queue.expired[operation.PaymentId]; found {
+		debit.priority = earlier.priority
+	}
+	index, _ := slices.BinarySearchFunc(queue.debits, debit.priority+1, func(queued *waitingDebit, priority cut.Timestamp) int {
+		return cmp.Compare(queued.priority, priority)
+	})
+	queue.debits = slices.Insert(queue.debits, index, debit)
+	operation.waiter, operation.crossRegion = debit, true
+	b.waitingCount++
+	b.host.counters["debits_queued"]++
+	b.markDue(queue)
+}
+
+// release removes a decided operation from its queue, if it is in one.
+func (b *borrowing) release(operation *operation) {
+	if debit := operation.waiter; debit != nil {
+		debit.state, operation.waiter = debitEnded, nil
+		b.waitingCount--
+		b.markDue(debit.queue)
+	}
+}
+
+func (b *borrowing) markDue(queue *debitQueue) {
+	if !queue.isDue {
+		queue.isDue, b.due = true, append(b.due, queue)
+	}
+}
+
+func (b *borrowing) markAllDue() {
+	b.reviewTime = b.host.now + reviewInterval
+	b.queues = slices.DeleteFunc(b.queues, func(queue *debitQueue) bool {
+		maps.DeleteFunc(queue.expired, func(_ string, debit expiredDebit) bool { return b.host.now-debit.time > priorityLifetime })
+		if len(queue.debits) > 0 {
+			b.markDue(queue)
+		} else if len(queue.expired) == 0 && b.host.now-queue.requestTime >= requestInterval {
+			delete(b.queuesByID, queue.accountID)
+			delete(b.queuesByKey, queue.key)
+			return true
+		}
+		return false
+	})
+}
+
+func (b *borrowing) tick() {
+	if b.host.now >= b.reviewTime {
+		b.markAllDue()
+	}
+}
+
+func (b *borrowing) flush() {
+	for _, queue := range b.due {
+		b.review(queue)
+		queue.isDue = false
+	}
+	clear(b.due)
+	b.due = b.due[:0]
+}
+
+// accountRights is an account's shares as this region sees them, capped at the largest amount.
+type accountRights struct {
+	// reachable has 0 for this region and for those whose link is down.
+	shares, reachable [config.MaxRegions]int64
+	// obtainable is the sum of the local and the reachable shares.
+	obtainable int64
+}
+
+func (b *borrowing) getRights(key ledger.AccountKey) (view accountRights) {
+	account := b.ledger.GetAccount(key)
+	for region := range b.host.regionCount {
+		view.shares[region] = account.Shares[region].Clamp()
+		if region != b.host.region && b.links.getState(region) != linkUnreachable {
+			view.reachable[region] = view.shares[region]
+		}
+		view.obtainable = money.AddSaturating(view.obtainable, view.reachable[region])
+	}
+	view.obtainable = money.AddSaturating(view.obtainable, view.shares[b.host.region])
+	return view
+}
+
+// review assigns the account's rights to its waiting debits, oldest first. It proposes those that the local share
+// covers, refuses those that nothing covers, and asks for the rights that the rest need.
+func (b *borrowing) review(queue *debitQueue) {
+	b.dropEnded(queue)
+	view := b.getRights(queue.key)
+	local, obtainable := view.shares[b.host.region], view.obtainable
+	var oldestBorrower *waitingDebit
+	needsRequests := false
+	queue.reserve = 0
+	for _, debit := range queue.debits {
+		if debit.state == debitRefusing {
+			continue
+		}
+		if debit.state == debitExecuting || debit.Amount <= local-queue.reserve {
+			if debit.state != debitExecuting {
+				debit.state = debitExecuting
+				b.proposeWrite(debit.operation, escrowdbv1.Reason_none, 0)
+			}
+			local, obtainable = max(0, local-debit.Amount), max(0, obtainable-debit.Amount)
+			continue
+		}
+		if refusal := b.findRefusal(debit, &view); refusal != escrowdbv1.Reason_none {
+			debit.state = debitRefusing
+			b.proposeWrite(debit.operation, refusal, queue.reserve)
+			continue
+		}
+		needsRequests, debit.state = true, debitUncovered
+		if debit.Amount <= obtainable-queue.reserve {
+			debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.Amount
+			oldestBorrower = cmp.Or(oldestBorrower, debit)
+		}
+	}
+	if needsRequests && b.host.now-queue.requestTime >= requestInterval {
+		b.sendRequests(queue, &view, queue.reserve-local, oldestBorrower)
+	}
+}
+
+func (b *borrowing) dropEnded(queue *debitQueue) {
+	queue.debits = slices.DeleteFunc(queue.debits, func(debit *waitingDebit) bool {
+		if debit.state < debitExecuting && b.isExpired(debit.operation) {
+			if queue.expired == nil {
+				queue.expired = map[string]expiredDebit{}
+			}
+			queue.expired[strings.Clone(debit.PaymentId)] = expiredDebit{debit.priority, b.host.now}
+			b.release(debit.operation)
+		}
+		return debit.state == debitEnded
+	})
+}
+
+// findRefusal returns the reason to refuse a debit that the local share does not cover, or none to keep it waiting.
+func (b *borrowing) findRefusal(debit *waitingDebit, view *accountRights) escrowdbv1.Reason {
+	if debit.ticket.nonce == 0 {
+		return escrowdbv1.Reason_none
+	}
+	var balance, reachable int64
+	allCovered := true
+	for region := range b.host.regionCount {
+		state := b.barrier.getPeerState(debit.ticket, region)
+		if state == peerPending {
+			return escrowdbv1.Reason_none
+		}
+		allCovered = allCovered && state == peerCovered
+		balance = money.AddSaturating(balance, view.shares[region])
+		if region == b.host.region || (state == peerCovered && view.reachable[region] > 0) {
+			reachable = money.AddSaturating(reachable, view.shares[region])
+		}
+	}
+	switch {
+	case allCovered && balance < debit.Amount:
+		return escrowdbv1.Reason_insufficient_funds
+	case reachable < debit.Amount:
+		return escrowdbv1.Reason_rights_unavailable
+	default:
+		return escrowdbv1.Reason_none
+	}
+}
+
+// sendRequests starts a barrier, and asks for shortfall in the same messages.
+func (b *borrowing) sendRequests(queue *debitQueue, view *accountRights, shortfall int64, oldestBorrower *waitingDebit) {
+	queue.requestTime = b.host.now
+	ticket := b.barrier.request()
+	for _, debit := range queue.debits {
+		if debit.ticket.nonce == 0 {
+			debit.ticket = ticket
+		}
+	}
+	var amounts [config.MaxRegions]int64
+	rights.PlanBorrow(shortfall, view.reachable[:b.host.regionCount], amounts[:b.host.regionCount])
+	for donor, amount := range amounts {
+		if amount > 0 {
+			message := b.links.getMessage(donor)
+			message.SeenTimestamp = b.ledger.GetCut().Vector[donor]
+			message.BorrowRequests = append(message.BorrowRequests, &wire.BorrowRequest{
+				Account: uint32(queue.key), Amount: amount, Priority: oldestBorrower.priority,
+			})
+			b.host.counters["borrow_requests"]++
+		}
+	}
+}
+
+// getReserveAgainst returns the rights that this region keeps from a peer's debit with the given priority: those of
+// its own older debits. The oldest debit of all therefore collects the rights, and the others yield.
+func (b *borrowing) getReserveAgainst(key ledger.AccountKey, peer int, priority cut.Timestamp) (reserve int64) {
+	queue := b.queuesByKey[key]
+	if queue == nil {
+		return 0
+	}
+	for _, debit := range queue.debits {
+		isOlder := cmp.Or(cmp.Compare(debit.priority, priority), cmp.Compare(b.host.region, peer)) < 0
+		if debit.state == debitBorrowing && isOlder {
+			reserve = money.AddSaturating(reserve, debit.Amount)
+		}
+	}
+	return reserve
+}

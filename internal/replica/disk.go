@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/raftgroup"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/wire"
+	"woodhaven.example/escrowdb/internal/witness"
+)
+
+// formatVersion covers the records in the write-ahead log, the Raft entries, and the history logs.
+const formatVersion = 1
+
+// The keys of the write-ahead log are the group numbers and these.
+const (
+	nodeRecordKey   = 1<<32 - 1
+	witnessTableKey = 1<<32 - 2
+)
+
+const (
+	// slowSyncTimeout is the duration of a sync after which the node declines leadership for unfitPeriod.
+	slowSyncTimeout = 150 * time.Millisecond
+	unfitPeriod     = 3 * time.Second
+	// stalledSyncTimeout is the duration of a sync after which the node ignores its peers until the sync ends.
+	stalledSyncTimeout = time.Second
+	// witnessStoreInterval bounds how long changed witness records wait for another record to share a sync with.
+	witnessStoreInterval = 500 * time.Millisecond
+)
+
+// disk is the node's write-ahead log and the records that identify it.
+type disk struct {
+	wal    *storage.WAL
+	record *wire.NodeRecord
+	// witnessTable is this node's records of other nodes.
+	witnessTable     *witness.Table
+	witnessStoreTime time.Duration
+	// hasUnflushed means that records were appended since the last sync started.
+	hasUnflushed bool
+	// syncStartTime is when the sync after syncSequence was first seen running.
+	syncStartTime time.Duration
+	syncSequence  uint64
+	unfitUntil    time.Duration
+	stalled       bool
+}
+
+func newNodeRecord(cluster *config.Cluster, node config.NodeID) *wire.NodeRecord {
+	layout := fmt.Sprint(cluster.ShardCount, node)
+	for _, region := range cluster.Regions {
+		layout += " " + region.Name
+	}
+	return &wire.NodeRecord{
+		FormatVersion: formatVersion, ClusterId: cluster.ID, NodeName: cluster.GetNode(node).Name, Layout: xxhash.Sum64String(layout),
+	}
+}
+
+// inlineScheduler runs storage work on the calling goroutine.
+type inlineScheduler struct{ tasks []func() error }
+
+func (s *inlineScheduler) Schedule(_ storage.Lane, work func() error, done func()) {
+	s.tasks = append(s.tasks, work, func() error {
+		if done != nil {
+			done()
+		}
+		return nil
+	})
+}
+
+// Format prepares an empty disk as one of a new cluster. It must not be used for a node that has lost its disk.
+func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
+	scheduler := new(inlineScheduler)
+	if _, _, err := storage.OpenWAL(fs, scheduler, storage.WALOptions{}); !errors.Is(err, os.ErrNotExist) {
+		return errors.Join(ErrAlreadyFormatted, err)
+	}
+	// The node grows the log to its configured segment size.
+	options := storage.WALOptions{SegmentSize: 64 << 10}
+	if err := storage.FormatWAL(fs, options); err != nil {
+		return err
+	}
+	wal, _, err := storage.OpenWAL(fs, scheduler, options)
+	if err != nil {
+		return err
+	}
+	initial := &wire.DiskPosition{Incarnation: witness.FirstIncarnation}
+	record := newNodeRecord(cluster, node)
+	record.Starts = []*wire.DiskPosition{initial}
+	wal.Append(nodeRecordKey, true, wire.Marshal(record))
+
+	table := new(wire.WitnessTable)
+	for region := range cluster.Regions {
+		groups := cluster.PlaceGroups(region)
+		for index := range cluster.Regions[region].Nodes {
+			if peer := config.NewNodeID(region, index); slices.Contains(witness.ListWitnesses(cluster, groups, peer), node) {
+				table.Records = append(table.Records, &wire.WitnessRecord{Node: uint32(peer), Position: initial})
+			}
+		}
+		for group, placement := range groups {
+			if slices.Contains(placement, node) {
+				wal.Append(uint32(group), true, raftgroup.NewBootstrapRecord(placement, witness.FirstIncarnation))
+			}
+		}
+	}
+	wal.Append(witnessTableKey, true, wire.Marshal(table))
+	wal.Flush()
+	for index := 0; index < len(scheduler.tasks) && err == nil; index++ {
+		err = scheduler.tasks[index]()
+	}
+	return err
+}
+
+// openDisk opens the write-ahead log, creating it on an empty disk, and returns the groups' records.
+func openDisk(options *Options) (*disk, map[uint32][][]byte, error) {
+	walOptions := storage.WALOptions{SegmentSize: options.Tuning.SegmentSize}
+	wal, records, err := storage.OpenWAL(options.FS, options.Scheduler, walOptions)
+	if errors.Is(err, os.ErrNotExist) {
+		if err = requireNoHistory(options.FS); err == nil {
+			err = storage.FormatWAL(options.FS, walOptions)
+		}
+		if err == nil {
+			wal, records, err = storage.OpenWAL(options.FS, options.Scheduler, walOptions)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+
+	opened := &disk{wal: wal, record: newNodeRecord(options.Cluster, options.Node)}
+	if encoded := records[nodeRecordKey]; len(encoded) > 0 {
+		stored := new(wire.NodeRecord)
+		if err := stored.UnmarshalVT(encoded[0]); err != nil {
+			return nil, nil, fmt.Errorf("%w: decode node record: %w", ErrDiskUnusable, err)
+		}
+		if err := compareNodeRecords(stored, opened.record); err != nil {
+			return nil, nil, err
+		}
+		opened.record = stored
+	} else if err := requireNoHistory(options.FS); err != nil {
+		return nil, nil, err
+	}
+	if opened.witnessTable, err = witness.DecodeTable(slices.Concat(records[witnessTableKey]...)); err != nil {
+		return nil, nil, fmt.Errorf("%w: decode witness table: %w", ErrDiskUnusable, err)
+	}
+	return opened, records, nil
+}
+
+// requireNoHistory keeps a disk that has lost only its write-ahead log from being overwritten as an empty one.
+func requireNoHistory(fs storage.FS) error {
+	names, err := fs.List()
+	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, ledger.FilePrefix) }); index >= 0 {
+		return fmt.Errorf("%w: it has the file %s but no node record", ErrDiskUnusable, names[index])
+	}
+	return err
+}
+
+func compareNodeRecords(stored, expected *wire.NodeRecord) error {
+	switch {
+	case stored.FormatVersion != expected.FormatVersion:
+		return fmt.Errorf("%w: it has format version %d, this program reads version %d", ErrWrongDisk, stored.FormatVersion, expected.FormatVersion)
+	case stored.ClusterId != expected.ClusterId || stored.NodeName != expected.NodeName:
+		return fmt.Errorf("%w: it belongs to node %s of cluster %s, not to node %s of cluster %s",
+			ErrWrongDisk, stored.NodeName, stored.ClusterId, expected.NodeName, expected.ClusterId)
+	case stored.Layout != expected.Layout:
+		return fmt.Errorf("%w: shard_count, the list of regions or the node's position in the configuration has changed since it was formatted", ErrWrongDisk)
+	}
+	return nil
+}
+
+func (d *disk) append(key uint32, base bool, record []byte) {
+	d.wal.Append(key, base, record)
+	d.hasUnflushed = true
+}
+
+func (d *disk) storeNodeRecord() { d.append(nodeRecordKey, true, wire.Marshal(d.record)) }
+
+func (d *disk) storeWitnessTable(now time.Duration) {
+	d.append(witnessTableKey, true, d.witnessTable.Encode())
+	d.witnessStoreTime = now
+}
+
+// flush starts a sync of the appended records, unless one is running, and watches the duration of syncs.
+func (d *disk) flush(now time.Duration) {
+	if !d.wal.IsSyncing() {
+		if d.witnessTable.IsDirty() && (d.hasUnflushed || now-d.witnessStoreTime >= witnessStoreInterval) {
+			d.storeWitnessTable(now)
+		}
+		d.wal.Flush()
+		d.hasUnflushed, d.syncStartTime = false, now
+	}
+	if sequence := d.wal.Sequence(); sequence != d.syncSequence {
+		d.syncSequence, d.syncStartTime = sequence, now
+	}
+	if now-d.syncStartTime > slowSyncTimeout {
+		d.unfitUntil = now + unfitPeriod
+	}
+	d.stalled = now-d.syncStartTime > stalledSyncTimeout
+}

@@ -1,0 +1,309 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/raftgroup"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Host is everything that one node does, apart from I/O.
+//
+// A driver calls Receive, Submit and Tick with its inputs, runs the storage scheduler's completions, and then calls
+// Flush. All of it happens on one goroutine. Whatever arrived in one turn shares one Raft entry per group, one sync
+// of the write-ahead log, and one message per peer, so the cost per payment falls as the load rises.
+type Host struct {
+	Options
+	region, regionCount int
+	// placement lists, by region and group, the nodes that hold the replicas. The coordinator is the last group.
+	placement [][][]config.NodeID
+
+	disk     *disk
+	startup  startup
+	outbox   outbox
+	router   router
+	payees   payeeCache
+	wallTime wallClock
+	// observedClock is the highest clock of another shard that this node's proposals must be past.
+	observedClock cut.Timestamp
+
+	// replicas lists this node's replicas, and shards indexes those of shards by number.
+	replicas    []groupReplica
+	shards      []*shardReplica
+	coordinator *coordinatorReplica
+	// fitUntil says, by node index, until when a node of this region counts as able to lead.
+	fitUntil []time.Duration
+
+	now      time.Duration
+	stopping bool
+	err      error
+	counters map[string]uint64
+	// alarms maps each alarm to the time when it was last raised.
+	alarms map[string]time.Duration
+}
+
+// groupReplica is a replica of a shard or of the coordinator.
+type groupReplica interface {
+	// start joins the Raft group.
+	start() error
+	getGroup() *raftgroup.Group
+	// observeNewLeader is called when any group of the region has a new leader.
+	observeNewLeader(group int)
+	// tick runs timers and background work.
+	tick()
+	// flush proposes and sends what this turn has gathered.
+	flush()
+}
+
+// NewHost opens a node's disk. The node serves once its witnesses have vouched for the disk.
+func NewHost(options Options) (*Host, error) {
+	options.Tuning = options.Tuning.applyDefaults()
+	cluster := options.Cluster
+	h := &Host{
+		Options: options, region: options.Node.Region(), regionCount: len(cluster.Regions),
+		shards: make([]*shardReplica, cluster.ShardCount), counters: map[string]uint64{}, alarms: map[string]time.Duration{},
+		fitUntil: make([]time.Duration, len(cluster.Regions[options.Node.Region()].Nodes)),
+		outbox:   outbox{envelopes: map[destination]*wire.Envelope{}},
+		now:      options.Clock.Elapsed(),
+	}
+	for region := range cluster.Regions {
+		h.placement = append(h.placement, cluster.PlaceGroups(region))
+	}
+	h.router = newRouter(h)
+	h.wallTime = newWallClock(h)
+	var records map[uint32][][]byte
+	var err error
+	if h.disk, records, err = openDisk(&h.Options); err != nil {
+		return nil, err
+	}
+	return h, h.beginStartup(records)
+}
+
+func (h *Host) getCoordinatorGroup() int { return h.Cluster.ShardCount }
+
+// findGroup returns this node's running replica of a group, or nil.
+func (h *Host) findGroup(group uint32) *raftgroup.Group {
+	switch {
+	case int(group) < len(h.shards) && h.shards[group] != nil:
+		return h.shards[group].group
+	case int(group) == h.getCoordinatorGroup() && h.coordinator != nil:
+		return h.coordinator.group
+	}
+	return nil
+}
+
+// findShardLeader returns the leader of shard if it is on this node, or nil.
+func (h *Host) findShardLeader(shard uint32) *shardLeader {
+	if int(shard) < len(h.shards) && h.shards[shard] != nil {
+		return h.shards[shard].leader
+	}
+	return nil
+}
+
+// Receive processes a message from another node.
+func (h *Host) Receive(from config.NodeID, payload []byte) {
+	if h.err != nil || h.disk.stalled || h.Cluster.GetNode(from) == nil {
+		return
+	}
+	envelope := new(wire.Envelope)
+	if err := envelope.UnmarshalVTUnsafe(payload); err != nil {
+		h.raiseAlarm(fmt.Sprintf("node %s sent a malformed message", h.Cluster.GetNode(from).Name))
+		return
+	}
+	h.now = h.Clock.Elapsed()
+	h.wallTime.observe(from, envelope.WallTime)
+	h.disk.witnessTable.Observe(from, envelope.Disk)
+	h.receiveWitnessMessages(from, envelope)
+	if from.Region() == h.region {
+		h.fitUntil[from.Index()] = 0
+		if envelope.CanLead {
+			h.fitUntil[from.Index()] = h.now + fitnessLifetime
+		}
+	}
+	h.dispatch(from, envelope)
+}
+
+// fitnessLifetime is how long a node's claim that it can lead holds. A follower renews it at every heartbeat.
+const fitnessLifetime = 100 * time.Millisecond
+
+func (h *Host) dispatch(from config.NodeID, envelope *wire.Envelope) {
+	for _, message := range envelope.RegionMessages {
+		h.receiveRegionMessage(from, message)
+	}
+	if from.Region() != h.region {
+		return
+	}
+	h.dispatchRaft(from, envelope)
+	for _, notice := range envelope.LeaderNotices {
+		h.router.observeLeader(from, notice)
+	}
+	for _, reply := range envelope.Replies {
+		h.router.receiveReply(reply)
+	}
+	for _, batch := range envelope.CreditBatches {
+		if leader := h.findShardLeader(batch.ToShard); leader != nil && int(batch.FromShard) < len(h.shards) {
+			leader.credits.receiveBatch(batch)
+		}
+	}
+	for _, ack := range envelope.CreditAcks {
+		if leader := h.findShardLeader(ack.FromShard); leader != nil && int(ack.ToShard) < len(h.shards) {
+			leader.credits.receiveAck(ack)
+		}
+	}
+	for _, report := range envelope.ShardReports {
+		if h.coordinator != nil && int(report.Shard) < len(h.shards) {
+			h.coordinator.receiveReport(report)
+		}
+	}
+	for _, batch := range envelope.CutBatches {
+		if leader := h.findShardLeader(batch.Shard); leader != nil {
+			leader.cuts.receiveCuts(batch.Cuts)
+		}
+	}
+	for _, call := range envelope.Calls {
+		if leader := h.findShardLeader(call.Shard); leader != nil {
+			leader.serve(caller{node: from}, call)
+		} else {
+			h.sendReply(from, call.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
+		}
+	}
+}
+
+func (h *Host) dispatchRaft(from config.NodeID, envelope *wire.Envelope) {
+	for _, message := range envelope.RaftMessages {
+		if group := h.findGroup(message.Group); group != nil {
+			group.Receive(message)
+		}
+	}
+	for _, request := range envelope.LogRequests {
+		if group := h.findGroup(request.Group); group != nil {
+			group.ServeHistory(from, request)
+		}
+	}
+	for _, chunk := range envelope.LogChunks {
+		if group := h.findGroup(chunk.Group); group != nil {
+			group.ReceiveHistory(chunk)
+		}
+	}
+}
+
+// receiveRegionMessage passes message to the shard's leader in this region, wherever that is.
+func (h *Host) receiveRegionMessage(from config.NodeID, message *wire.RegionMessage) {
+	if int(message.Shard) >= len(h.shards) || int(max(message.FromRegion, message.ToRegion)) >= h.regionCount {
+		return
+	}
+	if leader := h.findShardLeader(message.Shard); leader != nil {
+		leader.receiveRegionMessage(message)
+	} else if envelope := h.getLeaderEnvelope(int(message.Shard)); envelope != nil && from.Region() != h.region {
+		envelope.RegionMessages = append(envelope.RegionMessages, message)
+	}
+}
+
+// Tick runs the timers.
+func (h *Host) Tick() {
+	if h.err != nil {
+		return
+	}
+	h.now = h.Clock.Elapsed()
+	h.router.tick()
+	if h.disk.stalled {
+		h.raiseAlarm("the disk is stalled")
+		return
+	}
+	h.wallTime.tick()
+	h.tickStartup()
+	if !h.startup.running {
+		return
+	}
+	for _, replica := range h.replicas {
+		replica.getGroup().Tick(h.now)
+		replica.tick()
+	}
+	for _, key := range h.disk.wal.GetStaleKeys() {
+		switch group := h.findGroup(key); {
+		case group != nil:
+			group.StartCheckpoint()
+		case key == nodeRecordKey:
+			h.disk.storeNodeRecord()
+		case key == witnessTableKey:
+			h.disk.storeWitnessTable(h.now)
+		}
+	}
+}
+
+// Flush ends a turn: it proposes, applies, starts a sync and sends. After an error the Host must be closed.
+func (h *Host) Flush() error {
+	h.now = h.Clock.Elapsed()
+	for worked := h.startup.running; h.err == nil; worked = false {
+		if local := h.outbox.takeLocal(); local != nil {
+			h.dispatch(h.Node, local)
+		}
+		for _, replica := range h.replicas {
+			if h.startup.running && h.err == nil {
+				replica.flush()
+				worked = replica.getGroup().Process() || worked
+			}
+		}
+		if !worked && h.outbox.local == nil {
+			h.disk.flush(h.now)
+			h.sendEnvelopes()
+			break
+		}
+	}
+	return h.err
+}
+
+// Close answers every pending request. The Host must not be used afterwards.
+func (h *Host) Close() {
+	h.fail(fmt.Errorf("node %s is closed", h.Cluster.GetNode(h.Node).Name))
+	h.router.failAll("the node is stopping")
+}
+
+// BeginShutdown makes the node hand over every group that it leads.
+func (h *Host) BeginShutdown() { h.stopping = true }
+
+// IsLeading reports whether the node leads any group.
+func (h *Host) IsLeading() bool {
+	return h.startup.running && slices.ContainsFunc(h.replicas, func(replica groupReplica) bool { return replica.getGroup().IsRaftLeader() })
+}
+
+// fail stops the host at the end of the turn, before anything more is sent or stored. A nil err is ignored.
+func (h *Host) fail(err error) {
+	if h.err == nil {
+		h.err = err
+	}
+}
+
+func (h *Host) canLead() bool {
+	return h.startup.running && !h.stopping && h.now >= h.disk.unfitUntil &&
+		!slices.ContainsFunc(h.replicas, func(replica groupReplica) bool {
+			shard, isShard := replica.(*shardReplica)
+			return isShard && !shard.IsCurrent()
+		})
+}
+
+// groupNode adapts a Host to raftgroup.Node.
+type groupNode struct{ *Host }
+
+func (n groupNode) GetEnvelope(to config.NodeID, bulk bool) *wire.Envelope {
+	return n.getEnvelope(to, bulk)
+}
+func (n groupNode) AppendRecord(group uint32, base bool, record []byte) {
+	n.disk.append(group, base, record)
+}
+func (n groupNode) AfterSync(done func())           { n.disk.wal.AfterSync(done) }
+func (n groupNode) IsStopping() bool                { return n.stopping }
+func (n groupNode) CanLead(node config.NodeID) bool { return n.now < n.fitUntil[node.Index()] }
+func (n groupNode) Count(name string)               { n.counters[name]++ }
+func (n groupNode) Fail(err error)                  { n.fail(err) }
+
+func (n groupNode) GetIncarnation(node config.NodeID) uint64 {
+	if node == n.Node {
+		return n.disk.record.Starts[0].Incarnation
+	}
+	return n.disk.witnessTable.GetRecord(node).GetIncarnation()
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// grantLifetime is how long a grant counts against requests that were sent before their sender had seen it.
+const grantLifetime = 3 * time.Second
+
+// lending answers other regions' borrow requests. Requests are repeated until the rights arrive, so each is reduced
+// by the grants that are still on their way to its sender.
+type lending struct {
+	*shardLeader
+	// recent is in order of proposal, and recentByAccount indexes it.
+	recent          []*grant
+	recentByAccount map[ledger.AccountKey][]*grant
+}
+
+type grant struct {
+	account ledger.AccountKey
+	peer    int
+	amount  int64
+	// timestamp is 0 until the grant is applied.
+	timestamp cut.Timestamp
+	time      time.Duration
+}
+
+func newLending(leader *shardLeader) lending {
+	return lending{shardLeader: leader, recentByAccount: map[ledger.AccountKey][]*grant{}}
+}
+
+// receiveRequest grants rights to peer, which has applied this region's postings up to seen.
+func (l *lending) receiveRequest(peer int, request *wire.BorrowRequest, seen cut.Timestamp) {
+	key, amount := ledger.AccountKey(request.Account), request.Amount
+	if !l.ledger.HasAccount(key) || amount <= 0 {
+		return
+	}
+	for _, earlier := range l.recentByAccount[key] {
+		if earlier.peer == peer && (earlier.timestamp == 0 || earlier.timestamp > seen) {
+			amount = max(0, amount-earlier.amount)
+		}
+	}
+	reserve := l.borrowing.getReserveAgainst(key, peer, request.Priority)
+	account := l.ledger.GetAccount(key)
+	if amount = min(amount, account.Shares[l.host.region].AddAmount(-reserve).Clamp()); amount <= 0 {
+		return
+	}
+	var amounts [config.MaxRegions]int64
+	amounts[peer] = amount
+	proposed, open := &grant{account: key, peer: peer, amount: amount, time: l.host.now}, l.proposer.getOpenProposal()
+	open.entry, open.grants = ledger.AppendGrant(open.entry, key, amounts[:], reserve), append(open.grants, proposed)
+	l.recent, l.recentByAccount[key] = append(l.recent, proposed), append(l.recentByAccount[key], proposed)
+}
+
+func (l *lending) finishGrant(applied *grant, result ledger.GrantResult) {
+	applied.amount, applied.timestamp = result.Amount, result.Timestamp
+	if result.Amount > 0 {
+		l.host.counters["grants"]++
+	}
+	if queue := l.borrowing.queuesByKey[applied.account]; queue != nil {
+		l.borrowing.markDue(queue)
+	}
+}
+
+func (l *lending) tick() {
+	for len(l.recent) > 0 && l.host.now-l.recent[0].time > grantLifetime {
+		account := l.recent[0].account
+		l.recent[0], l.recent = nil, l.recent[1:]
+		if l.recentByAccount[account] = slices.Delete(l.recentByAccount[account], 0, 1); len(l.recentByAccount[account]) == 0 {
+			delete(l.recentByAccount, account)
+		}
+	}
+}

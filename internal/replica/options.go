@@ -1,0 +1,78 @@
+// Package replica is the deterministic core of a node: its Raft groups, the work of the shards and the coordinator
+// that it leads, and the routing of client requests. It has no goroutine, socket or clock of its own. One driver runs
+// it on real machines, another in the simulator.
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+// TickInterval is how often a driver should call Host.Tick.
+const TickInterval = 5 * time.Millisecond
+
+var (
+	// ErrDiskUnusable means that the disk is damaged or older than what the node has acknowledged. The driver must
+	// set its files aside and start again on an empty one.
+	ErrDiskUnusable = errors.New("disk is unusable")
+	// ErrWrongDisk means that the disk belongs to another node, cluster or layout.
+	ErrWrongDisk = errors.New("wrong data directory")
+	// ErrAlreadyFormatted is Format's error for a disk that is not empty.
+	ErrAlreadyFormatted = errors.New("data directory is already formatted")
+)
+
+// Network sends messages to other nodes. It may lose, duplicate and reorder them.
+type Network interface {
+	// Send takes ownership of payload. Bulk messages must not delay the others.
+	Send(to config.NodeID, bulk bool, payload []byte)
+}
+
+// Clock tells the time. No safety property depends on it.
+type Clock interface {
+	// Elapsed is monotonic.
+	Elapsed() time.Duration
+	// WallTime is in Unix nanoseconds.
+	WallTime() int64
+}
+
+// Options configures a Host.
+type Options struct {
+	Cluster   *config.Cluster
+	Node      config.NodeID
+	FS        storage.FS
+	Scheduler storage.Scheduler
+	Network   Network
+	Clock     Clock
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	Tuning    Tuning
+	// SkipWitnessCheck is the operator's word that the disk is current, for a node that can reach no witness.
+	SkipWitnessCheck bool
+}
+
+// Tuning holds sizes and intervals. A zero field means the default.
+type Tuning struct {
+	// CutInterval is the least time between two cuts.
+	CutInterval time.Duration
+	// CheckpointBytes is the volume of a group's entries between two checkpoints.
+	CheckpointBytes int
+	// ImageArrivals is the least number of a shard's postings between two account images.
+	ImageArrivals uint64
+	// MemtableEntries is the size of the idempotency index's memtable.
+	MemtableEntries int
+	// SegmentSize is the size of a write-ahead log file.
+	SegmentSize int64
+}
+
+func (t Tuning) applyDefaults() Tuning {
+	t.CutInterval = cmp.Or(t.CutInterval, 20*time.Millisecond)
+	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
+	t.ImageArrivals = cmp.Or(t.ImageArrivals, 1<<20)
+	return t
+}

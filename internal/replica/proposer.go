@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+const (
+	// maxEntrySize bounds how long applying one entry blocks the event loop.
+	maxEntrySize = 128 << 10
+	// maxEntriesInFlight applies to full entries. A partial one waits until none is in flight, and grows meanwhile.
+	maxEntriesInFlight = 4
+	// maxQueuedWrites bounds the writes that a leader has accepted and not yet applied.
+	maxQueuedWrites = 1 << 15
+)
+
+// proposal is one Raft entry, with whoever awaits the result of each of its write and grant commands.
+type proposal struct {
+	entry  []byte
+	writes []*operation
+	grants []*grant
+}
+
+// proposer packs a shard's commands into Raft entries.
+type proposer struct {
+	*shardLeader
+	// queued are entries that are not yet proposed; only the last may have room.
+	queued, inFlight []proposal
+	// remoteBatches are other regions' postings. They take the room that local commands leave.
+	remoteBatches []remoteBatch
+	// isDue means that remoteBatches must not wait for a local command any longer.
+	isDue      bool
+	writeCount int
+	// lastEntrySize predicts the size of the next entry.
+	lastEntrySize int
+}
+
+type remoteBatch struct {
+	origin int
+	batch  stream.Batch
+}
+
+// getOpenProposal returns the proposal to which the caller appends one command.
+func (p *proposer) getOpenProposal() *proposal {
+	if len(p.queued) == 0 || len(p.queued[len(p.queued)-1].entry) >= maxEntrySize {
+		p.queued = append(p.queued, proposal{entry: ledger.AppendClock(make([]byte, 0, p.lastEntrySize+64), 0)})
+	}
+	return &p.queued[len(p.queued)-1]
+}
+
+func (p *proposer) addWrite(operation *operation, write *ledger.Write) {
+	open := p.getOpenProposal()
+	open.entry, open.writes = ledger.AppendWrite(open.entry, write), append(open.writes, operation)
+	p.writeCount++
+}
+
+func (p *proposer) tick() { p.isDue = true }
+
+func (p *proposer) flush() {
+	for len(p.inFlight) < maxEntriesInFlight {
+		for len(p.remoteBatches) > 0 && (p.isDue || len(p.queued) > 0) && len(p.queued) <= 1 {
+			open := p.getOpenProposal()
+			open.entry = ledger.AppendReplicate(open.entry, p.remoteBatches[0].origin, p.remoteBatches[0].batch)
+			p.remoteBatches[0], p.remoteBatches = remoteBatch{}, p.remoteBatches[1:]
+		}
+		if len(p.queued) == 0 {
+			p.isDue = false
+			return
+		}
+		next := p.queued[0]
+		if len(p.inFlight) > 0 && len(next.entry) < maxEntrySize {
+			return
+		}
+		// The entry starts with a placeholder for the clock.
+		ledger.AppendClock(next.entry[:0], max(p.host.wallTime.getTimestamp(), p.host.observedClock))
+		if !p.group.Propose(next.entry) {
+			return
+		}
+		p.host.counters["entries_proposed"]++
+		p.queued[0], p.queued = proposal{}, p.queued[1:]
+		p.inFlight, p.lastEntrySize = append(p.inFlight, next), len(next.entry)
+	}
+}
+
+func (p *proposer) takeApplied() proposal {
+	applied := p.inFlight[0]
+	p.inFlight[0], p.inFlight = proposal{}, p.inFlight[1:]
+	p.writeCount -= len(applied.writes)
+	return applied
+}

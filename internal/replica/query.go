@@ -1,0 +1,227 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// continuation is the next step of an operation.
+type continuation func(l *shardLeader, operation *operation)
+
+// serveAccountRead calls respond once the ledger is linearizable, covers the operation's token, and holds all the
+// accounts that the operation names.
+func (l *shardLeader) serveAccountRead(operation *operation, respond continuation) {
+	l.group.Read(func() {
+		// A write of this region is confirmed only after its credits, so its component needs no cut.
+		required := cut.NewVector(operation.Token)
+		required[l.host.region] = 0
+		accountIDs := operation.Accounts
+		if operation.Account != "" {
+			accountIDs = []string{operation.Account}
+		}
+		if l.ledger.GetCut().Vector.Covers(&required) {
+			l.requireAccounts(operation, accountIDs, respond)
+			return
+		}
+		l.host.counters["token_waits"]++
+		l.cuts.await(operation, required, 0, func() { l.requireAccounts(operation, accountIDs, respond) })
+	})
+}
+
+// requireAccounts calls respond once all of accountIDs exist here. It says "not found" only on the owner's word.
+func (l *shardLeader) requireAccounts(operation *operation, accountIDs []string, respond continuation) {
+	isMissing := func(accountID string) bool {
+		_, found := l.ledger.FindAccount([]byte(accountID))
+		return !found
+	}
+	index := slices.IndexFunc(accountIDs, isMissing)
+	if index < 0 {
+		respond(l, operation)
+		return
+	}
+	l.barrier.awaitOwner(operation, accountIDs[index], func() {
+		if isMissing(accountIDs[index]) {
+			l.replyFailure(operation, wire.Code_NOT_FOUND, "account %q does not exist", accountIDs[index])
+		} else {
+			l.requireAccounts(operation, accountIDs[index+1:], respond)
+		}
+	})
+}
+
+// serveAfterCut calls respond once the applied cut covers required and is at or past the operation's position.
+func (l *shardLeader) serveAfterCut(operation *operation, required []cut.Timestamp, respond continuation) {
+	l.cuts.await(operation, cut.NewVector(required), operation.Position.GetCutNumber(), func() { respond(l, operation) })
+}
+
+func (l *shardLeader) describeAccount(accountID string, account *ledger.Account) *wire.AccountState {
+	balance := account.GetBalance().String()
+	state := &wire.AccountState{
+		Id: accountID, Currency: account.Currency.String(), Balance: balance, Held: "0", Available: balance,
+		Shares: make([]string, l.host.regionCount),
+	}
+	for region := range state.Shares {
+		state.Shares[region] = account.Shares[region].String()
+	}
+	return state
+}
+
+func (l *shardLeader) replyWithAccount(operation *operation) {
+	key, _ := l.ledger.FindAccount([]byte(operation.Account))
+	account := l.ledger.GetAccount(key)
+	l.reply(operation, &wire.Response{Accounts: []*wire.AccountState{l.describeAccount(operation.Account, &account)}})
+}
+
+func (l *shardLeader) replyWithPosition(operation *operation) {
+	applied := *l.ledger.GetCut()
+	l.reply(operation, &wire.Response{Position: &wire.Position{
+		CutNumber: applied.Number, Cut: applied.Vector[:l.host.regionCount],
+		LatestTimestamp: l.ledger.GetLatest(l.host.region), ArrivalCount: l.ledger.GetArrivalCount(),
+	}})
+}
+
+func (o *operation) getSnapshot() ledger.Snapshot {
+	return ledger.Snapshot{Cut: cut.NewVector(o.Position.GetCut()), Floor: o.Position.GetArrivalCount()}
+}
+
+func (l *shardLeader) replyWithSnapshot(operation *operation) {
+	snapshot, response := operation.getSnapshot(), new(wire.Response)
+	for _, accountID := range operation.Accounts {
+		key, exists := l.ledger.FindAccount([]byte(accountID))
+		var account ledger.Account
+		if exists {
+			var err error
+			account, exists, err = l.ledger.GetAccountAt(key, &snapshot)
+			l.host.fail(err)
+		}
+		if !exists {
+			l.replyFailure(operation, wire.Code_UNAVAILABLE, "account %q is not in the snapshot", accountID)
+			return
+		}
+		response.Accounts = append(response.Accounts, l.describeAccount(accountID, &account))
+	}
+	l.reply(operation, response)
+}
+
+const (
+	// auditStepSize is the number of accounts that a shard audits per tick, which takes about a millisecond.
+	auditStepSize    = 16384
+	maxRunningAudits = 16
+)
+
+type runningAudit struct {
+	operation *operation
+	audit     *ledger.Audit
+}
+
+func (l *shardLeader) startAudit(operation *operation) {
+	isRepeat := func(running runningAudit) bool { return running.operation.callID == operation.callID }
+	switch {
+	case slices.ContainsFunc(l.audits, isRepeat):
+	case len(l.audits) >= maxRunningAudits:
+		l.replyFailure(operation, wire.Code_OVERLOADED, "shard %d is running %d audits", l.shard, maxRunningAudits)
+	default:
+		l.audits = append(l.audits, runningAudit{operation, l.ledger.StartAudit(operation.getSnapshot())})
+	}
+}
+
+func (l *shardLeader) continueAudits() {
+	if len(l.audits) == 0 {
+		return
+	}
+	running := l.audits[0]
+	result, err := running.audit.Continue(auditStepSize)
+	if l.host.fail(err); result != nil {
+		l.reply(running.operation, &wire.Response{ShardAudit: result})
+	}
+	if result != nil || l.isExpired(running.operation) {
+		l.audits = slices.Delete(l.audits, 0, 1)
+	}
+}
+
+func (l *shardLeader) servePaymentLookup(operation *operation) {
+	if l.host.getOwner(operation.PaymentId) != l.host.region {
+		l.forwarder.serve(operation)
+		return
+	}
+	l.group.Read(func() {
+		if outcome := l.findOutcome(operation); outcome != nil {
+			l.replyWithOutcome(operation, outcome)
+		} else {
+			l.replyFailure(operation, wire.Code_NOT_FOUND, "account %q has no payment %q", operation.Account, operation.PaymentId)
+		}
+	})
+}
+
+var paymentKinds = map[ledger.Kind]escrowdbv1.PaymentKind{
+	ledger.KindOpening:    escrowdbv1.PaymentKind_opening,
+	ledger.KindDeposit:    escrowdbv1.PaymentKind_deposit,
+	ledger.KindWithdrawal: escrowdbv1.PaymentKind_withdrawal,
+	ledger.KindDebit:      escrowdbv1.PaymentKind_transfer,
+	ledger.KindCredit:     escrowdbv1.PaymentKind_transfer,
+}
+
+func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
+	return timestamppb.New(time.Unix(0, int64(timestamp)))
+}
+
+func describePayment(operation *operation, record *ledger.Record) *escrowdbv1.Payment {
+	payment := &escrowdbv1.Payment{
+		Id: operation.PaymentId, AccountId: operation.Account, Status: escrowdbv1.Status_confirmed, Reason: record.Refusal,
+		Kind: paymentKinds[record.Kind], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.Timestamp),
+	}
+	if record.IsRefused() {
+		payment.Status = escrowdbv1.Status_refused
+	}
+	return payment
+}
+
+func (l *shardLeader) describeEntry(record *ledger.Record) *escrowdbv1.Entry {
+	entry := &escrowdbv1.Entry{
+		PaymentId: l.host.Cluster.Regions[record.Origin()].Name + "." + string(record.PaymentName),
+		Amount:    record.GetBalanceChange(), Time: describeTime(record.Timestamp), Kind: paymentKinds[record.Kind],
+		Payees: record.GetPayees(),
+	}
+	switch {
+	case record.Kind == ledger.KindOpening:
+		entry.PaymentId = string(record.AccountID)
+	case record.Kind == ledger.KindCredit:
+		entry.Counterparty = string(record.Detail)
+	case len(entry.Payees) == 1:
+		entry.Counterparty = entry.Payees[0].To
+	}
+	return entry
+}
+
+// maxPostingsPerPage bounds the work for one page of an account whose postings are mostly grants.
+const maxPostingsPerPage = 8192
+
+// replyWithEntries lists the postings that change the balance, which leaves out grants. The page ends at the next
+// entry, so that the last page is the one with the last entry.
+func (l *shardLeader) replyWithEntries(operation *operation) {
+	key, _ := l.ledger.FindAccount([]byte(operation.Account))
+	response, first, pageSize := new(wire.Response), max(operation.PageStart, 1), int(operation.PageSize)
+	for next := first; response.NextPageStart == 0; {
+		records, err := l.ledger.ListPostings(key, next, max(pageSize+1-len(response.Entries), 64))
+		if l.host.fail(err); len(records) == 0 {
+			break
+		}
+		for index := range records {
+			isEntry := records[index].Kind != ledger.KindGrant
+			if (isEntry && len(response.Entries) == pageSize) || next-first == maxPostingsPerPage {
+				response.NextPageStart = next
+				break
+			}
+			if next++; isEntry {
+				response.Entries = append(response.Entries, l.describeEntry(&records[index]))
+			}
+		}
+	}
+	l.reply(operation, response)
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// sweepInterval is how often pending calls are checked for their deadline and for resending.
+	sweepInterval = 20 * time.Millisecond
+	// callResendInterval repeats a call in case it or its reply was lost. Every call is idempotent.
+	callResendInterval = 700 * time.Millisecond
+	// leaderLifetime is how long a leader counts as present after its last notice.
+	leaderLifetime = 3 * noticeInterval
+	// maxPendingCalls bounds the memory of the calls that a node has in flight.
+	maxPendingCalls = 1 << 17
+	slotBits        = 24
+)
+
+// leaderRecord is the newest known leader of a group. Its term is 0 if none is known.
+type leaderRecord struct {
+	node       config.NodeID
+	term       uint64
+	noticeTime time.Duration
+}
+
+// responseHandler receives the response to the request with the given index.
+type responseHandler = func(index int, response *wire.Response)
+
+// pendingCall is a request that awaits the reply of a shard's leader. Its id is 0 while its slot is free.
+type pendingCall struct {
+	id                   uint64
+	request              *wire.Request
+	shard                int
+	deadline, resendTime time.Duration
+	index                int
+	done                 responseHandler
+}
+
+// router sends calls to the leaders of this region's shards, and repeats them until they are answered or expire.
+// A leader that steps down answers nothing; the notice of its successor makes every router resend.
+type router struct {
+	host *Host
+	// leaders is indexed by group.
+	leaders   []leaderRecord
+	slots     []pendingCall
+	freeSlots []int
+	// A call's ID is a sequence number followed by its slot. The sequence starts at random, so that a reply from
+	// before a restart matches no call.
+	sequence  uint64
+	sweepTime time.Duration
+}
+
+func newRouter(host *Host) router {
+	return router{host: host, leaders: make([]leaderRecord, host.Cluster.ShardCount+1), sequence: host.Random.Uint64()}
+}
+
+func (r *router) countPending() int { return len(r.slots) - len(r.freeSlots) }
+
+// call sends request to the leader of shard, and calls done with its response, or with a timeout by the deadline.
+func (r *router) call(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) {
+	if len(r.freeSlots) == 0 {
+		r.freeSlots, r.slots = append(r.freeSlots, len(r.slots)), append(r.slots, pendingCall{})
+	}
+	slot := r.freeSlots[len(r.freeSlots)-1]
+	r.freeSlots = r.freeSlots[:len(r.freeSlots)-1]
+	r.sequence++
+	r.slots[slot] = pendingCall{
+		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, deadline: deadline, index: index, done: done,
+	}
+	r.send(&r.slots[slot])
+}
+
+func (r *router) send(call *pendingCall) {
+	call.resendTime = r.host.now + callResendInterval
+	if envelope := r.host.getLeaderEnvelope(call.shard); envelope != nil {
+		envelope.Calls = append(envelope.Calls, &wire.Call{
+			Id: call.id, Shard: uint32(call.shard), TimeoutMs: r.host.getRemainingMilliseconds(call.deadline), Request: call.request,
+		})
+	}
+}
+
+func (h *Host) getRemainingMilliseconds(deadline time.Duration) uint32 {
+	return uint32(max(0, deadline-h.now+time.Millisecond-1) / time.Millisecond)
+}
+
+func (r *router) receiveReply(reply *wire.Reply) {
+	slot := int(reply.Id & (1<<slotBits - 1))
+	switch {
+	case slot >= len(r.slots) || r.slots[slot].id != reply.Id || reply.Id == 0 || reply.Response == nil:
+	case reply.Response.Code == wire.Code_NOT_LEADER:
+		r.slots[slot].resendTime = r.host.now + 5*sweepInterval
+	default:
+		r.finish(slot, reply.Response)
+	}
+}
+
+func (r *router) finish(slot int, response *wire.Response) {
+	index, done := r.slots[slot].index, r.slots[slot].done
+	r.slots[slot], r.freeSlots = pendingCall{}, append(r.freeSlots, slot)
+	done(index, response)
+}
+
+func (r *router) tick() {
+	now := r.host.now
+	if now < r.sweepTime || r.countPending() == 0 {
+		return
+	}
+	r.sweepTime = now + sweepInterval
+	for slot := 0; slot < len(r.slots); slot++ {
+		switch call := &r.slots[slot]; {
+		case call.id == 0:
+		case call.deadline <= r.sweepTime+TickInterval:
+			r.host.counters["timeouts"]++
+			r.finish(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
+		case call.resendTime <= now:
+			r.send(call)
+		}
+	}
+}
+
+func (r *router) failAll(message string) {
+	for slot := 0; r.countPending() > 0; slot = (slot + 1) % len(r.slots) {
+		if r.slots[slot].id != 0 {
+			r.finish(slot, wire.NewFailure(wire.Code_UNAVAILABLE, message))
+		}
+	}
+}
+
+func (r *router) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
+	if int(notice.Group) >= len(r.leaders) || notice.Term < r.leaders[notice.Group].term {
+		return
+	}
+	isNew := notice.Term > r.leaders[notice.Group].term
+	r.leaders[notice.Group] = leaderRecord{node: node, term: notice.Term, noticeTime: r.host.now}
+	if !isNew {
+		return
+	}
+	for slot := range r.slots {
+		if call := &r.slots[slot]; call.id != 0 && call.shard == int(notice.Group) {
+			r.send(call)
+		}
+	}
+	for _, replica := range r.host.replicas {
+		replica.observeNewLeader(int(notice.Group))
+	}
+}
+
+func (r *router) hasLeader(group int) bool {
+	return r.leaders[group].term != 0 && r.host.now-r.leaders[group].noticeTime < leaderLifetime
+}
+
+// noticeInterval is how often a leader repeats its notice to each node of the region.
+const noticeInterval = 500 * time.Millisecond
+
+// announceLeadership tells the region's nodes who leads a group, if *noticeTime has come.
+func (h *Host) announceLeadership(group int, term uint64, noticeTime *time.Duration) {
+	if h.now < *noticeTime {
+		return
+	}
+	*noticeTime = h.now + noticeInterval
+	notice := &wire.LeaderNotice{Group: uint32(group), Term: term}
+	for index, node := range h.Cluster.Regions[h.region].Nodes {
+		if !node.Witness {
+			envelope := h.getEnvelope(config.NewNodeID(h.region, index), false)
+			envelope.LeaderNotices = append(envelope.LeaderNotices, notice)
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/raftgroup"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// shardReplica is a replica of one shard. It implements raftgroup.StateMachine.
+type shardReplica struct {
+	*ledger.Ledger
+	host  *Host
+	shard int
+	group *raftgroup.Group
+	// leader is nil unless this replica leads.
+	leader *shardLeader
+}
+
+func (s *shardReplica) getGroup() *raftgroup.Group { return s.group }
+
+func (s *shardReplica) start() (err error) {
+	s.group, err = s.host.startGroup(s.shard, s, func(leading bool) {
+		if s.leader = nil; leading {
+			s.leader = newShardLeader(s)
+		}
+	})
+	return err
+}
+
+// CanApply implements raftgroup.StateMachine.
+func (s *shardReplica) CanApply() bool { return s.IsCurrent() && !s.IsBacklogged() }
+
+// Apply implements raftgroup.StateMachine.
+func (s *shardReplica) Apply(entry []byte) error {
+	err := s.Ledger.Apply(entry)
+	if err == nil && s.leader != nil {
+		s.leader.afterApply()
+	}
+	return err
+}
+
+func (s *shardReplica) observeNewLeader(group int) {
+	switch {
+	case s.leader == nil:
+	case group == s.host.getCoordinatorGroup():
+		s.leader.cuts.sendReport()
+	default:
+		s.leader.credits.resend(group)
+	}
+}
+
+func (s *shardReplica) tick() {
+	s.host.fail(s.RunBackgroundWork())
+	if s.leader != nil {
+		s.leader.tick()
+	}
+}
+
+func (s *shardReplica) flush() {
+	if s.leader != nil {
+		s.leader.flush()
+	}
+}
+
+// shardLeader is the volatile state of a shard's leader for one term. Nothing in it must survive: callers repeat
+// their calls to the next leader, and streams resume from committed cursors.
+type shardLeader struct {
+	host   *Host
+	shard  int
+	ledger *ledger.Ledger
+	group  *raftgroup.Group
+
+	proposer    proposer
+	credits     creditExchange
+	cuts        cutTracker
+	links       linkTable
+	replication replication
+	barrier     barrier
+	borrowing   borrowing
+	lending     lending
+	forwarder   forwarder
+	audits      []runningAudit
+	noticeTime  time.Duration
+
+	// Buffers that are reused between writes.
+	write        ledger.Write
+	detailBuffer []byte
+}
+
+func newShardLeader(replica *shardReplica) *shardLeader {
+	l := &shardLeader{host: replica.host, shard: replica.shard, ledger: replica.Ledger, group: replica.group}
+	l.proposer = proposer{shardLeader: l}
+	l.credits = newCreditExchange(l)
+	l.cuts = newCutTracker(l)
+	l.links = newLinkTable(l)
+	l.replication = newReplication(l)
+	l.barrier = newBarrier(l)
+	l.borrowing = newBorrowing(l)
+	l.lending = newLending(l)
+	l.forwarder = newForwarder(l)
+	return l
+}
+
+// afterApply reacts to the entry that the ledger has just applied, which is the oldest proposal in flight.
+func (l *shardLeader) afterApply() {
+	applied := l.proposer.takeApplied()
+	writeResults, grantResults := l.ledger.GetResults()
+	for index, operation := range applied.writes {
+		l.finishWrite(operation, &writeResults[index])
+	}
+	for index, grant := range applied.grants {
+		l.lending.finishGrant(grant, grantResults[index])
+	}
+	l.credits.afterApply()
+	l.replication.afterApply()
+	if l.cuts.afterApply() {
+		l.barrier.poll()
+		l.borrowing.markAllDue()
+		l.replication.sendBatches()
+	}
+}
+
+func (l *shardLeader) tick() {
+	l.proposer.tick()
+	l.credits.tick()
+	l.cuts.tick()
+	l.links.tick()
+	l.barrier.poll()
+	l.borrowing.tick()
+	l.lending.tick()
+	l.forwarder.tick()
+	l.continueAudits()
+}
+
+func (l *shardLeader) flush() {
+	l.host.announceLeadership(l.shard, l.group.GetTerm(), &l.noticeTime)
+	l.borrowing.flush()
+	l.barrier.flush()
+	l.links.flush()
+	l.cuts.flush()
+	l.proposer.flush()
+}
+
+func (l *shardLeader) receiveRegionMessage(message *wire.RegionMessage) {
+	peer := int(message.FromRegion)
+	if peer == l.host.region {
+		return
+	}
+	if int(message.ToRegion) != l.host.region {
+		l.host.counters["messages_relayed"]++
+		l.links.sendDirect(int(message.ToRegion), message, false)
+		return
+	}
+	if message.Status != nil {
+		l.links.receiveStatus(peer, message.Status)
+	}
+	for _, batch := range message.Batches {
+		l.replication.receiveBatch(peer, batch)
+	}
+	if message.BarrierNonce != 0 {
+		l.barrier.answer(peer, message.BarrierNonce)
+	}
+	if message.BarrierAnswer != nil {
+		l.barrier.receiveAnswer(peer, message.BarrierAnswer)
+	}
+	for _, request := range message.BorrowRequests {
+		l.lending.receiveRequest(peer, request, message.SeenTimestamp)
+	}
+	for _, call := range message.Calls {
+		l.serve(caller{isRegion: true, region: peer}, call)
+	}
+	for _, reply := range message.Replies {
+		l.forwarder.receiveReply(reply)
+	}
+}

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/raftgroup"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/wire"
+	"woodhaven.example/escrowdb/internal/witness"
+)
+
+const (
+	// queryInterval is how often a starting node repeats its questions to silent witnesses.
+	queryInterval = 50 * time.Millisecond
+	// announceInterval is how often a running node tells all its witnesses its disk position.
+	announceInterval = 250 * time.Millisecond
+	// unvouchedAlarmDelay is how long a start may wait for witnesses without an alarm.
+	unvouchedAlarmDelay = 5 * time.Second
+)
+
+// startup is the state of a node's start: its disk is checked against its witnesses, the start is stored, and only
+// then do its replicas run.
+type startup struct {
+	witnesses []config.NodeID
+	check     *witness.Check
+	// firstSequence is the sequence number of the write-ahead log at this start.
+	firstSequence uint64
+	beginTime     time.Duration
+	sendTime      time.Duration
+	// stored holds the records of each hosted group until the replicas start.
+	stored           map[int]*raftgroup.Stored
+	vouched, running bool
+}
+
+func (h *Host) beginStartup(records map[uint32][][]byte) error {
+	h.startup = startup{
+		witnesses: witness.ListWitnesses(h.Cluster, h.placement[h.region], h.Node),
+		stored:    map[int]*raftgroup.Stored{},
+	}
+	var hosted [][]config.NodeID
+	for group, placement := range h.placement[h.region] {
+		if !slices.Contains(placement, h.Node) {
+			continue
+		}
+		hosted = append(hosted, placement)
+		stored, err := raftgroup.DecodeRecords(records[uint32(group)])
+		if err != nil {
+			return fmt.Errorf("group %d: %w", group, err)
+		}
+		h.startup.stored[group] = stored
+	}
+	for node := range h.Cluster.IterateNodes() {
+		if slices.Contains(witness.ListWitnesses(h.Cluster, h.placement[node.Region()], node), h.Node) {
+			h.disk.witnessTable.Register(node)
+		}
+	}
+	// A disk without a node record must not get history files before it has one.
+	if len(h.disk.record.Starts) > 0 {
+		if err := h.openStateMachines(); err != nil {
+			return err
+		}
+	}
+	h.now = h.Clock.Elapsed()
+	h.startup.beginTime, h.startup.firstSequence = h.now, h.disk.wal.Sequence()
+	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, hosted, h.disk.record.Starts, h.disk.wal.Sequence(), h.Random, h.now)
+	return nil
+}
+
+func (h *Host) openStateMachines() error {
+	for group := range h.placement[h.region] {
+		stored := h.startup.stored[group]
+		if stored == nil {
+			continue
+		}
+		state, files := stored.GetCheckpoint()
+		if group == h.getCoordinatorGroup() {
+			h.coordinator = &coordinatorReplica{host: h, Log: new(cut.Log)}
+			h.replicas = append(h.replicas, h.coordinator)
+			return h.coordinator.RestoreState(state)
+		}
+		opened, err := ledger.Open(ledger.Options{
+			Region: h.region, RegionCount: h.regionCount, Shard: group, ShardCount: len(h.shards),
+			FS: h.FS, Scheduler: h.Scheduler, ImageArrivals: h.Tuning.ImageArrivals,
+			Index: storage.IndexOptions{MemtableEntries: h.Tuning.MemtableEntries},
+		}, state, files)
+		if err != nil {
+			return fmt.Errorf("open shard %d: %w", group, err)
+		}
+		h.shards[group] = &shardReplica{host: h, shard: group, Ledger: opened}
+		h.replicas = append(h.replicas, h.shards[group])
+	}
+	return nil
+}
+
+func (h *Host) tickStartup() {
+	startup := &h.startup
+	if !startup.vouched && (startup.check.IsVouched(h.now) || (h.SkipWitnessCheck && startup.check.HasIncarnation())) {
+		startup.vouched = true
+		h.disk.record.Starts = startup.check.BeginStart()
+		h.disk.storeNodeRecord()
+		h.disk.wal.AfterSync(func() { h.fail(h.startReplicas()) })
+	}
+	if h.now < startup.sendTime {
+		return
+	}
+	startup.check.VisitQueries(func(witness config.NodeID, query *wire.WitnessQuery) {
+		h.getEnvelope(witness, false).WitnessQuery = query
+	})
+	if !startup.running {
+		startup.sendTime = h.now + queryInterval
+		if h.now-startup.beginTime > unvouchedAlarmDelay {
+			h.raiseAlarm("no witness has vouched for the disk")
+		}
+		return
+	}
+	startup.sendTime = h.now + announceInterval
+	for _, witness := range startup.witnesses {
+		h.getEnvelope(witness, false)
+	}
+}
+
+func (h *Host) startReplicas() (err error) {
+	if len(h.replicas) == 0 {
+		err = h.openStateMachines()
+	}
+	for _, replica := range h.replicas {
+		if err == nil {
+			err = replica.start()
+		}
+	}
+	h.startup.running, h.startup.stored, h.startup.sendTime = err == nil, nil, 0
+	h.Logger.Info("disk is vouched for", "incarnation", h.disk.record.Starts[0].Incarnation)
+	return err
+}
+
+func (h *Host) startGroup(group int, machine raftgroup.StateMachine, onLeadership func(leading bool)) (*raftgroup.Group, error) {
+	return raftgroup.Start(raftgroup.Options{
+		Group: uint32(group), Self: h.Node, Placement: h.placement[h.region][group], CheckpointBytes: h.Tuning.CheckpointBytes,
+		Node: groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.getGroupName(group)), OnLeadership: onLeadership,
+	}, h.startup.stored[group], machine, h.now)
+}
+
+// getDiskPosition returns the position to announce, which is nil until the node runs.
+func (h *Host) getDiskPosition() *wire.DiskPosition {
+	if !h.startup.running {
+		return nil
+	}
+	start := h.disk.record.Starts[len(h.disk.record.Starts)-1]
+	return &wire.DiskPosition{
+		Incarnation: start.Incarnation, StartNumber: start.StartNumber, StartId: start.StartId, Sequence: h.disk.wal.Sequence(),
+	}
+}
+
+func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelope) {
+	if query := envelope.WitnessQuery; query != nil {
+		table := h.disk.witnessTable
+		table.Observe(from, &wire.DiskPosition{Incarnation: query.NewIncarnation})
+		answer := &wire.WitnessAnswer{Nonce: query.Nonce, Record: table.GetRecord(from)}
+		send := func() { h.getEnvelope(from, false).WitnessAnswer = answer }
+		if query.NewIncarnation == 0 {
+			send()
+		} else {
+			h.disk.storeWitnessTable(h.now)
+			h.disk.wal.AfterSync(send)
+		}
+	}
+	if answer := envelope.WitnessAnswer; answer != nil {
+		if err := h.startup.check.ReceiveAnswer(from, answer); err != nil {
+			h.counters["stale_disks_detected"]++
+			h.fail(fmt.Errorf("%w: %w", ErrDiskUnusable, err))
+		}
+	}
+}

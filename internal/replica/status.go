@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// alarmLifetime is how long an alarm is reported after it was last raised.
+const alarmLifetime = 10 * time.Second
+
+func (h *Host) raiseAlarm(message string) {
+	if raised, found := h.alarms[message]; !found || h.now-raised > alarmLifetime {
+		h.Logger.Error("alarm", "cause", message)
+	}
+	h.alarms[message] = h.now
+}
+
+// GetCounters returns a copy of the event counts since the Host was created.
+func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.counters) }
+
+func (h *Host) getGroupName(group int) string {
+	if group == h.getCoordinatorGroup() {
+		return "coordinator"
+	}
+	return fmt.Sprintf("shard-%d", group)
+}
+
+func (h *Host) getStatus() *escrowdbv1.NodeStatus {
+	status := &escrowdbv1.NodeStatus{
+		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.region].Name,
+		Ready:    h.startup.running && h.err == nil && !h.disk.stalled && !h.stopping,
+		Counters: h.GetCounters(), ShardCount: uint32(len(h.shards)),
+	}
+	status.Counters["syncs"] = h.disk.wal.Sequence() - h.startup.firstSequence
+	for group, placement := range h.placement[h.region] {
+		status.Ready = status.Ready && h.router.hasLeader(group)
+		if slices.Contains(placement, h.Node) {
+			status.Replicas = append(status.Replicas, h.getReplicaStatus(group))
+		}
+	}
+	for index, region := range h.Cluster.Regions {
+		status.Regions = append(status.Regions, region.Name)
+		if peer := h.getPeerStatus(index); peer != nil {
+			status.Peers = append(status.Peers, peer)
+		}
+	}
+	for _, message := range slices.Sorted(maps.Keys(h.alarms)) {
+		if h.now-h.alarms[message] <= alarmLifetime {
+			status.Alarms = append(status.Alarms, message)
+		}
+	}
+	return status
+}
+
+func (h *Host) getReplicaStatus(group int) *escrowdbv1.ReplicaStatus {
+	status := &escrowdbv1.ReplicaStatus{Group: h.getGroupName(group), Role: "recovering"}
+	if h.router.hasLeader(group) {
+		status.Leader = h.Cluster.GetNode(h.router.leaders[group].node).Name
+	}
+	running := h.findGroup(uint32(group))
+	if running == nil {
+		return status
+	}
+	raftStatus := running.GetStatus()
+	status.Role, status.Term, status.AppliedIndex = raftStatus.Role, raftStatus.Term, raftStatus.AppliedIndex
+	status.VoterCount = uint32(raftStatus.VoterCount)
+	if group == h.getCoordinatorGroup() {
+		status.CutNumber = h.coordinator.GetLatest().Number
+	} else {
+		status.CutNumber, status.AccountCount = h.shards[group].GetCut().Number, uint64(h.shards[group].CountAccounts())
+	}
+	return status
+}
+
+// getPeerStatus returns the worst view of another region among the shards that this node leads, or nil.
+func (h *Host) getPeerStatus(region int) *escrowdbv1.PeerRegionStatus {
+	var status *escrowdbv1.PeerRegionStatus
+	worst := linkDirect
+	for shard := range h.shards {
+		leader := h.findShardLeader(uint32(shard))
+		if leader == nil || region == h.region {
+			continue
+		}
+		if status == nil {
+			status = &escrowdbv1.PeerRegionStatus{Region: h.Cluster.Regions[region].Name}
+		}
+		worst = max(worst, leader.links.getState(region))
+		status.Link = linkStateNames[worst]
+		if component := leader.ledger.GetCut().Vector[region]; component != 0 {
+			status.LagSeconds = max(status.LagSeconds, time.Duration(h.Clock.WallTime()-int64(component)).Seconds())
+		}
+	}
+	return status
+}
