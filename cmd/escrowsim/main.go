@@ -1,0 +1,170 @@
+// Command escrowsim runs the deterministic simulator on a range of seeds, or replays one seed with logs.
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/internal/sim"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+const (
+	// garbageCollectionPercent trades memory for speed: a run's live heap is small and its allocation rate high.
+	garbageCollectionPercent = 400
+	progressInterval         = 1000
+	maxFailureLineCount      = 3
+)
+
+type flags struct {
+	options                sim.Options
+	seedCount, workerCount int
+	workloadName           string
+	printsLog              bool
+}
+
+func newRootCommand() *cobra.Command {
+	var f flags
+	command := &cobra.Command{
+		Use:   "escrowsim",
+		Short: "Run EscrowDB clusters on a simulated clock, network and disks",
+		Example: `  escrowsim --seeds 1000                        # seeds 1 to 1000, with all faults
+  escrowsim --seed 42 --log                     # replay one seed
+  escrowsim --workload peak --accounts 20000 --rate 2000 --faults=`,
+		Args: cobra.NoArgs, SilenceUsage: true, SilenceErrors: true,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := f.completeOptions(command.OutOrStdout()); err != nil {
+				return err
+			}
+			return f.runSeeds(command.OutOrStdout())
+		},
+	}
+	set := command.Flags()
+	set.Uint64Var(&f.options.Seed, "seed", 1, "first seed")
+	set.IntVar(&f.seedCount, "seeds", 1, "number of consecutive seeds")
+	set.IntVar(&f.workerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run at once")
+	set.StringSliceVar(&f.options.Faults, "faults", sim.ListFaults(), "kinds of fault that a seed may use; --faults= for none")
+	set.DurationVar(&f.options.Duration, "duration", 0, "simulated length of the load (default: drawn from the seed, or 10s with --workload)")
+	set.StringVar(&f.workloadName, "workload", "", "built-in workload or file to run on the default topology; prints its metrics")
+	set.IntVar(&f.options.AccountCount, "accounts", 0, "account count of --workload (default: the workload's)")
+	set.Float64Var(&f.options.Rate, "rate", 0, "payments per second of --workload (default: the workload's)")
+	set.BoolVar(&f.printsLog, "log", false, "print the faults and the nodes' logs of one seed")
+	set.BoolVar(&f.options.SkipWitnessCheck, "skip-witness-check", false, "start nodes without asking their witnesses, which the rollback fault should expose")
+	return command
+}
+
+func (f *flags) completeOptions(output io.Writer) (err error) {
+	switch {
+	case f.seedCount < 1:
+		return fmt.Errorf("--seeds is %d, expected at least 1", f.seedCount)
+	case f.workerCount < 1:
+		return fmt.Errorf("--workers is %d, expected at least 1", f.workerCount)
+	case f.options.Duration < 0:
+		return fmt.Errorf("--duration is %v, expected a positive duration", f.options.Duration)
+	case f.printsLog && f.seedCount > 1:
+		return fmt.Errorf("--log needs one seed, but --seeds is %d", f.seedCount)
+	case f.printsLog:
+		f.options.Log = output
+	}
+	for _, name := range f.options.Faults {
+		if !slices.Contains(sim.ListFaults(), name) {
+			return fmt.Errorf("--faults has %q, expected some of %s", name, strings.Join(sim.ListFaults(), ","))
+		}
+	}
+	if f.workloadName != "" {
+		f.options.Workload, err = workload.Load(f.workloadName)
+	}
+	return err
+}
+
+type seedResult struct {
+	sim.Result
+	seed uint64
+}
+
+// startWorkers returns the results in order of completion.
+func (f *flags) startWorkers() <-chan seedResult {
+	results := make(chan seedResult)
+	var startedCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range min(f.workerCount, f.seedCount) {
+		workers.Go(func() {
+			for count := startedCount.Add(1); count <= uint64(f.seedCount); count = startedCount.Add(1) {
+				options := f.options
+				options.Seed += count - 1
+				results <- seedResult{sim.Run(options), options.Seed}
+			}
+		})
+	}
+	go func() {
+		workers.Wait()
+		close(results)
+	}()
+	return results
+}
+
+func (f *flags) runSeeds(output io.Writer) error {
+	startedAt, counters := time.Now(), map[string]uint64{}
+	var finishedCount int
+	var failedSeeds []uint64
+	for result := range f.startWorkers() {
+		for name, value := range result.Counters {
+			counters[name] += value
+		}
+		if result.Err != nil {
+			failedSeeds = append(failedSeeds, result.seed)
+		}
+		f.printResult(output, result)
+		if finishedCount++; finishedCount%progressInterval == 0 {
+			fmt.Fprintf(output, "%d seeds done, %d failed\n", finishedCount, len(failedSeeds))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(counters)) {
+		fmt.Fprintf(output, "%-36s %d\n", name, counters[name])
+	}
+	fmt.Fprintf(output, "%d of %d seeds passed in %v\n", f.seedCount-len(failedSeeds), f.seedCount, time.Since(startedAt).Round(time.Millisecond))
+	if len(failedSeeds) > 0 {
+		slices.Sort(failedSeeds)
+		return fmt.Errorf("seeds %v failed; replay one with the same flags, but --seed N --seeds 1 --log", failedSeeds)
+	}
+	return nil
+}
+
+func (f *flags) printResult(output io.Writer, result seedResult) {
+	if result.Err != nil {
+		lines := strings.Split(result.Err.Error(), "\n")
+		if f.seedCount > 1 {
+			lines = lines[:min(len(lines), maxFailureLineCount)]
+		}
+		fmt.Fprintf(output, "seed %d FAILED: %s\n", result.seed, strings.Join(lines, "\n    "))
+	}
+	if f.options.Workload != nil {
+		metrics, _ := json.Marshal(result.Metrics)
+		fmt.Fprintf(output, "seed %d metrics: %s\n", result.seed, metrics)
+	}
+	if f.seedCount == 1 {
+		fmt.Fprintf(output, "seed %d trace hash: %016x\n", result.seed, result.TraceHash)
+	}
+}
+
+func main() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+	}
+	if err := newRootCommand().Execute(); err != nil {
+		fmt.Fprintln(os.Stderr, "escrowsim:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,149 @@
+// Package sim runs a whole cluster of production replica.Hosts on a simulated clock, network and disks.
+//
+// A run is a pure function of its Options. It draws a topology, tuning, traffic and faults from the seed, applies the
+// faults under load, heals them, and requires convergence. internal/checker judges what the clients saw.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+// Options selects a run.
+type Options struct {
+	Seed uint64
+	// Faults lists the kinds of fault that the seed may choose from; see ListFaults. Empty means none.
+	Faults []string
+	// Duration overrides the drawn length of the load.
+	Duration time.Duration
+	// Workload replaces the drawn traffic. The run then uses the default topology and production tuning, so that its
+	// latencies are comparable.
+	Workload *workload.Spec
+	// AccountCount and Rate override those of Workload.
+	AccountCount int
+	Rate         float64
+	// Log, if set, receives the faults and the nodes' logs, with simulated times.
+	Log io.Writer
+	// SkipWitnessCheck is passed to every node. With the rollback fault it is a planted bug.
+	SkipWitnessCheck bool
+}
+
+// Result is the outcome of a run.
+type Result struct {
+	// Err lists the broken promises, or holds a panic. It is nil if the run passed.
+	Err error
+	// Counters sums the counters of every Host, and adds the simulator's own with the prefix "sim_".
+	Counters map[string]uint64
+	// TraceHash covers every message and its time. Two runs with equal Options have equal hashes.
+	TraceHash uint64
+	Metrics   Metrics
+}
+
+// simulation is the state of one run.
+//
+// Nodes, the network and the clients are driven by events. The phases of a run and the choice of faults are sequential
+// code, which blocks by running events.
+type simulation struct {
+	eventLoop
+	options  Options
+	scenario scenario
+	random   source
+	logger   *slog.Logger
+	counters map[string]uint64
+	trace    *xxhash.Digest
+
+	nodes   []*node
+	regions []*region
+	network *network
+	client  *client
+	checker *checker.Checker
+}
+
+// runFailure is the panic value that ends a run early.
+type runFailure struct{ error }
+
+func failRun(format string, arguments ...any) { panic(runFailure{fmt.Errorf(format, arguments...)}) }
+
+// Run executes one run. Runs share no state, so they may execute concurrently.
+func Run(options Options) Result {
+	s := &simulation{
+		options: options, random: source{rand.New(rand.NewPCG(options.Seed, 0))},
+		counters: map[string]uint64{}, trace: xxhash.New(),
+	}
+	s.logger = s.newLogger()
+	result := Result{Err: s.runPhases(), Counters: s.counters}
+	result.TraceHash = s.trace.Sum64()
+	s.counters["sim_milliseconds"] = uint64(s.now.Milliseconds())
+	s.counters["sim_events"] = s.sequence
+	if s.checker != nil {
+		report := s.checker.Check()
+		for _, violation := range report.Violations {
+			result.Err = errors.Join(result.Err, errors.New(violation.String()))
+		}
+		s.counters["sim_confirmed"] = uint64(report.ConfirmedCount)
+		s.counters["sim_justified_refusals"] = uint64(report.JustifiedRefusalCount)
+		s.counters["sim_false_refusals"] = uint64(report.FalseRefusalCount)
+		result.Metrics = s.client.computeMetrics()
+	}
+	return result
+}
+
+func (s *simulation) runPhases() (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case runFailure:
+			err = fmt.Errorf("at %v: %w", s.now, cause.error)
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, cause, debug.Stack())
+		}
+	}()
+	s.scenario = drawScenario(s.random, s.options)
+	s.logger.Info("scenario", "value", s.scenario.String())
+	injector := newInjector(s)
+	s.startCluster()
+	traffic := s.newTraffic()
+	s.checker = checker.New(checker.Options{
+		Regions: s.scenario.topology.Regions, GetAccountID: traffic.getAccountID,
+		DeadlineSlack: deadlineSlack, Exclusive: true,
+	})
+	s.waitUntilWhole()
+
+	healthySince := s.now
+	s.client.openAccounts(traffic.listOpenings())
+	s.client.isLoading = true
+	traffic.start()
+	s.checker.RecordHealthyPeriod(healthySince, injector.injectFaults())
+	injector.healAll()
+	s.client.isLoading = false
+	s.verifyCluster()
+	for _, node := range s.nodes {
+		node.collectCounters()
+	}
+	return nil
+}
+
+func (s *simulation) newLogger() *slog.Logger {
+	if s.options.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(s.options.Log, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				attribute.Value = slog.StringValue(fmt.Sprintf("%.4f", s.now.Seconds()))
+			}
+			return attribute
+		},
+	}))
+}

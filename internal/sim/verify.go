@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// convergenceLimit is the promised time from the heal to equal balances.
+	convergenceLimit = 5 * time.Second
+	// recoveryTimeout bounds the wait for every group to have three voters and a leader.
+	recoveryTimeout     = 30 * time.Second
+	statusPollInterval  = 50 * time.Millisecond
+	leaderRotationCount = 2
+	sampledAccountCount = 300
+	historyAccountCount = 8
+	balanceReadCount    = 10_000
+)
+
+// findDefect returns why a region is not whole, or "" if every replica is one of three voters and knows its leader.
+func (s *simulation) findDefect(home *region) string {
+	for _, target := range home.nodes {
+		if target.process == nil || target.pausedUntil > s.now {
+			return target.name + " is not running"
+		}
+	}
+	for _, target := range home.servers {
+		status := s.callNode(target, &wire.Request{Operation: wire.Operation_STATUS}).GetStatus()
+		isWhole := status.GetReady()
+		for _, replica := range status.GetReplicas() {
+			isVoter := replica.GetRole() == "leader" || replica.GetRole() == "follower"
+			isWhole = isWhole && isVoter && replica.GetVoterCount() == config.ReplicaCount
+		}
+		if !isWhole {
+			return fmt.Sprintf("%s is not ready: %v", target.name, status.GetReplicas())
+		}
+	}
+	return ""
+}
+
+func (s *simulation) waitUntilWhole() {
+	deadline := s.now + recoveryTimeout
+	for _, home := range s.regions {
+		for defect := s.findDefect(home); defect != ""; defect = s.findDefect(home) {
+			if s.now > deadline {
+				failRun("no recovery within %v: %s", recoveryTimeout, defect)
+			}
+			s.runFor(statusPollInterval)
+		}
+	}
+}
+
+func (s *simulation) waitForConvergence() *pb.Audit {
+	audit := s.checker.WaitForConvergence(blockingCluster{s}, checker.VerifyOptions{})
+	if audit == nil {
+		failRun("the regions did not converge")
+	}
+	return audit
+}
+
+// verifyCluster runs after the heal.
+func (s *simulation) verifyCluster() {
+	healedAt := s.now
+	s.client.waitForCalls()
+	expected := s.waitForConvergence()
+	s.logger.Info("converged")
+	if elapsed := s.now - healedAt; elapsed > convergenceLimit {
+		failRun("the regions converged %v after the heal, the limit is %v", elapsed, convergenceLimit)
+	}
+	for range leaderRotationCount {
+		s.waitUntilWhole()
+		s.compareAuditsAfterHandover(expected)
+	}
+	s.waitUntilWhole()
+	s.logger.Info("final verification")
+	s.checker.Verify(blockingCluster{s}, checker.VerifyOptions{
+		Seed: s.options.Seed, SampleCount: sampledAccountCount, HistoryCount: historyAccountCount, BalanceCount: balanceReadCount,
+	})
+}
+
+// compareAuditsAfterHandover stops a leading node in each region, so that other replicas answer the audit.
+// A replica that has diverged from its group is otherwise invisible.
+func (s *simulation) compareAuditsAfterHandover(expected *pb.Audit) {
+	var stopping []*node
+	stoppedCount := 0
+	for _, home := range s.regions {
+		for _, index := range s.random.Perm(len(home.servers)) {
+			if target := home.servers[index]; target.process != nil && target.process.host.IsLeading() {
+				s.logger.Info("handover", "node", target.name)
+				stopping = append(stopping, target)
+				target.stopGracefully(func() { stoppedCount++ })
+				break
+			}
+		}
+	}
+	s.runUntil(time.Hour, func() bool { return stoppedCount == len(stopping) })
+	for _, target := range stopping {
+		target.startProcess()
+	}
+	if actual := s.waitForConvergence(); !proto.Equal(expected, actual) {
+		failRun("the audit changed with the leaders from {%v} to {%v}", expected, actual)
+	}
+}

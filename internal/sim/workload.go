@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/server"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+// traffic is a source of client requests.
+type traffic interface {
+	getAccountID(account checker.AccountIndex) string
+	// listOpenings returns the accounts to open before the load.
+	listOpenings() []checker.Write
+	// start schedules requests for as long as client.isLoading.
+	start()
+}
+
+func (s *simulation) newTraffic() traffic {
+	if s.options.Workload == nil {
+		return newRandomTraffic(s)
+	}
+	source, err := workload.New(s.options.Workload, workload.Options{
+		Regions: s.scenario.topology.Regions, Seed: s.options.Seed, AccountCount: s.options.AccountCount, Rate: s.options.Rate,
+	})
+	if err != nil {
+		failRun("workload: %w", err)
+	}
+	return &fileTraffic{s: s, workload: source, retried: map[uint64]*payment{}}
+}
+
+func (s *simulation) getOwner(id string) int {
+	prefix, _ := ids.Split(id)
+	owner, _ := s.scenario.cluster.FindRegion(prefix)
+	return owner
+}
+
+func (s *simulation) mintOrderedID(owner int) string {
+	return ids.MintOrdered(s.scenario.topology.Regions[owner], epoch.Add(s.now), s.random.Uint64)
+}
+
+// fileTraffic runs a workload file. It sends every operation at its scheduled time, even for a closed-loop workload,
+// because simulated nodes have no CPU limit.
+type fileTraffic struct {
+	s        *simulation
+	workload *workload.Workload
+	// retried holds, by sequence number, the payments that a retry will follow.
+	retried map[uint64]*payment
+}
+
+var paymentKinds = map[workload.Kind]pb.PaymentKind{
+	workload.Transfer: pb.PaymentKind_transfer, workload.Deposit: pb.PaymentKind_deposit, workload.Withdrawal: pb.PaymentKind_withdrawal,
+}
+
+func (t *fileTraffic) getAccountID(account checker.AccountIndex) string {
+	return t.workload.GetAccountID(int(account))
+}
+
+func (t *fileTraffic) listOpenings() []checker.Write {
+	openings := make([]checker.Write, t.workload.GetOptions().AccountCount)
+	for index := range openings {
+		account := t.workload.GetAccount(index)
+		openings[index] = checker.Write{
+			Kind: pb.PaymentKind_opening, ID: account.ID, Account: checker.AccountIndex(index),
+			Amount: account.OpeningBalance, Currency: t.workload.GetSpec().Currency,
+		}
+	}
+	return openings
+}
+
+func (t *fileTraffic) start() {
+	generator, err := t.workload.NewGenerator(workload.Part{})
+	if err != nil {
+		failRun("workload: %w", err)
+	}
+	var scheduleNext func(previousAt time.Duration)
+	scheduleNext = func(previousAt time.Duration) {
+		operation := generator.GenerateOperation()
+		t.s.client.scheduleArrival(operation.At-previousAt, func() {
+			t.sendOperation(operation)
+			scheduleNext(operation.At)
+		})
+	}
+	scheduleNext(0)
+}
+
+func (t *fileTraffic) sendOperation(operation workload.Operation) {
+	client, account := t.s.client, checker.AccountIndex(operation.Account)
+	if operation.Kind == workload.Read {
+		client.readAccount(reader{region: operation.Region}, account, t.getAccountID(account))
+		return
+	}
+	sent := t.retried[operation.Sequence]
+	delete(t.retried, operation.Sequence)
+	if !operation.IsRetry {
+		sent = client.recordPayment(checker.Write{
+			Kind: paymentKinds[operation.Kind], ID: t.s.mintOrderedID(operation.Owner),
+			Account: account, Payee: checker.AccountIndex(operation.Payee), Amount: operation.Amount,
+		})
+	}
+	if operation.HasRetry && !operation.IsRetry {
+		t.retried[operation.Sequence] = sent
+	}
+	client.sendPayment(sent, operation.Region, server.DefaultTimeout, func(checker.Outcome) {})
+}
