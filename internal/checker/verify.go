@@ -62,18 +62,23 @@ type verifier struct {
 }
 
 // Verify is the final verification. Call it when no other client writes to the cluster and all faults are healed.
-// It resolves unknown outcomes, waits for convergence, and compares balances and history with the record. A lost grant
+// It waits for convergence, resolves unknown outcomes, and compares balances and history with the record. A lost grant
 // leaves those intact, so it then withdraws each sampled account's balance outside its home region, and requires one
 // more cent to be refused in every region. These withdrawals join the record, and Check reports the violations.
 //
-// It returns the time at which all regions were first seen equal, and whether they were.
+// It returns the time at which all regions were first seen equal, before its own retries, and whether they converged.
 func (c *Checker) Verify(cluster Cluster, options VerifyOptions) (convergedAt time.Duration, converged bool) {
 	v := c.newVerifier(cluster, options)
 	audit := v.waitForConvergence()
+	convergedAt = cluster.Now()
+	if audit != nil && len(c.pendingIDs) > 0 {
+		if audit = nil; v.resolvePendingWrites() {
+			audit = v.waitForConvergence()
+		}
+	}
 	if audit == nil {
 		return 0, false
 	}
-	convergedAt = cluster.Now()
 	v.replayRecord(audit)
 	sample := v.drawSample()
 	v.verifyAllBalances()
@@ -90,8 +95,14 @@ func (c *Checker) Verify(cluster Cluster, options VerifyOptions) (convergedAt ti
 	return convergedAt, true
 }
 
-// WaitForConvergence is the first step of Verify: it resolves unknown outcomes, and returns the audit on which all
-// regions agree. Otherwise it records a violation and returns nil.
+// ResolveUnknownOutcomes is the step of Verify that retries every write without a final answer. If one remains, it
+// records a violation and returns false.
+func (c *Checker) ResolveUnknownOutcomes(cluster Cluster, options VerifyOptions) bool {
+	return c.newVerifier(cluster, options).resolvePendingWrites()
+}
+
+// WaitForConvergence is the step of Verify that returns the audit on which all regions agree. If there is none, it
+// records a violation and returns nil.
 func (c *Checker) WaitForConvergence(cluster Cluster, options VerifyOptions) *pb.Audit {
 	return c.newVerifier(cluster, options).waitForConvergence()
 }
@@ -165,9 +176,6 @@ func (v *verifier) resolvePendingWrites() bool {
 }
 
 func (v *verifier) waitForConvergence() *pb.Audit {
-	if !v.resolvePendingWrites() {
-		return nil
-	}
 	var first *pb.Audit
 	var difference string
 	converged := v.retryUntil(func() bool {

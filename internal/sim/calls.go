@@ -133,6 +133,7 @@ func (c blockingCluster) Execute(region int, operations []*pb.Operation) []*pb.R
 			pendingCount--
 		})
 	}
+	c.s.logger.Info("batch", "region", region, "operation_count", len(operations))
 	c.s.runUntil(time.Hour, func() bool { return pendingCount == 0 })
 	return results
 }

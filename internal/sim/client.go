@@ -36,8 +36,9 @@ type payment struct {
 	checker.Write
 	index checker.WriteIndex
 	// token is that of the latest final answer.
-	token         string
-	isCrossRegion bool
+	token            string
+	isCrossRegion    bool
+	finalAnswerCount int
 }
 
 // reader is where a read is sent, and whose token it carries.
@@ -94,6 +95,7 @@ func (c *client) sendPayment(sent *payment, region int, timeout time.Duration, a
 			if attemptCount++; outcome.IsFinal() {
 				sent.token = result.GetWrite().GetConsistencyToken()
 				sent.isCrossRegion = sent.isCrossRegion || result.GetWrite().GetCrossRegion()
+				sent.finalAnswerCount++
 				answered(outcome)
 			} else if attemptCount < maxAttemptCount {
 				c.scheduleLoad(s.random.drawUniform(50*time.Millisecond<<attemptCount), send)
@@ -113,7 +115,7 @@ func (c *client) openAccounts(openings []checker.Write) {
 		}
 		c.waitForCalls()
 	}
-	c.s.waitForConvergence()
+	c.s.resolveOutcomes()
 }
 
 func (c *client) readAccount(from reader, account checker.AccountIndex, accountID string) {

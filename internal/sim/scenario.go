@@ -36,9 +36,9 @@ func drawScenario(random source, options Options) scenario {
 	s := scenario{
 		topology:     drawTopology(random),
 		tuning:       drawTuning(random),
-		duration:     cmp.Or(options.Duration, 2*time.Second+random.drawUniform(6*time.Second)),
-		tickInterval: drawElement(random, 10*time.Millisecond, 20*time.Millisecond),
-		batchDelay:   drawLogUniform(random, time.Millisecond, 8*time.Millisecond),
+		duration:     cmp.Or(options.Duration, 1500*time.Millisecond+random.drawUniform(4*time.Second)),
+		tickInterval: drawElement(random, 10*time.Millisecond, 20*time.Millisecond, 20*time.Millisecond),
+		batchDelay:   drawLogUniform(random, 2*time.Millisecond, 12*time.Millisecond),
 		localDelay:   drawLogUniform(random, 200*time.Microsecond, 4*time.Millisecond),
 		diskDelay:    drawLogUniform(random, 500*time.Microsecond, 8*time.Millisecond),
 	}
@@ -63,8 +63,8 @@ func drawTopology(random source) *topology.Topology {
 // drawTuning mostly draws tiny limits, so that a short run reaches compaction, images, merges and snapshot transfer.
 func drawTuning(random source) replica.Tuning {
 	tuning := replica.Tuning{
-		CutInterval: drawElement(random, 0, 40*time.Millisecond, 80*time.Millisecond),
-		SegmentSize: drawLogUniform[int64](random, 4, 32) << 14,
+		CutInterval: drawElement(random, 0, 50*time.Millisecond, 80*time.Millisecond, 80*time.Millisecond),
+		SegmentSize: drawLogUniform[int64](random, 4, 16) << 14,
 	}
 	if random.drawChance(0.9) {
 		tuning.CheckpointBytes = drawLogUniform(random, 8<<10, 512<<10)

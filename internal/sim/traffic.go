@@ -27,6 +27,8 @@ type randomTraffic struct {
 	accountIDs []string
 	// paymentCounts numbers each account's plain payment IDs, so that different accounts use equal IDs.
 	paymentCounts []int
+	// estimates holds each account's opening balance, plus confirmed transfers to it, less unrefused transfers from it.
+	estimates []int64
 	// closed accounts pay only each other. quiet accounts rarely have concurrent payments, so their reads have exact
 	// bounds. late accounts are used before, while and after they are opened, and some have another currency.
 	closed, quiet, busy, late accountRange
@@ -35,6 +37,8 @@ type randomTraffic struct {
 
 	burstInterval time.Duration
 	meanBurstSize int
+	// blindShare of the busy accounts' transfers have an amount that ignores the estimates.
+	blindShare float64
 }
 
 func newRandomTraffic(s *simulation) *randomTraffic {
@@ -46,17 +50,17 @@ func newRandomTraffic(s *simulation) *randomTraffic {
 		}
 		return accountRange{checker.AccountIndex(start), checker.AccountIndex(len(t.accountIDs))}
 	}
-	busyCount := drawLogUniform(s.random, 200, 1500)
-	if s.random.drawChance(0.2) {
-		busyCount = drawLogUniform(s.random, 2, 200)
+	busyCount := drawLogUniform(s.random, 2000, 5000)
+	if t.blindShare = 0.01; s.random.drawChance(0.2) {
+		busyCount, t.blindShare = drawLogUniform(s.random, 2, 500), s.random.Float64()
 	}
 	t.closed, t.quiet = addAccounts("closed", closedAccountCount), addAccounts("quiet", quietAccountCount)
 	t.busy, t.late = addAccounts("busy", busyCount), addAccounts("late", lateAccountCount)
-	t.nextLate, t.paymentCounts = t.late.start, make([]int, len(t.accountIDs))
+	t.nextLate, t.paymentCounts, t.estimates = t.late.start, make([]int, len(t.accountIDs)), make([]int64, len(t.accountIDs))
 	for account := t.closed.start; account < t.closed.end; account++ {
 		t.closedSet = append(t.closedSet, account)
 	}
-	rate := min(float64(drawLogUniform(s.random, 1000, 3000)), 100+10*float64(busyCount))
+	rate := min(float64(drawLogUniform(s.random, 2500, 6000)), 200+3*float64(busyCount))
 	t.meanBurstSize = max(1, int(rate*t.burstInterval.Seconds()))
 	s.logger.Info("traffic", "busy_accounts", busyCount, "rate", rate, "burst_interval", t.burstInterval)
 	return t
@@ -77,13 +81,14 @@ func (t *randomTraffic) drawAmount() int64 { return 1 + t.s.random.Int64N(2*typi
 func (t *randomTraffic) drawOpening(account checker.AccountIndex, currency string) checker.Write {
 	return checker.Write{
 		Kind: pb.PaymentKind_opening, ID: t.accountIDs[account], Account: account, Currency: currency,
-		Amount: drawElement[int64](t.s.random, 0, 2, 3, 3, 4, 4, 5, 40) * typicalAmount,
+		Amount: drawElement[int64](t.s.random, 0, 2, 3, 4, 5, 25, 30, 40) * typicalAmount,
 	}
 }
 
 func (t *randomTraffic) listOpenings() (openings []checker.Write) {
 	for account := range t.late.start {
 		openings = append(openings, t.drawOpening(account, "USD"))
+		t.estimates[account] = openings[account].Amount
 	}
 	return openings
 }
@@ -96,12 +101,46 @@ func (t *randomTraffic) start() {
 func (t *randomTraffic) sendBurst() {
 	random := t.s.random
 	for range random.IntN(2*t.meanBurstSize + 1) {
-		t.sendPayment(t.drawTransfer(t.busy, t.busy))
+		t.sendBusyTransfer()
 	}
 	for range 1 + int(t.burstInterval/(8*time.Millisecond)) {
 		t.sendProbe()
 	}
 	t.s.client.scheduleArrival(random.drawUniform(2*t.burstInterval), t.sendBurst)
+}
+
+// sendBusyTransfer mostly pays out all that the payer is known to have, which takes a grant from every other region
+// that holds a share.
+func (t *randomTraffic) sendBusyTransfer() {
+	write := t.drawTransfer(t.busy, t.busy)
+	legCount := int64(max(1, len(write.Legs)))
+	legAmount := t.estimates[write.Account] / legCount
+	switch {
+	case t.s.random.drawChance(t.blindShare):
+	case legAmount <= 0:
+		return
+	default:
+		write.Amount = legAmount * legCount
+		for index := range write.Legs {
+			write.Legs[index].Amount = legAmount
+		}
+	}
+	t.sendPayment(write)
+}
+
+// updateEstimates is called at a write's first final answer.
+func (t *randomTraffic) updateEstimates(write *checker.Write, outcome checker.Outcome) {
+	switch {
+	case write.Kind != pb.PaymentKind_transfer:
+	case outcome != checker.Confirmed:
+		t.estimates[write.Account] += write.Amount
+	case len(write.Legs) == 0:
+		t.estimates[write.Payee] += write.Amount
+	default:
+		for _, leg := range write.Legs {
+			t.estimates[leg.Payee] += leg.Amount
+		}
+	}
 }
 
 // sendProbe sends one request of the kinds other than a transfer between busy accounts.
@@ -133,7 +172,7 @@ func (t *randomTraffic) sendProbe() {
 func (t *randomTraffic) drawTransfer(payers, payees accountRange) checker.Write {
 	random := t.s.random
 	write := checker.Write{Kind: pb.PaymentKind_transfer, Account: t.drawAccount(payers), LocalOnly: random.drawChance(0.03)}
-	for len(write.Legs) == 0 || len(write.Legs) < int(payees.end-payees.start)-1 && random.drawChance(0.05) {
+	for len(write.Legs) == 0 || len(write.Legs) < int(payees.end-payees.start)-1 && random.drawChance(0.8/float64(len(write.Legs))) {
 		leg := checker.Leg{Payee: t.drawAccount(payees), Amount: t.drawAmount()}
 		if leg.Payee != write.Account && !slices.ContainsFunc(write.Legs, func(other checker.Leg) bool { return other.Payee == leg.Payee }) {
 			write.Legs, write.Amount = append(write.Legs, leg), write.Amount+leg.Amount
@@ -157,6 +196,9 @@ func (t *randomTraffic) sendPayment(write checker.Write) {
 			write.ID = fmt.Sprintf("%s.p%d", s.scenario.topology.Regions[owner], t.paymentCounts[write.Account])
 		}
 	}
+	if write.Kind == pb.PaymentKind_transfer {
+		t.estimates[write.Account] -= write.Amount
+	}
 	probeShare := 0.5
 	if write.Account >= t.busy.start && write.Account < t.busy.end {
 		probeShare = 0.03
@@ -178,6 +220,9 @@ func (t *randomTraffic) sendAttempts(sent *payment, region int, probeShare float
 		timeout = drawLogUniform[time.Duration](random, 1, 1000) * time.Millisecond
 	}
 	t.s.client.sendPayment(sent, region, timeout, func(outcome checker.Outcome) {
+		if sent.finalAnswerCount == 1 {
+			t.updateEstimates(&sent.Write, outcome)
+		}
 		if t.s.client.isLoading && random.drawChance(probeShare) {
 			t.sendFollowUp(sent, region, outcome)
 		}

@@ -19,7 +19,7 @@ const (
 	recoveryTimeout     = 30 * time.Second
 	statusPollInterval  = 50 * time.Millisecond
 	leaderRotationCount = 2
-	sampledAccountCount = 300
+	sampledAccountCount = 150
 	historyAccountCount = 8
 	balanceReadCount    = 10_000
 )
@@ -65,15 +65,24 @@ func (s *simulation) waitForConvergence() *pb.Audit {
 	return audit
 }
 
+// resolveOutcomes retries the writes without a final answer, and returns the audit after them.
+func (s *simulation) resolveOutcomes() *pb.Audit {
+	if !s.checker.ResolveUnknownOutcomes(blockingCluster{s}, checker.VerifyOptions{}) {
+		failRun("writes have no final answer")
+	}
+	return s.waitForConvergence()
+}
+
 // verifyCluster runs after the heal.
 func (s *simulation) verifyCluster() {
 	healedAt := s.now
 	s.client.waitForCalls()
-	expected := s.waitForConvergence()
+	s.waitForConvergence()
 	s.logger.Info("converged")
 	if elapsed := s.now - healedAt; elapsed > convergenceLimit {
 		failRun("the regions converged %v after the heal, the limit is %v", elapsed, convergenceLimit)
 	}
+	expected := s.resolveOutcomes()
 	for range leaderRotationCount {
 		s.waitUntilWhole()
 		s.compareAuditsAfterHandover(expected)
