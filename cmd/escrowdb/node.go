@@ -45,7 +45,7 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 				options.Logger.Info("formatted", "data_directory", options.DataDirectory)
 				return nil
 			}
-			options.CredentialsDirectory = credentials.GetDirectory(configPath)
+			options.ConfigPath, options.CredentialsDirectory = configPath, credentials.GetDirectory(configPath)
 			options.ProfileDirectory = os.Getenv("ESCROWDB_PPROF_DIRECTORY")
 			return node.Run(command.Context(), options)
 		},

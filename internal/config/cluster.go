@@ -20,7 +20,9 @@ const (
 // index in Region.Nodes, and to accounts by shard, so neither the order of those lists nor ShardCount may change.
 type Cluster struct {
 	// ID is random. It keeps nodes and disks of different clusters apart.
-	ID         string   `json:"id"`
+	ID string `json:"id"`
+	// Version orders the configurations of a cluster. Every change must raise it, or running nodes reject the change.
+	Version    uint64   `json:"version"`
 	ShardCount int      `json:"shard_count"`
 	Regions    []Region `json:"regions"`
 	Tokens     []Token  `json:"tokens"`

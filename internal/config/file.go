@@ -23,14 +23,15 @@ func Load(path string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster configuration: %w", err)
 	}
-	cluster, err := parseCluster(content)
+	cluster, err := Parse(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return cluster, nil
 }
 
-func parseCluster(content []byte) (*Cluster, error) {
+// Parse decodes and validates the content of a configuration file.
+func Parse(content []byte) (*Cluster, error) {
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	var file clusterFile
@@ -58,11 +59,16 @@ func (c *Cluster) Save(path string) error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
+	return WriteFile(path, c.Encode())
+}
+
+// Encode returns the content of the configuration file.
+func (c *Cluster) Encode() []byte {
 	content, err := json.MarshalIndent(clusterFile{FormatVersion: formatVersion, Cluster: *c}, "", "  ")
 	if err != nil {
-		return fmt.Errorf("encode the cluster configuration: %w", err)
+		panic(fmt.Sprintf("encode the cluster configuration: %v", err))
 	}
-	return WriteFile(path, append(content, '\n'))
+	return append(content, '\n')
 }
 
 // WriteFile atomically and durably replaces a configuration or credential file. The file's mode is 0600.

@@ -43,7 +43,7 @@ func TestLoadNamesTheInvalidField(t *testing.T) {
 		{`"format_version": 1`, `"format_version": 2`, "format_version is 2"},
 		{`"shard_count": 4`, `"shards": 4`, `unknown field "shards"`},
 		{`"shard_count": 4`, `"shard_count": 0`, "shard_count is 0"},
-		{`"shard_count": 4`, `"shard_count" 4`, "line 4"},
+		{`"shard_count": 4`, `"shard_count" 4`, "line 5"},
 		{"\n}\n", "\n}{}", "after the JSON object"},
 		{`"test-cluster"`, `""`, `id is ""`},
 		{`"eu"`, `"EU"`, `region "EU": name must be`},

@@ -5,13 +5,14 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"woodhaven.example/escrowdb/internal/config"
 )
 
 // Identity is one node's certificate and the authority that it trusts.
 type Identity struct {
-	cluster     *config.Cluster
+	cluster     atomic.Pointer[config.Cluster]
 	node        config.NodeID
 	certificate tls.Certificate
 	roots       *x509.CertPool
@@ -36,8 +37,13 @@ func Load(directory string, cluster *config.Cluster, node config.NodeID) (*Ident
 	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: getPeerServerName(name)}); err != nil {
 		return nil, fmt.Errorf("%s is not a valid certificate for node %q: %w", path, name, err)
 	}
-	return &Identity{cluster: cluster, node: node, certificate: certificate, roots: roots}, nil
+	identity := &Identity{node: node, certificate: certificate, roots: roots}
+	identity.SetCluster(cluster)
+	return identity, nil
 }
+
+// SetCluster replaces the membership against which peers are checked.
+func (i *Identity) SetCluster(cluster *config.Cluster) { i.cluster.Store(cluster) }
 
 func (i *Identity) newPeerConfig() *tls.Config {
 	return &tls.Config{
@@ -63,7 +69,7 @@ func (i *Identity) NewPeerServerConfig() *tls.Config {
 // NewPeerClientConfig returns the configuration for dialing peer. It accepts only that node's certificate.
 func (i *Identity) NewPeerClientConfig(peer config.NodeID) *tls.Config {
 	result := i.newPeerConfig()
-	result.RootCAs, result.ServerName = i.roots, getPeerServerName(i.cluster.GetNode(peer).Name)
+	result.RootCAs, result.ServerName = i.roots, getPeerServerName(i.cluster.Load().GetNode(peer).Name)
 	return result
 }
 
@@ -73,7 +79,7 @@ func (i *Identity) IdentifyPeer(state tls.ConnectionState) (config.NodeID, error
 		return 0, errors.New("the peer has no verified certificate")
 	}
 	name := state.VerifiedChains[0][0].Subject.CommonName
-	peer, found := i.cluster.FindNode(name)
+	peer, found := i.cluster.Load().FindNode(name)
 	if !found {
 		return 0, fmt.Errorf("the peer's certificate names node %q, which is not in the cluster configuration", name)
 	}
@@ -82,7 +88,7 @@ func (i *Identity) IdentifyPeer(state tls.ConnectionState) (config.NodeID, error
 
 // NewAPIConfig returns the configuration of the HTTP and gRPC listeners, or nil (plaintext) if both are on loopback.
 func (i *Identity) NewAPIConfig() *tls.Config {
-	if !i.cluster.GetNode(i.node).UsesAPITLS() {
+	if !i.cluster.Load().GetNode(i.node).UsesAPITLS() {
 		return nil
 	}
 	return &tls.Config{Certificates: []tls.Certificate{i.certificate}, MinVersion: tls.VersionTLS12}

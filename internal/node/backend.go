@@ -20,6 +20,7 @@ type backend struct {
 	inbox *inbox
 	// addCounters adds the process's counters to those of a STATUS response.
 	addCounters func(counters map[string]uint64)
+	reloader    *reloader
 	// unavailableReason is non-nil while there is no host.
 	unavailableReason atomic.Pointer[string]
 
@@ -85,6 +86,10 @@ func (s *submission) answer(index int, response *wire.Response) {
 			status.Counters = map[string]uint64{}
 		}
 		s.backend.addCounters(status.Counters)
+		status.Counters["configuration_version"] = s.backend.reloader.current.Load().Version
+		if alarm := s.backend.reloader.alarm.Load(); alarm != nil {
+			status.Alarms = append(status.Alarms, *alarm)
+		}
 	}
 	s.done(index, response)
 }

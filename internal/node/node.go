@@ -27,7 +27,9 @@ const (
 
 // Options configures Run.
 type Options struct {
-	Cluster              *config.Cluster
+	Cluster *config.Cluster
+	// ConfigPath is the file from which Cluster was loaded. The node reloads it when it changes.
+	ConfigPath           string
 	Name                 string
 	CredentialsDirectory string
 	DataDirectory        string
@@ -146,7 +148,9 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 	network := transport.Start(transport.Options{
 		Cluster: options.Cluster, Node: id, Identity: identity, Receive: inbox.addFrame, Logger: options.Logger,
 	}, listeners[0])
-	loop, stopAPI = newEventLoop(options, id, directory, inbox, network), func() {}
+	reloader := newReloader(options.ConfigPath, options.Cluster, options.Logger)
+	reloader.subscribers = append(reloader.subscribers, network.SetCluster)
+	loop, stopAPI = newEventLoop(options, id, directory, inbox, network, reloader), func() {}
 	if !self.Witness {
 		api, err := server.Start(server.Options{
 			Cluster: options.Cluster, Node: id, Backend: loop.backend, TLS: identity.NewAPIConfig(), Logger: options.Logger,
@@ -156,6 +160,7 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 			closeListeners(listeners)
 			return nil, nil, nil, err
 		}
+		reloader.subscribers = append(reloader.subscribers, api.SetCluster)
 		go loop.backend.expireRequests(ctx)
 		stopAPI = func() {
 			ctx, cancel := context.WithTimeout(ctx, drainTimeout)
@@ -163,16 +168,19 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 			api.Stop(ctx)
 		}
 	}
+	go reloader.watchFile(ctx)
 	options.Logger.Info("listening", "peer_address", self.PeerAddress, "http_address", self.HTTPAddress, "grpc_address", self.GRPCAddress)
 	return loop, stopAPI, network.Close, nil
 }
 
-func newEventLoop(options Options, id config.NodeID, directory *dataDirectory, inbox *inbox, network *transport.Transport) *eventLoop {
+func newEventLoop(options Options, id config.NodeID, directory *dataDirectory, inbox *inbox, network *transport.Transport,
+	reloader *reloader,
+) *eventLoop {
 	ballast, clock := configureGC(), systemClock{startTime: time.Now()}
 	return &eventLoop{
 		directory: directory,
 		logger:    options.Logger,
-		backend: &backend{inbox: inbox, addCounters: func(counters map[string]uint64) {
+		backend: &backend{inbox: inbox, reloader: reloader, addCounters: func(counters map[string]uint64) {
 			addProcessCounters(counters, ballast)
 			statistics := network.GetStatistics()
 			counters["wan_bytes_sent"], counters["lan_bytes_sent"] = statistics.WANBytesSent, statistics.LANBytesSent
@@ -180,7 +188,7 @@ func newEventLoop(options Options, id config.NodeID, directory *dataDirectory, i
 		}},
 		openHost: func(fs storage.FS, scheduler storage.Scheduler) (host, error) {
 			return replica.NewHost(replica.Options{
-				Cluster: options.Cluster, Node: id, FS: fs, Scheduler: scheduler, Network: network, Clock: clock,
+				Cluster: reloader.current.Load(), Node: id, FS: fs, Scheduler: scheduler, Network: network, Clock: clock,
 				Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 				Logger: options.Logger, SkipWitnessCheck: options.SkipWitnessCheck,
 			})

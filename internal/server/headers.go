@@ -65,7 +65,7 @@ func (s *service) authenticateCall(values []string) (scope config.Scope, err err
 	if !strings.EqualFold(scheme, "Bearer") {
 		return scope, status.Error(codes.Unauthenticated, "invalid Authorization header: expected \"Bearer TOKEN\"")
 	}
-	scope, found := s.cluster.Authenticate(strings.TrimSpace(secret))
+	scope, found := s.cluster.Load().Authenticate(strings.TrimSpace(secret))
 	if !found {
 		return scope, status.Error(codes.Unauthenticated, "invalid Authorization header: unknown token")
 	}

@@ -45,6 +45,7 @@ type Options struct {
 
 // Server is a running pair of HTTP and gRPC servers.
 type Server struct {
+	service     *service
 	httpServer  *http.Server
 	grpcServer  *grpc.Server
 	stopStreams context.CancelFunc
@@ -65,17 +66,17 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	}
 	stopping, stopStreams := context.WithCancel(context.Background())
 	service := &service{
-		cluster:   o.Cluster,
 		converter: NewConverter(o.Cluster, o.Node.Region()),
 		backend:   o.Backend,
 		stopping:  stopping,
 	}
+	service.cluster.Store(o.Cluster)
 	httpServer, err := newHTTPServer(service, o.TLS, o.Logger)
 	if err != nil {
 		stopStreams()
 		return nil, err
 	}
-	s := &Server{httpServer: httpServer, grpcServer: newGRPCServer(service, o.TLS), stopStreams: stopStreams}
+	s := &Server{service: service, httpServer: httpServer, grpcServer: newGRPCServer(service, o.TLS), stopStreams: stopStreams}
 	s.serving.Go(func() {
 		listener := netutil.LimitListener(httpListener, maxConnections)
 		var err error
@@ -96,6 +97,9 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	})
 	return s, nil
 }
+
+// SetCluster switches to a successor of the running configuration, whose tokens then authenticate new calls.
+func (s *Server) SetCluster(cluster *config.Cluster) { s.service.cluster.Store(cluster) }
 
 // Stop refuses new requests and waits for the responses to those in flight. When ctx ends, it closes every connection.
 // Stop the Backend afterwards. It is safe to call Stop more than once.

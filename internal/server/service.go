@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,7 +19,8 @@ const backendGracePeriod = 100 * time.Millisecond
 // service implements the Ledger service, for gRPC and for the JSON routes.
 type service struct {
 	pb.UnimplementedLedgerServer
-	cluster   *config.Cluster
+	// cluster is the running configuration.
+	cluster   atomic.Pointer[config.Cluster]
 	converter *Converter
 	backend   Backend
 	// stopping ends when Server.Stop is called.

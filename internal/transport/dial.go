@@ -71,8 +71,8 @@ func (l *link) attemptDial(ctx context.Context) {
 func (l *link) dial(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	options := &l.transport.options
-	address := options.Cluster.GetNode(l.peer).GetDialAddress(options.Cluster.Regions[options.Node.Region()].Name)
+	options, cluster := &l.transport.options, l.transport.getCluster()
+	address := cluster.GetNode(l.peer).GetDialAddress(cluster.Regions[options.Node.Region()].Name)
 	dialer := net.Dialer{KeepAlive: -1}
 	plain, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

@@ -167,6 +167,6 @@ func (l *link) handleFailureLocked(cause error) {
 
 func (l *link) log(level slog.Level, message string, attributes ...any) {
 	options := &l.transport.options
-	attributes = append(attributes, "peer", options.Cluster.GetNode(l.peer).Name, "class", l.class.name)
+	attributes = append(attributes, "peer", l.transport.getCluster().GetNode(l.peer).Name, "class", l.class.name)
 	options.Logger.Log(l.transport.context, level, message, attributes...)
 }

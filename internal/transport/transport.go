@@ -76,7 +76,7 @@ type Transport struct {
 	context  context.Context
 	cancel   context.CancelFunc
 	classes  [classCount]class
-	links    [][][classCount]link // by region and node index
+	peers    atomic.Pointer[peerTable]
 	// receivers tracks the goroutines that call options.Receive.
 	receivers sync.WaitGroup
 
@@ -96,30 +96,21 @@ func Start(options Options, listener net.Listener) *Transport {
 		liveClass: {name: "live", linkQueueLimit: liveQueueLimit},
 		bulkClass: {name: "bulk", linkQueueLimit: bulkQueueLimit},
 	}
-	for _, region := range options.Cluster.Regions {
-		t.links = append(t.links, make([][classCount]link, len(region.Nodes)))
-	}
 	for index := range t.classes {
 		class := &t.classes[index]
 		class.protocol = fmt.Sprintf("escrowdb/%d/%s/%s", formatVersion, options.Cluster.ID, class.name)
-		for peer := range options.Cluster.IterateNodes() {
-			*t.getLink(peer, index) = link{transport: t, peer: peer, class: class}
-		}
 	}
+	t.SetCluster(options.Cluster)
 	go t.acceptConnections()
 	go t.maintainConnections()
 	return t
-}
-
-func (t *Transport) getLink(peer config.NodeID, classIndex int) *link {
-	return &t.links[peer.Region()][peer.Index()][classIndex]
 }
 
 // Send queues payload for the next Flush and takes ownership of it. It never blocks: it drops the message if the
 // queue is full. Bulk messages use separate connections, so they never delay live ones.
 func (t *Transport) Send(to config.NodeID, bulk bool, payload []byte) {
 	switch {
-	case len(payload) == 0 || len(payload) > MaxPayloadSize || t.options.Cluster.GetNode(to) == nil:
+	case len(payload) == 0 || len(payload) > MaxPayloadSize || t.getCluster().GetNode(to) == nil:
 		t.droppedCount.Add(1)
 		t.options.Logger.Error("dropped a message with an invalid size or destination",
 			"node_id", to, "size", len(payload), "size_limit", MaxPayloadSize)
