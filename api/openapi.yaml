@@ -51,5 +51,6 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.BatchGetAccounts, option: *read}
     - {method: escrowdb.v1.Ledger.GetPayment, option: *read}
     - {method: escrowdb.v1.Ledger.ListEntries, option: *read}
+    - {method: escrowdb.v1.Ledger.SetPlacementHint, option: *read}
     - {method: escrowdb.v1.Ledger.GetAudit, option: *read}
     - {method: escrowdb.v1.Ledger.GetStatus, option: *read}

@@ -51,6 +51,9 @@ type Ledger struct {
 	// indexed is the number of arrivals that the index included when it was opened.
 	indexed uint64
 
+	// observer is nil except on the leader.
+	observer Observer
+
 	results []Result
 	grants  []GrantResult
 
@@ -187,6 +190,9 @@ func (l *Ledger) applyRecord(record *Record) error {
 		l.totals.add(record, account.getCurrency(), 1)
 	}
 	l.arrivals.append(record.encode(&l.arrivalBuffer))
+	if l.observer != nil {
+		l.notifyObserver(record)
+	}
 	return l.deriveState(record, account)
 }
 

@@ -857,6 +857,7 @@ type RegionMessage struct {
 	SeenTimestamp uint64   `protobuf:"fixed64,9,opt,name=seen_timestamp,json=seenTimestamp,proto3" json:"seen_timestamp,omitempty"`
 	Calls         []*Call  `protobuf:"bytes,10,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies       []*Reply `protobuf:"bytes,11,rep,name=replies,proto3" json:"replies,omitempty"`
+	Hints         []*Hint  `protobuf:"bytes,15,rep,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +965,13 @@ func (x *RegionMessage) GetCalls() []*Call {
 func (x *RegionMessage) GetReplies() []*Reply {
 	if x != nil {
 		return x.Replies
+	}
+	return nil
+}
+
+func (x *RegionMessage) GetHints() []*Hint {
+	if x != nil {
+		return x.Hints
 	}
 	return nil
 }
@@ -1434,7 +1442,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\amarkers\x18\x06 \x03(\v2\x12.escrowdb.wire.CutR\amarkers\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xff\x03\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xaa\x04\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +
@@ -1448,7 +1456,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eseen_timestamp\x18\t \x01(\x06R\rseenTimestamp\x12)\n" +
 	"\x05calls\x18\n" +
 	" \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
-	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\"\x8d\x02\n" +
+	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12)\n" +
+	"\x05hints\x18\x0f \x03(\v2\x13.escrowdb.wire.HintR\x05hints\"\x8d\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -1517,6 +1526,7 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Response)(nil),      // 21: escrowdb.wire.Response
 	(*Cursor)(nil),        // 22: escrowdb.wire.Cursor
 	(*Cut)(nil),           // 23: escrowdb.wire.Cut
+	(*Hint)(nil),          // 24: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	17, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -1547,14 +1557,15 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	14, // 25: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
 	3,  // 26: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
 	4,  // 27: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	22, // 28: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	22, // 29: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	17, // 30: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 28: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	22, // 29: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	22, // 30: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	17, // 31: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

@@ -47,6 +47,8 @@ const (
 	Operation_AUDIT Operation = 9
 	// Returns status.
 	Operation_STATUS Operation = 10
+	// account, hint (without account).
+	Operation_SET_HINT Operation = 24
 	// account; returns payee.
 	Operation_RESOLVE_PAYEE Operation = 32
 	// accounts; returns the shard's position.
@@ -73,6 +75,7 @@ var (
 		8:  "LIST_ENTRIES",
 		9:  "AUDIT",
 		10: "STATUS",
+		24: "SET_HINT",
 		32: "RESOLVE_PAYEE",
 		33: "GET_POSITION",
 		34: "WAIT_FOR_CUT",
@@ -91,6 +94,7 @@ var (
 		"LIST_ENTRIES":  8,
 		"AUDIT":         9,
 		"STATUS":        10,
+		"SET_HINT":      24,
 		"RESOLVE_PAYEE": 32,
 		"GET_POSITION":  33,
 		"WAIT_FOR_CUT":  34,
@@ -213,6 +217,7 @@ type Request struct {
 	// The ordinal of the account's first posting to consider; 0 on the first page.
 	PageStart     uint64    `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
 	Position      *Position `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
+	Hint          *Hint     `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +343,83 @@ func (x *Request) GetPosition() *Position {
 	return nil
 }
 
+func (x *Request) GetHint() *Hint {
+	if x != nil {
+		return x.Hint
+	}
+	return nil
+}
+
+// Hint announces an account's debits in a region.
+type Hint struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Region  uint32                 `protobuf:"varint,2,opt,name=region,proto3" json:"region,omitempty"`
+	// 0 means unknown.
+	Amount          int64  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Hint) Reset() {
+	*x = Hint{}
+	mi := &file_internal_wire_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hint) ProtoMessage() {}
+
+func (x *Hint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hint.ProtoReflect.Descriptor instead.
+func (*Hint) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Hint) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Hint) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *Hint) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Hint) GetDurationSeconds() uint32 {
+	if x != nil {
+		return x.DurationSeconds
+	}
+	return 0
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=escrowdb.wire.Code" json:"code,omitempty"`
@@ -365,7 +447,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[1]
+	mi := &file_internal_wire_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +459,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[1]
+	mi := &file_internal_wire_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +472,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Response) GetCode() Code {
@@ -514,7 +596,7 @@ type AccountState struct {
 
 func (x *AccountState) Reset() {
 	*x = AccountState{}
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +608,7 @@ func (x *AccountState) String() string {
 func (*AccountState) ProtoMessage() {}
 
 func (x *AccountState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +621,7 @@ func (x *AccountState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountState.ProtoReflect.Descriptor instead.
 func (*AccountState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AccountState) GetId() string {
@@ -596,7 +678,7 @@ type ResolvedPayee struct {
 
 func (x *ResolvedPayee) Reset() {
 	*x = ResolvedPayee{}
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +690,7 @@ func (x *ResolvedPayee) String() string {
 func (*ResolvedPayee) ProtoMessage() {}
 
 func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +703,7 @@ func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedPayee.ProtoReflect.Descriptor instead.
 func (*ResolvedPayee) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResolvedPayee) GetKey() uint32 {
@@ -659,7 +741,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +753,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +766,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Position) GetCutNumber() uint64 {
@@ -726,7 +808,7 @@ type CurrencySums struct {
 
 func (x *CurrencySums) Reset() {
 	*x = CurrencySums{}
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +820,7 @@ func (x *CurrencySums) String() string {
 func (*CurrencySums) ProtoMessage() {}
 
 func (x *CurrencySums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +833,7 @@ func (x *CurrencySums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencySums.ProtoReflect.Descriptor instead.
 func (*CurrencySums) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CurrencySums) GetCurrency() string {
@@ -788,7 +870,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +882,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +895,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardAudit) GetTotals() []*CurrencySums {
@@ -855,7 +937,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\"\xbb\x03\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\"\xe4\x03\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -874,7 +956,13 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\tpage_size\x18\v \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_start\x18\f \x01(\x04R\tpageStart\x123\n" +
-	"\bposition\x18\r \x01(\v2\x17.escrowdb.wire.PositionR\bposition\"\x92\x05\n" +
+	"\bposition\x18\r \x01(\v2\x17.escrowdb.wire.PositionR\bposition\x12'\n" +
+	"\x04hint\x18\x1e \x01(\v2\x13.escrowdb.wire.HintR\x04hint\"{\n" +
+	"\x04Hint\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x92\x05\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -922,7 +1010,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\x86\x02\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\x94\x02\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -936,7 +1024,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05AUDIT\x10\t\x12\n" +
 	"\n" +
 	"\x06STATUS\x10\n" +
-	"\x12\x11\n" +
+	"\x12\f\n" +
+	"\bSET_HINT\x10\x18\x12\x11\n" +
 	"\rRESOLVE_PAYEE\x10 \x12\x10\n" +
 	"\fGET_POSITION\x10!\x12\x10\n" +
 	"\fWAIT_FOR_CUT\x10\"\x12\x0f\n" +
@@ -967,44 +1056,46 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),        // 0: escrowdb.wire.Operation
 	(Code)(0),             // 1: escrowdb.wire.Code
 	(*Request)(nil),       // 2: escrowdb.wire.Request
-	(*Response)(nil),      // 3: escrowdb.wire.Response
-	(*AccountState)(nil),  // 4: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil), // 5: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),      // 6: escrowdb.wire.Position
-	(*CurrencySums)(nil),  // 7: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),    // 8: escrowdb.wire.ShardAudit
-	(*v1.Payee)(nil),      // 9: escrowdb.v1.Payee
-	(v1.Reason)(0),        // 10: escrowdb.v1.Reason
-	(*v1.Payment)(nil),    // 11: escrowdb.v1.Payment
-	(*v1.Entry)(nil),      // 12: escrowdb.v1.Entry
-	(*v1.Audit)(nil),      // 13: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil), // 14: escrowdb.v1.NodeStatus
+	(*Hint)(nil),          // 3: escrowdb.wire.Hint
+	(*Response)(nil),      // 4: escrowdb.wire.Response
+	(*AccountState)(nil),  // 5: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil), // 6: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),      // 7: escrowdb.wire.Position
+	(*CurrencySums)(nil),  // 8: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),    // 9: escrowdb.wire.ShardAudit
+	(*v1.Payee)(nil),      // 10: escrowdb.v1.Payee
+	(v1.Reason)(0),        // 11: escrowdb.v1.Reason
+	(*v1.Payment)(nil),    // 12: escrowdb.v1.Payment
+	(*v1.Entry)(nil),      // 13: escrowdb.v1.Entry
+	(*v1.Audit)(nil),      // 14: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil), // 15: escrowdb.v1.NodeStatus
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	9,  // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
-	6,  // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
-	1,  // 3: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	10, // 4: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	4,  // 5: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	11, // 6: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	12, // 7: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	13, // 8: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	14, // 9: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	5,  // 10: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	6,  // 11: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	8,  // 12: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	7,  // 13: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	7,  // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
+	3,  // 3: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
+	1,  // 4: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	11, // 5: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	5,  // 6: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	12, // 7: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	13, // 8: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	14, // 9: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	15, // 10: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	6,  // 11: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	7,  // 12: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	9,  // 13: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	8,  // 14: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1018,7 +1109,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

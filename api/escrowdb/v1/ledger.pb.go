@@ -1172,6 +1172,78 @@ func (x *ListEntriesResponse) GetNextPageToken() string {
 	return ""
 }
 
+// PlacementHint replaces the account's earlier hint for the same region. The response has the defaults filled in.
+type PlacementHint struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	// Default: the region that receives the request.
+	Region string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// The expected total of the debits there. 0 means unknown, and places most of the balance there.
+	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Default one day, at most 30 days.
+	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PlacementHint) Reset() {
+	*x = PlacementHint{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementHint) ProtoMessage() {}
+
+func (x *PlacementHint) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementHint.ProtoReflect.Descriptor instead.
+func (*PlacementHint) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PlacementHint) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *PlacementHint) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *PlacementHint) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *PlacementHint) GetDurationSeconds() uint32 {
+	if x != nil {
+		return x.DurationSeconds
+	}
+	return 0
+}
+
 type GetAuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1180,7 +1252,7 @@ type GetAuditRequest struct {
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1264,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1277,7 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 type CurrencyTotal struct {
@@ -1221,7 +1293,7 @@ type CurrencyTotal struct {
 
 func (x *CurrencyTotal) Reset() {
 	*x = CurrencyTotal{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1305,7 @@ func (x *CurrencyTotal) String() string {
 func (*CurrencyTotal) ProtoMessage() {}
 
 func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1318,7 @@ func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyTotal.ProtoReflect.Descriptor instead.
 func (*CurrencyTotal) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CurrencyTotal) GetCurrency() string {
@@ -1284,7 +1356,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1368,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1381,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Audit) GetTotals() []*CurrencyTotal {
@@ -1348,7 +1420,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1432,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1445,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 // One Raft replica on a node.
@@ -1396,7 +1468,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1480,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1493,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -1494,7 +1566,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1578,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1591,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -1563,7 +1635,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1647,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1660,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1673,7 +1745,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1757,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1770,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -1822,7 +1894,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1906,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1919,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -1882,7 +1954,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1966,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1979,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -1940,7 +2012,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2024,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2037,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -2055,7 +2127,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2139,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2152,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -2177,7 +2249,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06payees\x18\x06 \x03(\v2\x12.escrowdb.v1.PayeeR\x06payees\"k\n" +
 	"\x13ListEntriesResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.escrowdb.v1.EntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x11\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x89\x01\n" +
+	"\rPlacementHint\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x11\n" +
 	"\x0fGetAuditRequest\"k\n" +
 	"\rCurrencyTotal\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x1f\n" +
@@ -2269,7 +2347,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\adeposit\x10\x02\x12\x0e\n" +
 	"\n" +
 	"withdrawal\x10\x03\x12\f\n" +
-	"\btransfer\x10\x042\x9f\t\n" +
+	"\btransfer\x10\x042\xa2\n" +
+	"\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -2280,7 +2359,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bTransfer\x12\x1c.escrowdb.v1.TransferRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/transfers\x12{\n" +
 	"\n" +
 	"GetPayment\x12\x1e.escrowdb.v1.GetPaymentRequest\x1a\x14.escrowdb.v1.Payment\"7\x82\xd3\xe4\x93\x021\x12//v1/accounts/{account_id}/payments/{payment_id}\x12{\n" +
-	"\vListEntries\x12\x1f.escrowdb.v1.ListEntriesRequest\x1a .escrowdb.v1.ListEntriesResponse\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/entries\x12O\n" +
+	"\vListEntries\x12\x1f.escrowdb.v1.ListEntriesRequest\x1a .escrowdb.v1.ListEntriesResponse\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/entries\x12\x80\x01\n" +
+	"\x10SetPlacementHint\x12\x1a.escrowdb.v1.PlacementHint\x1a\x1a.escrowdb.v1.PlacementHint\"4\x82\xd3\xe4\x93\x02.:\x01*\")/v1/accounts/{account_id}/placement-hints\x12O\n" +
 	"\bGetAudit\x12\x1c.escrowdb.v1.GetAuditRequest\x1a\x12.escrowdb.v1.Audit\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/audit\x12W\n" +
 	"\tGetStatus\x12\x1d.escrowdb.v1.GetStatusRequest\x1a\x17.escrowdb.v1.NodeStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12D\n" +
@@ -2299,7 +2379,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                      // 0: escrowdb.v1.Status
 	(Reason)(0),                      // 1: escrowdb.v1.Reason
@@ -2319,53 +2399,54 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*ListEntriesRequest)(nil),       // 15: escrowdb.v1.ListEntriesRequest
 	(*Entry)(nil),                    // 16: escrowdb.v1.Entry
 	(*ListEntriesResponse)(nil),      // 17: escrowdb.v1.ListEntriesResponse
-	(*GetAuditRequest)(nil),          // 18: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),            // 19: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                    // 20: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),         // 21: escrowdb.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),            // 22: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),         // 23: escrowdb.v1.PeerRegionStatus
-	(*NodeStatus)(nil),               // 24: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                // 25: escrowdb.v1.Operation
-	(*OperationBatch)(nil),           // 26: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),           // 27: escrowdb.v1.OperationError
-	(*Result)(nil),                   // 28: escrowdb.v1.Result
-	(*ResultBatch)(nil),              // 29: escrowdb.v1.ResultBatch
-	nil,                              // 30: escrowdb.v1.Account.RightsEntry
-	nil,                              // 31: escrowdb.v1.NodeStatus.CountersEntry
-	(*timestamppb.Timestamp)(nil),    // 32: google.protobuf.Timestamp
+	(*PlacementHint)(nil),            // 18: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),          // 19: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),            // 20: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                    // 21: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),         // 22: escrowdb.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),            // 23: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),         // 24: escrowdb.v1.PeerRegionStatus
+	(*NodeStatus)(nil),               // 25: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                // 26: escrowdb.v1.Operation
+	(*OperationBatch)(nil),           // 27: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),           // 28: escrowdb.v1.OperationError
+	(*Result)(nil),                   // 29: escrowdb.v1.Result
+	(*ResultBatch)(nil),              // 30: escrowdb.v1.ResultBatch
+	nil,                              // 31: escrowdb.v1.Account.RightsEntry
+	nil,                              // 32: escrowdb.v1.NodeStatus.CountersEntry
+	(*timestamppb.Timestamp)(nil),    // 33: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
 	0,  // 1: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,  // 2: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	30, // 3: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	31, // 3: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
 	10, // 4: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,  // 5: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,  // 6: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,  // 7: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	6,  // 8: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	32, // 9: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	32, // 10: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	33, // 9: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	33, // 10: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,  // 11: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	6,  // 12: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
 	16, // 13: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	19, // 14: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	22, // 15: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	23, // 16: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	31, // 17: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	20, // 14: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	23, // 15: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	24, // 16: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	32, // 17: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
 	3,  // 18: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
 	4,  // 19: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
 	5,  // 20: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
 	7,  // 21: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
 	9,  // 22: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
 	13, // 23: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	25, // 24: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	26, // 24: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
 	8,  // 25: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
 	10, // 26: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
 	14, // 27: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	27, // 28: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	28, // 29: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	28, // 28: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	29, // 29: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
 	3,  // 30: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
 	9,  // 31: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
 	11, // 32: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
@@ -2374,22 +2455,24 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	7,  // 35: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
 	13, // 36: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
 	15, // 37: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	18, // 38: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	21, // 39: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	26, // 40: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	8,  // 41: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	10, // 42: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	12, // 43: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	8,  // 44: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	8,  // 45: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	8,  // 46: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	14, // 47: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	17, // 48: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	20, // 49: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	24, // 50: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	29, // 51: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	41, // [41:52] is the sub-list for method output_type
-	30, // [30:41] is the sub-list for method input_type
+	18, // 38: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	19, // 39: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	22, // 40: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	27, // 41: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	8,  // 42: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	10, // 43: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	12, // 44: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	8,  // 45: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	8,  // 46: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	8,  // 47: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	14, // 48: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	17, // 49: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	18, // 50: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	21, // 51: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	25, // 52: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	30, // 53: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	42, // [42:54] is the sub-list for method output_type
+	30, // [30:42] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -2400,7 +2483,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	if File_api_escrowdb_v1_ledger_proto != nil {
 		return
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -2408,7 +2491,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_GetAccount)(nil),
 		(*Operation_GetPayment)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -2420,7 +2503,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

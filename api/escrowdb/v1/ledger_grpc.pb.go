@@ -27,6 +27,7 @@ const (
 	Ledger_Transfer_FullMethodName         = "/escrowdb.v1.Ledger/Transfer"
 	Ledger_GetPayment_FullMethodName       = "/escrowdb.v1.Ledger/GetPayment"
 	Ledger_ListEntries_FullMethodName      = "/escrowdb.v1.Ledger/ListEntries"
+	Ledger_SetPlacementHint_FullMethodName = "/escrowdb.v1.Ledger/SetPlacementHint"
 	Ledger_GetAudit_FullMethodName         = "/escrowdb.v1.Ledger/GetAudit"
 	Ledger_GetStatus_FullMethodName        = "/escrowdb.v1.Ledger/GetStatus"
 	Ledger_Execute_FullMethodName          = "/escrowdb.v1.Ledger/Execute"
@@ -57,6 +58,8 @@ type LedgerClient interface {
 	GetPayment(ctx context.Context, in *GetPaymentRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
 	ListEntries(ctx context.Context, in *ListEntriesRequest, opts ...grpc.CallOption) (*ListEntriesResponse, error)
+	// Announces that an account will spend in a region, so that rights move there first. It never changes a balance.
+	SetPlacementHint(ctx context.Context, in *PlacementHint, opts ...grpc.CallOption) (*PlacementHint, error)
 	// Sums all accounts in one snapshot of this region.
 	GetAudit(ctx context.Context, in *GetAuditRequest, opts ...grpc.CallOption) (*Audit, error)
 	// Describes the node that answers.
@@ -153,6 +156,16 @@ func (c *ledgerClient) ListEntries(ctx context.Context, in *ListEntriesRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) SetPlacementHint(ctx context.Context, in *PlacementHint, opts ...grpc.CallOption) (*PlacementHint, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PlacementHint)
+	err := c.cc.Invoke(ctx, Ledger_SetPlacementHint_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) GetAudit(ctx context.Context, in *GetAuditRequest, opts ...grpc.CallOption) (*Audit, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Audit)
@@ -211,6 +224,8 @@ type LedgerServer interface {
 	GetPayment(context.Context, *GetPaymentRequest) (*Payment, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
 	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
+	// Announces that an account will spend in a region, so that rights move there first. It never changes a balance.
+	SetPlacementHint(context.Context, *PlacementHint) (*PlacementHint, error)
 	// Sums all accounts in one snapshot of this region.
 	GetAudit(context.Context, *GetAuditRequest) (*Audit, error)
 	// Describes the node that answers.
@@ -250,6 +265,9 @@ func (UnimplementedLedgerServer) GetPayment(context.Context, *GetPaymentRequest)
 }
 func (UnimplementedLedgerServer) ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListEntries not implemented")
+}
+func (UnimplementedLedgerServer) SetPlacementHint(context.Context, *PlacementHint) (*PlacementHint, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetPlacementHint not implemented")
 }
 func (UnimplementedLedgerServer) GetAudit(context.Context, *GetAuditRequest) (*Audit, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAudit not implemented")
@@ -425,6 +443,24 @@ func _Ledger_ListEntries_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_SetPlacementHint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PlacementHint)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).SetPlacementHint(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_SetPlacementHint_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).SetPlacementHint(ctx, req.(*PlacementHint))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_GetAudit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetAuditRequest)
 	if err := dec(in); err != nil {
@@ -506,6 +542,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListEntries",
 			Handler:    _Ledger_ListEntries_Handler,
+		},
+		{
+			MethodName: "SetPlacementHint",
+			Handler:    _Ledger_SetPlacementHint_Handler,
 		},
 		{
 			MethodName: "GetAudit",

@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/cut"
+)
+
+// Activity summarises an applied posting for the placement policy.
+type Activity struct {
+	Account AccountKey
+	Origin  int
+	// Change is the addition to the origin's share: negative for a debit, and positive for a credit.
+	Change    int64
+	Timestamp cut.Timestamp
+	// IsRefused marks a debit that was refused for lack of funds or rights. It is demand, but changed no share.
+	IsRefused bool
+}
+
+// Observer learns of the debits and credits of every origin. It is called during Apply, and must not use the Ledger.
+type Observer interface {
+	ObserveActivity(activity Activity)
+}
+
+// SetObserver replaces the observer, which may be nil. It has no effect on the replicated state.
+func (l *Ledger) SetObserver(observer Observer) { l.observer = observer }
+
+func (l *Ledger) notifyObserver(record *Record) {
+	activity := Activity{
+		Account: record.Account, Origin: record.origin, Change: record.GetBalanceChange(), Timestamp: record.Timestamp,
+	}
+	switch record.Refusal {
+	case escrowdbv1.Reason_none:
+	case escrowdbv1.Reason_insufficient_funds, escrowdbv1.Reason_rights_unavailable:
+		if activity.Account, activity.IsRefused = l.accounts.find(record.AccountID); !activity.IsRefused {
+			return
+		}
+	default:
+		return
+	}
+	if activity.Change != 0 && record.Kind != KindOpening {
+		l.observer.ObserveActivity(activity)
+	}
+}
