@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -31,7 +33,7 @@ func (k AccountKey) counter() int { return int(k >> ownerBits) }
 //
 //	word 0: currency (16 bits) | link to the newest arrival (48 bits)
 //	word 1: hash of the ID (24 bits) | number of postings (40 bits)
-//	word 2: position of the ID in accountTable.idChunks
+//	word 2: mask of the regions with a held amount (16 bits) | flags (8 bits) | position of the ID in idChunks (40 bits)
 //	word 3+r: share of region r, or wideShare
 type row []uint64
 
@@ -39,6 +41,14 @@ const (
 	rowHeaderWords = 3
 	// wideShare marks a share that exceeds int64 and is stored in accountTable.wideShares.
 	wideShare = 1 << 63
+
+	idPositionMask = 1<<40 - 1
+	// rowAnnotated means that the opening has an annotation.
+	rowAnnotated = 1 << 40
+	// rowHasFreeze means that accountTable.freezes has the account, and rowFrozen copies its value.
+	rowHasFreeze  = 1 << 41
+	rowFrozen     = 1 << 42
+	heldMaskShift = 48
 )
 
 func (r row) getNewest() link             { return link(r[0] & (1<<48 - 1)) }
@@ -79,13 +89,18 @@ type accountTable struct {
 	// keysByHash resolves collisions by probing the following hashes.
 	keysByHash map[uint32]AccountKey
 	wideShares map[shareKey]money.Sum
+	// heldAmounts has no zero values.
+	heldAmounts map[shareKey]money.Sum
+	freezes     map[AccountKey]freezeRegister
 }
 
 func newAccountTable(regionCount int) accountTable {
 	return accountTable{
-		rowWords:   rowHeaderWords + regionCount,
-		keysByHash: map[uint32]AccountKey{},
-		wideShares: map[shareKey]money.Sum{},
+		rowWords:    rowHeaderWords + regionCount,
+		keysByHash:  map[uint32]AccountKey{},
+		wideShares:  map[shareKey]money.Sum{},
+		heldAmounts: map[shareKey]money.Sum{},
+		freezes:     map[AccountKey]freezeRegister{},
 	}
 }
 
@@ -97,7 +112,8 @@ func (t *accountTable) getRow(key AccountKey) row {
 }
 
 func (t *accountTable) getID(account row) []byte {
-	stored := t.idChunks[account[2]/idChunkSize][account[2]%idChunkSize:]
+	position := account[2] & idPositionMask
+	stored := t.idChunks[position/idChunkSize][position%idChunkSize:]
 	return stored[1 : 1+int(stored[0])]
 }
 
@@ -168,6 +184,55 @@ func (t *accountTable) setShare(key AccountKey, account row, region int, share m
 		delete(t.wideShares, shareKey{key, int32(region)})
 	}
 	*word = share.Low
+}
+
+func (r row) getHeldMask() uint64 { return r[2] >> heldMaskShift }
+
+func (t *accountTable) getHeld(key AccountKey, account row, region int) money.Sum {
+	if account.getHeldMask()&(1<<region) == 0 {
+		return money.Sum{}
+	}
+	return t.heldAmounts[shareKey{key, int32(region)}]
+}
+
+func (t *accountTable) setHeld(key AccountKey, account row, region int, held money.Sum) {
+	if held == (money.Sum{}) {
+		account[2] &^= 1 << (heldMaskShift + region)
+		delete(t.heldAmounts, shareKey{key, int32(region)})
+		return
+	}
+	account[2] |= 1 << (heldMaskShift + region)
+	t.heldAmounts[shareKey{key, int32(region)}] = held
+}
+
+// addChange adds to a region's share and held amount, and reports whether both are still non-negative.
+func (t *accountTable) addChange(key AccountKey, account row, region int, shareChange, heldChange int64) bool {
+	share := t.getShare(key, account, region).AddAmount(shareChange)
+	t.setShare(key, account, region, share)
+	if heldChange == 0 {
+		return share.High >= 0
+	}
+	held := t.getHeld(key, account, region).AddAmount(heldChange)
+	t.setHeld(key, account, region, held)
+	return share.High >= 0 && held.High >= 0
+}
+
+// freezeRegister is the last freeze or unfreeze of an account, by (timestamp, origin).
+type freezeRegister struct {
+	timestamp cut.Timestamp
+	origin    uint8
+	frozen    bool
+}
+
+// mergeFreeze keeps the later of update and the account's register. It is commutative and idempotent.
+func (t *accountTable) mergeFreeze(key AccountKey, account row, update freezeRegister) {
+	if current := t.freezes[key]; cmp.Or(cmp.Compare(update.timestamp, current.timestamp), cmp.Compare(update.origin, current.origin)) < 0 {
+		return
+	}
+	t.freezes[key] = update
+	if account[2] = account[2]&^rowFrozen | rowHasFreeze; update.frozen {
+		account[2] |= rowFrozen
+	}
 }
 
 func (t *accountTable) countAccounts() int { return len(t.keysByHash) }

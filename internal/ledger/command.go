@@ -25,6 +25,7 @@ const (
 	commandTrimCredits = 5
 	commandReplicate   = 6
 	commandCut         = 7
+	commandExpire      = 8
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -34,7 +35,7 @@ type Payee struct {
 	Currency money.Currency
 }
 
-// Write is a client's opening, deposit, withdrawal or transfer, as the leader proposes it.
+// Write is a client's request, as the leader proposes it.
 type Write struct {
 	// Posting has an AccountID, but neither Timestamp nor Account. Its Refusal is the reason to record if the write
 	// cannot be executed; with none, such a write leaves no record.
@@ -43,6 +44,8 @@ type Write struct {
 	Reserve int64
 	// Payees matches the payee list in Detail, or is empty if a payee does not exist.
 	Payees []Payee
+	// OriginalAmount is, for a refund, what the original payment gave the account, or 0 if there is no such payment.
+	OriginalAmount int64
 }
 
 // AppendClock appends the command that raises the shard's clock to the leader's wall time.
@@ -58,6 +61,9 @@ func AppendWrite(entry []byte, write *Write) []byte {
 		entry = binary.AppendUvarint(entry, uint64(payee.Shard))
 		entry = binary.AppendUvarint(entry, uint64(payee.Key))
 		entry = binary.AppendUvarint(entry, uint64(payee.Currency))
+	}
+	if write.Kind == KindRefund {
+		entry = binary.AppendUvarint(entry, uint64(write.OriginalAmount))
 	}
 	return entry
 }
@@ -133,8 +139,15 @@ func (l *Ledger) applyCommand(reader *codec.Reader, write *Write) error {
 				Currency: money.Currency(reader.ReadUvarint(math.MaxUint16)),
 			})
 		}
+		if write.Kind == KindRefund {
+			write.OriginalAmount = int64(reader.ReadUvarint(math.MaxInt64))
+		}
 		if reader.Err() == nil {
 			return l.applyWrite(write)
+		}
+	case commandExpire:
+		if offset := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
+			return l.applyExpire(offset)
 		}
 	case commandGrant:
 		account, reserve := AccountKey(reader.ReadUvarint(math.MaxUint32)), int64(reader.ReadUvarint(math.MaxInt64))
@@ -189,6 +202,8 @@ type Result struct {
 	Timestamp cut.Timestamp
 	// Account is set for ShareTooSmall.
 	Account AccountKey
+	// PayeeID is set for a confirmed capture, whose request names no payee.
+	PayeeID []byte
 }
 
 // GrantResult answers one grant command. Amount is 0 if there was nothing to grant.

@@ -19,10 +19,11 @@ func (l *Ledger) getFileName(suffix string) string {
 // empty for a new replica.
 func Open(options Options, state, files []byte) (*Ledger, error) {
 	l := &Ledger{
-		options:  options,
-		origins:  make([]originLog, options.RegionCount),
-		credits:  make([]creditStream, options.ShardCount),
-		accounts: newAccountTable(options.RegionCount),
+		options:   options,
+		origins:   make([]originLog, options.RegionCount),
+		credits:   make([]creditStream, options.ShardCount),
+		accounts:  newAccountTable(options.RegionCount),
+		openHolds: newOpenHolds(),
 	}
 	stored := new(wire.LedgerFiles)
 	if err := stored.UnmarshalVT(files); err != nil {

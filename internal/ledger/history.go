@@ -118,6 +118,11 @@ func (l *Ledger) readRecord(target link, record *Record) error {
 	if record.arrival, err = l.readArrival(target); err != nil {
 		return err
 	}
+	return l.readPosting(record)
+}
+
+// readPosting reads the posting at record.offset in the stream of record.origin.
+func (l *Ledger) readPosting(record *Record) error {
 	records, err := stream.ReadRecords(&l.origins[record.origin], record.offset, typicalRecordSize)
 	if err != nil {
 		return err
@@ -163,6 +168,9 @@ func (l *Ledger) indexRecord(record *Record, account row, self link) {
 		return
 	case record.isRequested():
 		l.index.Insert(newPaymentKey(account.getIDHash(), record.origin, record.PaymentName), uint64(self))
+	}
+	if record.Kind.followsHold() || record.Kind == KindRefund {
+		l.index.Insert(newFollowUpKey(&record.Posting, record.origin, record.GetProgress().Sequence), uint64(self))
 	}
 	if record.ordinal%anchorInterval == 0 {
 		l.index.Insert(newAnchorKey(record.Account, record.ordinal), uint64(self))

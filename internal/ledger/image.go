@@ -18,7 +18,7 @@ import (
 // the table changes, so each account is copied at a different time. That is harmless, because an account's link to
 // its newest arrival tells replay which postings the copy includes.
 //
-// The file is a sequence of blocks, each a 4-byte length and then whole accounts.
+// The file is a sequence of blocks, each a 4-byte length and then whole accounts or open holds.
 type imageState struct {
 	// current is the newest complete image, or nil.
 	current     *wire.AccountImage
@@ -30,11 +30,15 @@ type imageState struct {
 	file     *storage.Log
 	start    uint64
 	iterator accountIterator
+	// nextHold is the first open hold to copy once all accounts are copied.
+	nextHold OpenHold
 	syncing  bool
 }
 
 const (
 	imageBlockHeaderSize = 4
+	// imageHoldTag starts an open hold, where an account starts with its owner.
+	imageHoldTag = math.MaxUint8
 	// maxUnwrittenImageBytes paces an image to the disk.
 	maxUnwrittenImageBytes = 4 << 20
 )
@@ -47,26 +51,27 @@ func (l *Ledger) getImageName(start uint64) string {
 func (l *Ledger) continueImage() error {
 	images := &l.images
 	if images.file == nil {
-		if l.replayed-images.current.GetStart() < max(l.options.ImageArrivals, uint64(l.CountAccounts())) {
+		if l.replayed-images.current.GetStart() < max(l.options.ImageArrivals, uint64(l.CountAccounts()+l.openHolds.Len())) {
 			return nil
 		}
 		file, err := l.openLog(l.getImageName(l.replayed), nil)
 		if err != nil {
 			return err
 		}
-		images.file, images.start, images.iterator = file, l.replayed, accountIterator{}
+		images.file, images.start, images.iterator, images.nextHold = file, l.replayed, accountIterator{}, OpenHold{}
 	}
 	if images.syncing || images.file.UnwrittenBytes() > maxUnwrittenImageBytes {
 		return nil
 	}
 
 	block := append(l.payloadBuffer[:0], make([]byte, imageBlockHeaderSize)...)
-	for count := 0; count < accountsPerStep && !images.syncing; count++ {
-		if key, found := images.iterator.next(&l.accounts); found {
-			block = l.appendImageAccount(block, key)
-		} else {
-			images.syncing = true
+	for count := 0; count < accountsPerStep; count++ {
+		key, found := images.iterator.next(&l.accounts)
+		if !found {
+			block, images.syncing = l.appendImageHolds(block)
+			break
 		}
+		block = l.appendImageAccount(block, key)
 	}
 	binary.LittleEndian.PutUint32(block, uint32(len(block)-imageBlockHeaderSize))
 	images.file.Append(block)
@@ -93,17 +98,54 @@ func (l *Ledger) appendImageAccount(block []byte, key AccountKey) []byte {
 	for region := range l.origins {
 		word := account[rowHeaderWords+region]
 		if block = binary.AppendUvarint(block, word); word == wideShare {
-			share := l.accounts.getShare(key, account, region)
-			block = binary.AppendUvarint(binary.AppendVarint(block, share.High), share.Low)
+			block = appendSum(block, l.accounts.getShare(key, account, region))
 		}
 	}
+	block = binary.AppendUvarint(block, account[2]/rowAnnotated)
+	for region := range l.origins {
+		if account.getHeldMask()&(1<<region) != 0 {
+			block = appendSum(block, l.accounts.getHeld(key, account, region))
+		}
+	}
+	if account[2]&rowHasFreeze != 0 {
+		freeze := l.accounts.freezes[key]
+		block = append(binary.LittleEndian.AppendUint64(block, freeze.timestamp), freeze.origin)
+	}
 	return block
+}
+
+func appendSum(block []byte, sum money.Sum) []byte {
+	return binary.AppendUvarint(binary.AppendVarint(block, sum.High), sum.Low)
+}
+
+func readSum(reader *codec.Reader) money.Sum {
+	return money.Sum{High: reader.ReadVarint(), Low: reader.ReadUvarint(math.MaxUint64)}
+}
+
+// appendImageHolds appends the next open holds, and reports whether they were the last.
+func (l *Ledger) appendImageHolds(block []byte) ([]byte, bool) {
+	count := 0
+	l.openHolds.AscendGreaterOrEqual(l.images.nextHold, func(hold OpenHold) bool {
+		l.images.nextHold = hold
+		if count++; count <= accountsPerStep {
+			block = hold.appendTo(append(block, imageHoldTag))
+		}
+		return count <= accountsPerStep
+	})
+	return block, count <= accountsPerStep
 }
 
 func (l *Ledger) loadImageBlock(block []byte) error {
 	reader := codec.NewReader(block)
 	for reader.HasMore() {
-		owner := int(reader.ReadUvarint(uint64(len(l.origins) - 1)))
+		owner := int(reader.ReadUint8())
+		if owner == imageHoldTag {
+			l.openHolds.ReplaceOrInsert(readOpenHold(&reader))
+			continue
+		}
+		if owner >= len(l.origins) {
+			return codec.ErrMalformed
+		}
 		key, accountID := l.accounts.getNextKey(owner), reader.ReadBytes()
 		if len(accountID) > math.MaxUint8 {
 			return codec.ErrMalformed
@@ -114,9 +156,18 @@ func (l *Ledger) loadImageBlock(block []byte) error {
 		for region := range l.origins {
 			share := money.Sum{Low: reader.ReadUvarint(wideShare)}
 			if share.Low == wideShare {
-				share = money.Sum{High: reader.ReadVarint(), Low: reader.ReadUvarint(math.MaxUint64)}
+				share = readSum(&reader)
 			}
 			l.accounts.setShare(key, account, region, share)
+		}
+		account[2] |= reader.ReadUvarint(math.MaxUint64/rowAnnotated) * rowAnnotated
+		for region := range l.origins {
+			if account.getHeldMask()&(1<<region) != 0 {
+				l.accounts.setHeld(key, account, region, readSum(&reader))
+			}
+		}
+		if account[2]&rowHasFreeze != 0 {
+			l.accounts.freezes[key] = freezeRegister{reader.ReadUint64(), reader.ReadUint8(), account[2]&rowFrozen != 0}
 		}
 	}
 	return reader.Err()

@@ -5,6 +5,8 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/google/btree"
+
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
@@ -45,7 +47,9 @@ type Ledger struct {
 
 	accounts accountTable
 	index    *storage.Index
-	images   imageState
+	// openHolds lists this region's open holds. Like the account table, it is a function of the history.
+	openHolds *btree.BTreeG[OpenHold]
+	images    imageState
 	// replayed is the number of arrivals that accounts and index include; below GetArrivalCount while recovering.
 	replayed uint64
 	// indexed is the number of arrivals that the index included when it was opened.
@@ -63,6 +67,7 @@ type Ledger struct {
 	stagedChunks  [][]byte
 	payloadBuffer []byte
 	recordBuffer  []byte
+	derivedBuffer []byte
 	arrivalBuffer [arrivalSize + 2]byte
 }
 
@@ -88,7 +93,7 @@ func (t *totals) add(record *Record, currency money.Currency, sign int64) {
 	case KindOpening, KindDeposit, KindWithdrawal:
 		t.inflows[currency] = t.inflows[currency].AddAmount(sign * record.GetBalanceChange())
 	}
-	if record.isRequested() && record.Kind != KindOpening {
+	if record.Kind != KindCredit && record.Kind != KindOpening && record.GetBalanceChange() != 0 {
 		t.paymentCount += uint64(sign)
 	}
 	t.historyDigest += uint64(sign) * mixHash(record.Timestamp, uint64(record.streamHash)<<8|uint64(record.origin))
@@ -134,23 +139,33 @@ type Account struct {
 	Currency money.Currency
 	// Shares is indexed by region.
 	Shares [config.MaxRegions]money.Sum
+	// Held is the sum of all regions' held amounts.
+	Held money.Sum
+	// Frozen is the live value, also in a snapshot.
+	Frozen bool
+	// IsAnnotated means that the account's opening has an annotation.
+	IsAnnotated bool
 }
 
-// GetBalance returns the sum of the shares.
-func (a *Account) GetBalance() money.Sum {
-	var balance money.Sum
+// GetAvailable returns the sum of the shares.
+func (a *Account) GetAvailable() money.Sum {
+	var available money.Sum
 	for _, share := range &a.Shares {
-		balance = balance.Add(share)
+		available = available.Add(share)
 	}
-	return balance
+	return available
 }
+
+// GetBalance returns the sum of the shares and the held amounts.
+func (a *Account) GetBalance() money.Sum { return a.GetAvailable().Add(a.Held) }
 
 // GetAccount returns the live state of an account.
 func (l *Ledger) GetAccount(key AccountKey) Account {
 	stored := l.accounts.getRow(key)
-	account := Account{Currency: stored.getCurrency()}
+	account := Account{Currency: stored.getCurrency(), Frozen: stored[2]&rowFrozen != 0, IsAnnotated: stored[2]&rowAnnotated != 0}
 	for region := range l.origins {
 		account.Shares[region] = l.accounts.getShare(key, stored, region)
+		account.Held = account.Held.Add(l.accounts.getHeld(key, stored, region))
 	}
 	return account
 }
@@ -203,6 +218,9 @@ func (l *Ledger) resolveAccount(record *Record) (row, error) {
 	}
 	if record.Kind == KindOpening && record.Account == l.accounts.getNextKey(record.origin) {
 		l.accounts.add(record.origin, record.AccountID, record.getCurrency())
+		if len(record.Annotation) > 0 {
+			l.accounts.getRow(record.Account)[2] |= rowAnnotated
+		}
 	}
 	if !l.accounts.contains(record.Account) {
 		return nil, fmt.Errorf("%w: posting at offset %d of origin %d is for unknown account %d",
@@ -218,21 +236,36 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 	if l.replayed > l.indexed {
 		l.indexRecord(record, account, self)
 	}
+	if account != nil && record.Kind >= KindHold {
+		l.deriveIdempotentState(record, account)
+	}
 	if account == nil || account.getNewest() >= self {
 		return nil
 	}
 	account.setNewest(self, record.ordinal)
 	valid := true
-	record.visitShareChanges(record.origin, func(region int, change int64) {
-		if valid = valid && region < len(l.origins); valid {
-			share := l.accounts.getShare(record.Account, account, region).AddAmount(change)
-			l.accounts.setShare(record.Account, account, region, share)
-			valid = share.High >= 0
-		}
+	record.visitChanges(record.origin, func(region int, share, held int64) {
+		valid = valid && region < len(l.origins) && l.accounts.addChange(record.Account, account, region, share, held)
 	})
 	if !valid {
-		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share of account %q negative",
+		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share or held amount of account %q negative",
 			ErrInvariant, record.offset, record.origin, l.accounts.getID(account))
 	}
 	return nil
+}
+
+// deriveIdempotentState updates the freeze register and the open holds. Replaying the history from any earlier point
+// leaves both the same, so it does not matter which postings an image includes.
+func (l *Ledger) deriveIdempotentState(record *Record, account row) {
+	switch {
+	case record.Kind == KindFreeze || record.Kind == KindUnfreeze:
+		l.accounts.mergeFreeze(record.Account, account, freezeRegister{record.Timestamp, uint8(record.origin), record.Kind == KindFreeze})
+	case record.origin != l.options.Region:
+	case record.Kind == KindHold:
+		l.openHolds.ReplaceOrInsert(record.GetProgress().Hold)
+	case record.Kind.followsHold():
+		if progress := record.GetProgress(); progress.Remaining == 0 {
+			l.openHolds.Delete(progress.Hold)
+		}
+	}
 }

@@ -25,9 +25,11 @@ type Observer interface {
 func (l *Ledger) SetObserver(observer Observer) { l.observer = observer }
 
 func (l *Ledger) notifyObserver(record *Record) {
-	activity := Activity{
-		Account: record.Account, Origin: record.origin, Change: record.GetBalanceChange(), Timestamp: record.Timestamp,
+	if record.Kind == KindOpening || record.Kind == KindGrant {
+		return
 	}
+	activity := Activity{Account: record.Account, Origin: record.origin, Timestamp: record.Timestamp}
+	record.visitChanges(record.origin, func(_ int, share, _ int64) { activity.Change += share })
 	switch record.Refusal {
 	case escrowdbv1.Reason_none:
 	case escrowdbv1.Reason_insufficient_funds, escrowdbv1.Reason_rights_unavailable:
@@ -37,7 +39,7 @@ func (l *Ledger) notifyObserver(record *Record) {
 	default:
 		return
 	}
-	if activity.Change != 0 && record.Kind != KindOpening {
+	if activity.Change != 0 {
 		l.observer.ObserveActivity(activity)
 	}
 }

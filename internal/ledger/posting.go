@@ -18,14 +18,21 @@ type Kind uint8
 
 // Each comment gives the layout of Posting.Detail.
 const (
-	KindMarker     Kind = 1 // not a posting; see appendMarker
-	KindOpening    Kind = 2 // the currency (2 bytes), then a share list
-	KindDeposit    Kind = 3 // empty
-	KindWithdrawal Kind = 4 // empty
-	KindDebit      Kind = 5 // a payee list
-	KindCredit     Kind = 6 // the payer's ID
-	KindGrant      Kind = 7 // a share list
-	kindLimit      Kind = 8
+	KindMarker     Kind = 1  // not a posting; see appendMarker
+	KindOpening    Kind = 2  // the currency (2 bytes), then a share list
+	KindDeposit    Kind = 3  // empty
+	KindWithdrawal Kind = 4  // empty
+	KindDebit      Kind = 5  // a payee list
+	KindCredit     Kind = 6  // the payer's ID
+	KindGrant      Kind = 7  // a share list
+	KindHold       Kind = 8  // the timeout in nanoseconds, then a payee list
+	KindCapture    Kind = 9  // the hold's name, then 1 if the hold stays open, or else 0
+	KindVoid       Kind = 10 // the hold's name
+	KindExpiry     Kind = 11 // the hold's name
+	KindRefund     Kind = 12 // the original payment's name, then a payee list of its payer
+	KindFreeze     Kind = 13 // empty
+	KindUnfreeze   Kind = 14 // empty
+	kindLimit      Kind = 15
 )
 
 // Flags of an encoded posting. Each but the first announces an optional field.
@@ -34,6 +41,7 @@ const (
 	flagRefusal
 	flagAccountID
 	flagAnnotation
+	flagDerived
 	flagLimit
 )
 
@@ -59,6 +67,9 @@ type Posting struct {
 	AccountID []byte
 	// Annotation is opaque client data that is part of the payment's body.
 	Annotation []byte
+	// Derived is what the ledger worked out, and is not part of the body: the Progress of a hold, capture, void, expiry
+	// or refund, and the source of a credit that no transfer made (see GetSource).
+	Derived []byte
 }
 
 // AppendTo appends the encoded posting to buffer.
@@ -83,6 +94,10 @@ func (p *Posting) AppendTo(buffer []byte) []byte {
 		buffer[flagsIndex] |= flagAnnotation
 		buffer = codec.AppendBytes(buffer, p.Annotation)
 	}
+	if len(p.Derived) > 0 {
+		buffer[flagsIndex] |= flagDerived
+		buffer = codec.AppendBytes(buffer, p.Derived)
+	}
 	return buffer
 }
 
@@ -104,6 +119,9 @@ func (p *Posting) readFrom(reader *codec.Reader) {
 	if flags&flagAnnotation != 0 {
 		p.Annotation = reader.ReadBytes()
 	}
+	if flags&flagDerived != 0 {
+		p.Derived = reader.ReadBytes()
+	}
 	if p.Kind <= KindMarker || p.Kind >= kindLimit || flags >= flagLimit ||
 		(p.Kind == KindOpening && len(p.Detail) < currencySize) {
 		reader.Fail()
@@ -124,7 +142,9 @@ func (p *Posting) Decode(payload []byte) error {
 func (p *Posting) IsRefused() bool { return p.Refusal != escrowdbv1.Reason_none }
 
 // isRequested reports whether a client's request made p, so that a retry must find it.
-func (p *Posting) isRequested() bool { return p.Kind != KindCredit && p.Kind != KindGrant }
+func (p *Posting) isRequested() bool {
+	return p.Kind != KindCredit && p.Kind != KindGrant && p.Kind != KindExpiry
+}
 
 // HasSameBody reports whether p and other, which have the same ID, stand for the same request.
 func (p *Posting) HasSameBody(other *Posting) bool {
@@ -147,23 +167,30 @@ func (p *Posting) GetBalanceChange() int64 {
 	switch p.Kind {
 	case KindOpening, KindDeposit, KindCredit:
 		return p.Amount
-	case KindWithdrawal, KindDebit:
+	case KindWithdrawal, KindDebit, KindCapture, KindRefund:
 		return -p.Amount
 	default:
 		return 0
 	}
 }
 
-// visitShareChanges calls visit with each addition to a share that p stands for.
-func (p *Posting) visitShareChanges(origin int, visit func(region int, change int64)) {
+// visitChanges calls visit with each addition to a region's share and held amount that p stands for. These are all of
+// a posting's effects on an account that commute by addition.
+func (p *Posting) visitChanges(origin int, visit func(region int, share, held int64)) {
+	addShare := func(region int, amount int64) { visit(region, amount, 0) }
 	switch p.Kind {
 	case KindOpening:
-		visitShareList(p.Detail[currencySize:], visit)
+		visitShareList(p.Detail[currencySize:], addShare)
 	case KindGrant:
-		visit(origin, -p.Amount)
-		visitShareList(p.Detail, visit)
+		visit(origin, -p.Amount, 0)
+		visitShareList(p.Detail, addShare)
+	case KindHold:
+		visit(origin, -p.Amount, p.Amount)
+	case KindCapture, KindVoid, KindExpiry:
+		released := p.GetProgress().Released
+		visit(origin, released, -released-p.Amount)
 	default:
-		visit(origin, p.GetBalanceChange())
+		visit(origin, p.GetBalanceChange(), 0)
 	}
 }
 
@@ -198,13 +225,24 @@ func AppendPayeeList(buffer []byte, payees []*escrowdbv1.Payee) []byte {
 	return buffer
 }
 
-// visitPayees calls visit with each payee of a debit.
+// visitPayees calls visit with each payee of a debit, hold, capture or refund.
 func (p *Posting) visitPayees(visit func(accountID []byte, amount int64)) {
-	if p.Kind != KindDebit {
+	reader := codec.NewReader(p.Detail)
+	switch p.Kind {
+	case KindDebit:
+	case KindHold:
+		reader.ReadUvarint(math.MaxInt64)
+	case KindRefund:
+		reader.ReadBytes()
+	case KindCapture:
+		if !p.IsRefused() {
+			visit(p.GetProgress().PayeeID, p.Amount)
+		}
+		return
+	default:
 		return
 	}
-	remaining := p.Amount
-	for reader := codec.NewReader(p.Detail); reader.HasMore(); {
+	for remaining := p.Amount; reader.HasMore(); {
 		accountID, amount := reader.ReadBytes(), remaining
 		if reader.HasMore() {
 			amount = int64(reader.ReadUvarint(uint64(remaining)))
@@ -214,7 +252,7 @@ func (p *Posting) visitPayees(visit func(accountID []byte, amount int64)) {
 	}
 }
 
-// GetPayees returns the payees of a debit.
+// GetPayees returns the payees of a debit, hold, capture or refund.
 func (p *Posting) GetPayees() []*escrowdbv1.Payee {
 	var payees []*escrowdbv1.Payee
 	p.visitPayees(func(accountID []byte, amount int64) {

@@ -45,8 +45,9 @@ func (l *Ledger) continueRewind(r *rewinder, snapshot *Snapshot, budget *int) (b
 		}
 		if !snapshot.covers(&record) {
 			r.exists = r.exists && record.Kind != KindOpening
-			record.visitShareChanges(record.origin, func(region int, change int64) {
-				r.account.Shares[region] = r.account.Shares[region].AddAmount(-change)
+			record.visitChanges(record.origin, func(region int, share, held int64) {
+				r.account.Shares[region] = r.account.Shares[region].AddAmount(-share)
+				r.account.Held = r.account.Held.AddAmount(-held)
 			})
 		}
 		r.next = record.previous

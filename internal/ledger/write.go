@@ -17,14 +17,32 @@ func (l *Ledger) applyWrite(write *Write) error {
 			return err
 		}
 		if found && first.HasSameBody(&write.Posting) {
-			return l.addResult(Result{Refusal: first.Refusal, Timestamp: first.Timestamp})
+			result := Result{Refusal: first.Refusal, Timestamp: first.Timestamp}
+			if first.Kind == KindCapture {
+				result.PayeeID = first.GetProgress().PayeeID
+			}
+			return l.addResult(result)
 		}
 		if found || write.Kind == KindOpening {
 			return l.addResult(Result{Outcome: Conflict})
 		}
 	}
 
-	result := l.checkWrite(write, key, exists)
+	var result Result
+	var err error
+	switch write.Account = key; {
+	case write.Kind == KindHold:
+		result = l.prepareHold(write, exists)
+	case write.Kind.followsHold():
+		result, err = l.prepareSettlement(write, exists)
+	case write.Kind == KindRefund:
+		result, err = l.prepareRefund(write, exists)
+	default:
+		result = l.checkWrite(write, key, exists)
+	}
+	if err != nil {
+		return err
+	}
 	if result.Outcome != Decided {
 		return l.addResult(result)
 	}
@@ -33,15 +51,16 @@ func (l *Ledger) applyWrite(write *Write) error {
 	posting.Timestamp, posting.Refusal, result.Timestamp = l.clock, result.Refusal, l.clock
 	switch {
 	case posting.IsRefused():
+		posting.Account, posting.Derived = 0, nil
 	case posting.Kind == KindOpening:
 		posting.Account = l.accounts.getNextKey(l.options.Region)
 	default:
-		posting.Account, posting.AccountID = key, nil
+		posting.AccountID = nil
 	}
 	if err := l.post(&posting); err != nil {
 		return err
 	}
-	if !posting.IsRefused() {
+	if !posting.IsRefused() && posting.Kind != KindHold {
 		if err := l.issueCredits(write); err != nil {
 			return err
 		}
@@ -61,7 +80,7 @@ func (l *Ledger) checkWrite(write *Write, key AccountKey, exists bool) Result {
 		return Result{Outcome: ShardFull}
 	case write.Kind == KindOpening:
 		return Result{}
-	case write.Kind == KindDebit && len(write.Payees) == 0:
+	case write.Kind.namesPayees() && len(write.Payees) == 0:
 		return Result{Refusal: escrowdbv1.Reason_account_not_found}
 	case !exists && write.Refusal == escrowdbv1.Reason_account_not_found:
 		return Result{Refusal: write.Refusal}
@@ -75,8 +94,13 @@ func (l *Ledger) checkWrite(write *Write, key AccountKey, exists bool) Result {
 			return Result{Refusal: escrowdbv1.Reason_currency_mismatch}
 		}
 	}
-	share := l.accounts.getShare(key, account, l.options.Region)
-	if write.Kind == KindDeposit || share.AddAmount(-write.Reserve).Clamp() >= write.Amount {
+	if write.Kind == KindDeposit || write.Kind == KindFreeze || write.Kind == KindUnfreeze {
+		return Result{}
+	}
+	if account[2]&rowFrozen != 0 {
+		return Result{Refusal: escrowdbv1.Reason_account_frozen}
+	}
+	if l.accounts.getShare(key, account, l.options.Region).AddAmount(-write.Reserve).Clamp() >= write.Amount {
 		return Result{}
 	}
 	if write.LocalOnly || write.Refusal == escrowdbv1.Reason_rights_unavailable {
@@ -84,7 +108,7 @@ func (l *Ledger) checkWrite(write *Write, key AccountKey, exists bool) Result {
 	}
 	if write.Refusal == escrowdbv1.Reason_insufficient_funds {
 		// A credit may have arrived since the leader looked.
-		if live := l.GetAccount(key); live.GetBalance().Clamp() < write.Amount {
+		if live := l.GetAccount(key); live.GetAvailable().Clamp() < write.Amount {
 			return Result{Refusal: write.Refusal}
 		}
 	}
@@ -96,6 +120,9 @@ func (l *Ledger) issueCredits(write *Write) error {
 	credit := Posting{
 		Kind: KindCredit, Timestamp: l.clock, PaymentName: write.PaymentName, Detail: write.AccountID,
 		Annotation: write.Annotation,
+	}
+	if write.Kind == KindCapture || write.Kind == KindRefund {
+		credit.Derived = append([]byte{byte(write.Kind)}, write.GetRelatedName()...)
 	}
 	var err error
 	payees := write.Payees

@@ -82,23 +82,48 @@ const (
 	Reason_rights_unavailable Reason = 2
 	Reason_account_not_found  Reason = 3
 	Reason_currency_mismatch  Reason = 4
+	Reason_account_frozen     Reason = 5
+	// The account has no confirmed hold with that ID.
+	Reason_hold_not_found Reason = 6
+	// The hold was voided, or captured with nothing left.
+	Reason_hold_closed         Reason = 7
+	Reason_hold_expired        Reason = 8
+	Reason_amount_exceeds_hold Reason = 9
+	// The payer has no confirmed transfer or capture to this account with that ID.
+	Reason_payment_not_found Reason = 10
+	// With the earlier refunds, the amount exceeds what the payment gave this account.
+	Reason_amount_exceeds_payment Reason = 11
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "none",
-		1: "insufficient_funds",
-		2: "rights_unavailable",
-		3: "account_not_found",
-		4: "currency_mismatch",
+		0:  "none",
+		1:  "insufficient_funds",
+		2:  "rights_unavailable",
+		3:  "account_not_found",
+		4:  "currency_mismatch",
+		5:  "account_frozen",
+		6:  "hold_not_found",
+		7:  "hold_closed",
+		8:  "hold_expired",
+		9:  "amount_exceeds_hold",
+		10: "payment_not_found",
+		11: "amount_exceeds_payment",
 	}
 	Reason_value = map[string]int32{
-		"none":               0,
-		"insufficient_funds": 1,
-		"rights_unavailable": 2,
-		"account_not_found":  3,
-		"currency_mismatch":  4,
+		"none":                   0,
+		"insufficient_funds":     1,
+		"rights_unavailable":     2,
+		"account_not_found":      3,
+		"currency_mismatch":      4,
+		"account_frozen":         5,
+		"hold_not_found":         6,
+		"hold_closed":            7,
+		"hold_expired":           8,
+		"amount_exceeds_hold":    9,
+		"payment_not_found":      10,
+		"amount_exceeds_payment": 11,
 	}
 )
 
@@ -2334,13 +2359,21 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
 	"\tconfirmed\x10\x01\x12\v\n" +
-	"\arefused\x10\x02*p\n" +
+	"\arefused\x10\x02*\x87\x02\n" +
 	"\x06Reason\x12\b\n" +
 	"\x04none\x10\x00\x12\x16\n" +
 	"\x12insufficient_funds\x10\x01\x12\x16\n" +
 	"\x12rights_unavailable\x10\x02\x12\x15\n" +
 	"\x11account_not_found\x10\x03\x12\x15\n" +
-	"\x11currency_mismatch\x10\x04*[\n" +
+	"\x11currency_mismatch\x10\x04\x12\x12\n" +
+	"\x0eaccount_frozen\x10\x05\x12\x12\n" +
+	"\x0ehold_not_found\x10\x06\x12\x0f\n" +
+	"\vhold_closed\x10\a\x12\x10\n" +
+	"\fhold_expired\x10\b\x12\x17\n" +
+	"\x13amount_exceeds_hold\x10\t\x12\x15\n" +
+	"\x11payment_not_found\x10\n" +
+	"\x12\x1a\n" +
+	"\x16amount_exceeds_payment\x10\v*[\n" +
 	"\vPaymentKind\x12\x14\n" +
 	"\x10kind_unspecified\x10\x00\x12\v\n" +
 	"\aopening\x10\x01\x12\v\n" +

@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+// Progress is the state of a hold, or of a payment's refunds, after one posting.
+//
+// Captures, voids, expiries and refunds are follow-ups of an earlier payment. Each stores the state that it leaves,
+// and is indexed under that payment and its own sequence number. The current state is therefore the Progress of the
+// last follow-up, which takes a logarithmic number of index lookups to find, and no memory.
+type Progress struct {
+	// Sequence counts a payment's follow-ups from 1. It is 0 in the hold itself.
+	Sequence uint64
+	// Remaining is what can still be captured or refunded.
+	Remaining int64
+
+	// The other fields are not used by refunds.
+
+	// Released is what this posting returned from the held amount to the share.
+	Released int64
+	Hold     OpenHold
+	PayeeKey AccountKey
+	// PayeeID is stored in captures only.
+	PayeeID []byte
+}
+
+func (p *Progress) appendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, p.Sequence), uint64(p.Remaining))
+	buffer = p.Hold.appendTo(binary.AppendUvarint(buffer, uint64(p.Released)))
+	return codec.AppendBytes(binary.AppendUvarint(buffer, uint64(p.PayeeKey)), p.PayeeID)
+}
+
+// GetProgress returns the Progress of a confirmed hold or follow-up.
+func (p *Posting) GetProgress() Progress {
+	reader := codec.NewReader(p.Derived)
+	return Progress{
+		Sequence: reader.ReadUvarint(math.MaxUint64), Remaining: int64(reader.ReadUvarint(math.MaxInt64)),
+		Released: int64(reader.ReadUvarint(math.MaxInt64)), Hold: readOpenHold(&reader),
+		PayeeKey: AccountKey(reader.ReadUvarint(math.MaxUint32)), PayeeID: reader.ReadBytes(),
+	}
+}
+
+// setProgress stores progress in posting, where it is valid until the next call.
+func (l *Ledger) setProgress(posting *Posting, progress *Progress) {
+	l.derivedBuffer = progress.appendTo(l.derivedBuffer[:0])
+	posting.Derived = l.derivedBuffer
+}
+
+func (k Kind) followsHold() bool { return k == KindCapture || k == KindVoid || k == KindExpiry }
+
+// namesPayees reports whether a request of this kind names payees, which the leader resolves.
+func (k Kind) namesPayees() bool { return k == KindDebit || k == KindHold || k == KindRefund }
+
+// GetSource returns the kind of the posting that made a credit, and the kind of any other posting.
+func (p *Posting) GetSource() Kind {
+	switch {
+	case p.Kind != KindCredit:
+		return p.Kind
+	case len(p.Derived) == 0:
+		return KindDebit
+	default:
+		return Kind(p.Derived[0])
+	}
+}
+
+// GetRelatedName returns the name of the hold or original payment of a follow-up or its credit, and otherwise nil.
+func (p *Posting) GetRelatedName() []byte {
+	switch {
+	case p.Kind == KindCredit && len(p.Derived) > 0:
+		return p.Derived[1:]
+	case p.Kind == KindRefund || p.Kind.followsHold():
+		reader := codec.NewReader(p.Detail)
+		return reader.ReadBytes()
+	default:
+		return nil
+	}
+}
+
+// getSubject identifies, within an account and an origin, the payment that a follow-up follows. That of a refund
+// includes the payer, since payment IDs are unique per payer only.
+func (p *Posting) getSubject() []byte {
+	if p.Kind == KindRefund {
+		return p.Detail
+	}
+	return p.GetRelatedName()
+}
+
+func newFollowUpKey(followUp *Posting, origin int, sequence uint64) storage.IndexKey {
+	return storage.IndexKey{
+		Hash:  mixHash(mixHash(xxhash.Sum64(followUp.getSubject()), sequence), uint64(followUp.Account)<<8|uint64(origin)),
+		Order: ids.GetOrder(followUp.GetRelatedName()),
+	}
+}
+
+// findLastFollowUp reads into last the newest follow-up with the account and subject of sibling, if there is one. It
+// doubles the sequence number until one is missing, and then bisects.
+func (l *Ledger) findLastFollowUp(sibling *Posting, origin int, last *Record) (bool, error) {
+	var present, missing uint64
+	for missing != present+1 {
+		sequence := (present + missing) / 2
+		if missing == 0 {
+			sequence = max(1, 2*present)
+		}
+		var record Record
+		found, err := l.findRecord(newFollowUpKey(sibling, origin, sequence), &record, func() bool {
+			return record.Account == sibling.Account && record.origin == origin && !record.IsRefused() &&
+				record.Kind.followsHold() == sibling.Kind.followsHold() && record.Kind != KindCredit &&
+				bytes.Equal(record.getSubject(), sibling.getSubject()) && record.GetProgress().Sequence == sequence
+		})
+		switch {
+		case err != nil:
+			return false, err
+		case found == 0:
+			missing = sequence
+		default:
+			present, *last = sequence, record
+		}
+	}
+	return present > 0, nil
+}
+
+// AppendRefundDetail appends the Detail of a refund of the payment originalName. payees holds that payment's payer.
+func AppendRefundDetail(buffer []byte, originalName string, payees []*escrowdbv1.Payee) []byte {
+	return AppendPayeeList(codec.AppendBytes(buffer, originalName), payees)
+}
+
+// prepareRefund is checkWrite for a refund. It also sets the refund's Progress.
+func (l *Ledger) prepareRefund(write *Write, exists bool) (Result, error) {
+	if !exists || write.OriginalAmount == 0 {
+		return Result{Refusal: escrowdbv1.Reason_payment_not_found}, nil
+	}
+	var last Record
+	found, err := l.findLastFollowUp(&write.Posting, l.options.Region, &last)
+	progress := Progress{Remaining: write.OriginalAmount}
+	if found {
+		progress = last.GetProgress()
+	}
+	if err != nil || write.Amount > progress.Remaining {
+		return Result{Refusal: escrowdbv1.Reason_amount_exceeds_payment}, err
+	}
+	l.setProgress(&write.Posting, &Progress{Sequence: progress.Sequence + 1, Remaining: progress.Remaining - write.Amount})
+	return l.checkWrite(write, write.Account, exists), nil
+}

@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/google/btree"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ids"
+)
+
+// OpenHold is all that memory holds of an open hold: when it expires, and where it is in its origin's stream.
+type OpenHold struct {
+	Deadline cut.Timestamp
+	Offset   uint64
+}
+
+func (h OpenHold) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, h.Deadline), h.Offset)
+}
+
+func readOpenHold(reader *codec.Reader) OpenHold {
+	return OpenHold{Deadline: reader.ReadUvarint(math.MaxUint64), Offset: reader.ReadUvarint(math.MaxUint64)}
+}
+
+// openHoldsDegree puts 63 to 127 holds in a node, so the garbage collector sees few pointers.
+const openHoldsDegree = 64
+
+func newOpenHolds() *btree.BTreeG[OpenHold] {
+	return btree.NewG(openHoldsDegree, func(a, b OpenHold) bool {
+		return a.Deadline < b.Deadline || (a.Deadline == b.Deadline && a.Offset < b.Offset)
+	})
+}
+
+// AppendHoldDetail appends the Detail of a hold for one payee.
+func AppendHoldDetail(buffer []byte, timeout time.Duration, payees []*escrowdbv1.Payee) []byte {
+	return AppendPayeeList(binary.AppendUvarint(buffer, uint64(timeout)), payees)
+}
+
+// AppendVoidDetail appends the Detail of a void.
+func AppendVoidDetail(buffer []byte, holdName string) []byte {
+	return codec.AppendBytes(buffer, holdName)
+}
+
+// AppendCaptureDetail appends the Detail of a capture.
+func AppendCaptureDetail(buffer []byte, holdName string, keepOpen bool) []byte {
+	if keepOpen {
+		return append(codec.AppendBytes(buffer, holdName), 1)
+	}
+	return append(codec.AppendBytes(buffer, holdName), 0)
+}
+
+func (p *Posting) keepsHoldOpen() bool {
+	return p.Kind == KindCapture && p.Detail[len(p.Detail)-1] == 1
+}
+
+// CountOpenHolds returns the number of this region's open holds.
+func (l *Ledger) CountOpenHolds() int { return l.openHolds.Len() }
+
+// AppendDueExpiries appends the commands to expire the holds of this region whose deadline is at or before now, at
+// most limit of them. Applying one has no result, and no effect if the hold has been closed meanwhile.
+func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit int) []byte {
+	l.openHolds.AscendLessThan(OpenHold{Deadline: now + 1}, func(hold OpenHold) bool {
+		entry = binary.AppendUvarint(append(entry, commandExpire), hold.Offset)
+		limit--
+		return limit > 0
+	})
+	return entry
+}
+
+// HasDueHold reports whether a hold of this region has a deadline at or before now.
+func (l *Ledger) HasDueHold(now cut.Timestamp) bool {
+	first, found := l.openHolds.Min()
+	return found && first.Deadline <= now
+}
+
+// Hold is a confirmed hold, and the posting that last changed it.
+type Hold struct {
+	Record
+	// Last is the hold itself if it has no follow-up.
+	Last Record
+}
+
+// FindHold reads into hold the confirmed hold that origin made under the given name on an account.
+func (l *Ledger) FindHold(accountID []byte, origin int, holdName []byte, hold *Hold) (bool, error) {
+	found, err := l.FindPayment(accountID, origin, holdName, &hold.Record)
+	if !found || hold.Kind != KindHold || hold.IsRefused() {
+		return false, err
+	}
+	return true, l.loadLastChange(hold)
+}
+
+func (l *Ledger) loadLastChange(hold *Hold) error {
+	var detail [1 + ids.MaxNameLength]byte
+	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName)}
+	hold.Last = hold.Record
+	_, err := l.findLastFollowUp(&sibling, hold.origin, &hold.Last)
+	return err
+}
+
+// prepareHold is checkWrite for a hold. It also sets the hold's Progress.
+func (l *Ledger) prepareHold(write *Write, exists bool) Result {
+	if len(write.Payees) > 0 {
+		reader := codec.NewReader(write.Detail)
+		// The hold takes the next timestamp.
+		open := OpenHold{Deadline: l.clock + 1 + reader.ReadUvarint(math.MaxInt64), Offset: l.origins[l.options.Region].length}
+		l.setProgress(&write.Posting, &Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
+	}
+	return l.checkWrite(write, write.Account, exists)
+}
+
+// prepareSettlement is checkWrite for a capture or a void. It also sets the write's Progress and payee. A freeze does
+// not stop a capture, since the money was promised before it.
+func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
+	var hold Hold
+	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+	if err != nil || !found || !exists {
+		return Result{Refusal: escrowdbv1.Reason_hold_not_found}, err
+	}
+	// The refusal hold_expired promises that the money is available again.
+	expired, err := l.expireIfDue(&hold)
+	progress := hold.Last.GetProgress()
+	switch {
+	case expired || hold.Last.Kind == KindExpiry:
+		return Result{Refusal: escrowdbv1.Reason_hold_expired}, err
+	case progress.Remaining == 0:
+		return Result{Refusal: escrowdbv1.Reason_hold_closed}, nil
+	case write.Amount > progress.Remaining:
+		return Result{Refusal: escrowdbv1.Reason_amount_exceeds_hold}, nil
+	}
+	next := progress.getNext(write.Amount, write.keepsHoldOpen())
+	if write.Kind == KindCapture {
+		hold.visitPayees(func(payeeID []byte, _ int64) { next.PayeeID = payeeID })
+		write.Payees = append(write.Payees[:0], Payee{Shard: ids.GetShard(string(next.PayeeID), l.options.ShardCount), Key: next.PayeeKey})
+	}
+	l.setProgress(&write.Posting, &next)
+	return Result{PayeeID: next.PayeeID}, nil
+}
+
+// getNext returns a hold's Progress after capturing an amount, which may be 0.
+func (p *Progress) getNext(captured int64, keepOpen bool) Progress {
+	next := Progress{Sequence: p.Sequence + 1, Remaining: p.Remaining - captured, Hold: p.Hold, PayeeKey: p.PayeeKey}
+	if !keepOpen {
+		next.Released, next.Remaining = next.Remaining, 0
+	}
+	return next
+}
+
+func (l *Ledger) applyExpire(offset uint64) error {
+	var hold Hold
+	hold.origin, hold.offset = l.options.Region, offset
+	if offset < l.origins[hold.origin].length {
+		if err := l.readPosting(&hold.Record); err != nil {
+			return err
+		}
+	}
+	if hold.Kind != KindHold || hold.IsRefused() {
+		return fmt.Errorf("%w: there is no hold to expire at offset %d", ErrInvariant, offset)
+	}
+	if err := l.loadLastChange(&hold); err != nil {
+		return err
+	}
+	_, err := l.expireIfDue(&hold)
+	return err
+}
+
+// expireIfDue releases a hold of this region that is open at or after its deadline, and reports whether it did.
+func (l *Ledger) expireIfDue(hold *Hold) (bool, error) {
+	progress := hold.Last.GetProgress()
+	if progress.Remaining == 0 || l.clock < progress.Hold.Deadline {
+		return false, nil
+	}
+	l.clock++
+	var detail [1 + ids.MaxNameLength]byte
+	expiry := Posting{Kind: KindExpiry, Timestamp: l.clock, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName)}
+	next := progress.getNext(0, false)
+	l.setProgress(&expiry, &next)
+	return true, l.post(&expiry)
+}
