@@ -19,7 +19,7 @@ const maxRandomSeed = 1 << 53
 
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
-	var endpointsPath, workloadName string
+	var endpointsPath, workloadName, part string
 	var printJSON bool
 	command := &cobra.Command{
 		Use:   "bench --endpoints FILE --workload NAME_OR_FILE",
@@ -39,9 +39,14 @@ func newBenchCommand() *cobra.Command {
 			if !command.Flags().Changed("seed") {
 				options.Seed = rand.Uint64N(maxRandomSeed)
 			}
+			if part != "" {
+				if _, err := fmt.Sscanf(part+"\n", "%d/%d\n", &options.Part.Index, &options.Part.Count); err != nil {
+					return fmt.Errorf("part is %q, expected INDEX/COUNT such as 0/10", part)
+				}
+			}
 			options.Progress = command.ErrOrStderr()
 			report, err := bench.Run(command.Context(), options)
-			if err != nil {
+			if err != nil || report == nil {
 				return err
 			}
 			if printJSON {
@@ -68,6 +73,10 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.AuditInterval, "audit-interval", 5*time.Second, "time between audits during the load; 0 disables them")
 	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
+	flags.StringVar(&part, "part", "", "INDEX/COUNT: run as one of several generators; part 0 checks and reports the run")
+	flags.StringVar(&options.Part.CollectorAddress, "collector", "", "with --part: the HOST:PORT on which part 0 listens")
+	flags.StringVar(&options.Part.Region, "region", "", "with --part: send only the payments that arrive in this region")
+	flags.BoolVar(&options.Part.CollectOnly, "collect-only", false, "with part 0: send no load")
 	flags.BoolVar(&printJSON, "json", false, "print one JSON object instead of a table")
 	cobra.CheckErr(command.MarkFlagRequired("endpoints"))
 	cobra.CheckErr(command.MarkFlagRequired("workload"))

@@ -64,6 +64,8 @@ type Options struct {
 	AssumeHealthy bool
 	// Exclusive states that the cluster holds only this run's accounts, so that the audit's counts must match exactly.
 	Exclusive bool
+	// Part divides the run among several processes.
+	Part PartOptions
 	// Progress receives the progress display. Nil disables it.
 	Progress io.Writer
 }
@@ -86,7 +88,7 @@ func (o *Options) validate() error {
 		return fmt.Errorf("rate %v for duration %v exceeds the limit of %d payments",
 			cmp.Or(o.Rate, o.Spec.Rate), o.Duration, maxPaymentCount)
 	}
-	return nil
+	return o.Part.validate(o.Endpoints.ListRegions())
 }
 
 // run is the state of one call of Run.
@@ -98,6 +100,13 @@ type run struct {
 	checker  *checker.Checker
 	cluster  *sdkCluster
 	progress *progressDisplay
+	// part is this process's share of the workload.
+	part       workload.Part
+	loadSender sender
+
+	openDuration    time.Duration
+	auditSeconds    []float64
+	auditErrorCount int
 }
 
 // clock is the one monotonic clock of a run.
@@ -107,56 +116,68 @@ type clock struct{ epoch time.Time }
 func (c clock) Now() time.Duration { return time.Since(c.epoch) }
 
 // Run opens the accounts, applies the load, verifies the cluster and returns the report. A broken promise is part of
-// the report; an error means that the run could not be completed.
+// the report; an error means that the run could not be completed. Only part 0 returns a report.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	options.Endpoints = selectEndpoints(options.Endpoints, options.Part)
 	r := &run{Options: options, clock: clock{time.Now()}, regions: options.Endpoints.ListRegions()}
 	r.progress = newProgressDisplay(options.Progress)
 	defer r.progress.finishPhase()
-	var err error
-	r.workload, err = workload.New(options.Spec, workload.Options{
-		Regions: r.regions, Seed: options.Seed, AccountCount: options.AccountCount, Rate: options.Rate,
-		AccountPrefix: rand.Text()[:accountPrefixLength],
-	})
+	err := r.acceptAssignment(assignment{Seed: options.Seed, AccountPrefix: rand.Text()[:accountPrefixLength]})
 	if err != nil {
 		return nil, err
 	}
-	r.checker = r.newChecker()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if r.cluster, err = dialCluster(ctx, options.Endpoints); err != nil {
+	if r.cluster, err = dialCluster(ctx, &options); err != nil {
 		return nil, err
 	}
 	defer r.cluster.closeConnections()
-	loadSender, concurrency := sender(r.cluster), defaultBatchedConcurrency
+	r.loadSender = r.cluster
+	concurrency := defaultBatchedConcurrency
 	if options.Interface != InterfaceSDK {
 		unary, err := r.newUnarySender(ctx)
 		if err != nil {
 			return nil, err
 		}
 		defer unary.closeConnections()
-		loadSender, concurrency = unary, defaultUnaryConcurrency
+		r.loadSender, concurrency = unary, defaultUnaryConcurrency
 	}
 	r.Concurrency = cmp.Or(r.Concurrency, concurrency)
 
-	if err := r.openAccounts(ctx); err != nil {
+	if r.Part.Index > 0 {
+		return nil, r.runMember(ctx)
+	}
+	peers, err := r.acceptPeers(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return r.measureAndVerify(ctx, loadSender)
+	if err := r.openAllAccounts(ctx, peers); err != nil {
+		return nil, err
+	}
+	return r.measureAndVerify(ctx, peers)
+}
+
+// acceptAssignment builds the workload and an empty record.
+func (r *run) acceptAssignment(assigned assignment) (err error) {
+	r.workload, err = workload.New(r.Spec, workload.Options{
+		Regions: r.regions, Seed: assigned.Seed, AccountCount: r.AccountCount, Rate: r.Rate, AccountPrefix: assigned.AccountPrefix,
+	})
+	r.part, r.checker = assigned.Part, r.newChecker()
+	return err
 }
 
 func (r *run) newChecker() *checker.Checker {
 	return checker.New(checker.Options{
-		Regions: r.regions, Exclusive: r.Exclusive,
+		Regions: r.regions, Exclusive: r.Exclusive, AllAccountsOpen: true,
 		GetAccountID: func(index checker.AccountIndex) string { return r.workload.GetAccountID(int(index)) },
 	})
 }
 
-func (r *run) measureAndVerify(ctx context.Context, loadSender sender) (*Report, error) {
-	r.progress.startPhase("running "+r.Spec.Name, int64(r.Duration))
-	dispatch := r.newDispatcher(loadSender)
+func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, error) {
+	dispatch := r.newDispatcher(r.loadSender)
 	statuses := newStatusMonitor(r.cluster.clients, r.clock)
 	statuses.pollAllNodes(ctx)
 	snapshotAccounts, err := r.chooseSnapshotAccounts()
@@ -169,16 +190,17 @@ func (r *run) measureAndVerify(ctx context.Context, loadSender sender) (*Report,
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stopBackground()
-	start := r.Now() + generatorLeadTime
-	dispatch.metrics = newLoadMetrics(start, r.Duration)
-	statuses.startPolling(backgroundCtx, &background, start)
-	r.startProbes(backgroundCtx, &background, dispatch, snapshotAccounts)
-	if err := r.applyLoad(ctx, dispatch); err != nil {
+	start, err := peers.announceStart(r.clock)
+	if err != nil {
 		return nil, err
 	}
-
-	r.progress.startPhase("resolving unknown outcomes", unknownTotal)
-	if err := dispatch.drainRequests(ctx); err != nil {
+	dispatch.metrics = newLoadMetrics(start, r.Duration)
+	statuses.startPolling(backgroundCtx, &background, start, r.Duration)
+	r.startProbes(backgroundCtx, &background, dispatch, snapshotAccounts)
+	if err := r.applyAndDrainLoad(ctx, dispatch); err != nil {
+		return nil, err
+	}
+	if err := peers.visitPeers((*peerConnection).receiveSignal); err != nil {
 		return nil, err
 	}
 	drainedAt := r.Now()
@@ -186,10 +208,10 @@ func (r *run) measureAndVerify(ctx context.Context, loadSender sender) (*Report,
 	var finalPoll sync.WaitGroup // The poll of a paused node must not add to convergence_seconds.
 	finalPoll.Go(func() { counters = statuses.pollAllNodes(ctx) })
 
-	r.progress.startPhase("verifying", unknownTotal)
-	convergedAt, converged := r.checker.Verify(&verificationCluster{ctx: ctx, run: r}, checker.VerifyOptions{
-		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
-	})
+	verified, err := r.verifyCluster(ctx, peers)
+	if err != nil {
+		return nil, err
+	}
 	finalPoll.Wait()
 	stopBackground()
 	background.Wait()
@@ -201,10 +223,12 @@ func (r *run) measureAndVerify(ctx context.Context, loadSender sender) (*Report,
 	}
 
 	r.progress.startPhase("checking the record", unknownTotal)
-	report := r.buildReport(dispatch.metrics, r.checker.Check())
+	report := r.buildReport(append(verified.peerMetrics, dispatch.metrics), r.checker.Check())
 	report.addCosts(counters, statuses.countersBySecond)
+	report.addNodeUsage(statuses)
+	report.ClockErrorMs = peers.getClockError().Seconds() * 1000
 	report.CatchUpSeconds = statuses.getCatchUpSeconds()
-	if converged {
+	if convergedAt := verified.convergedAt; verified.converged {
 		report.ConvergenceSeconds = new(max(convergedAt-max(drainedAt, statuses.getLastHeal(convergedAt)), 0).Seconds())
 	}
 	return report, nil

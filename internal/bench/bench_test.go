@@ -152,7 +152,7 @@ func TestOnlyTheCustomersReadInAnotherRegionCarriesAToken(t *testing.T) {
 func TestLagCountsAsLatencyAndInvalidatesTheRun(t *testing.T) {
 	dispatch := newTestDispatcher(t, &recordingSender{})
 	executeOperation(t, dispatch, workload.Operation{Kind: workload.Deposit, Amount: 1})
-	report := dispatch.buildReport(dispatch.metrics, checker.Report{})
+	report := dispatch.buildReport([]*loadMetrics{dispatch.metrics}, checker.Report{})
 	require.False(t, report.Valid)
 	require.Equal(t, 1, report.ConfirmedCount)
 	require.Zero(t, report.OnTimeShare)
@@ -163,7 +163,7 @@ func TestMonitorSurvivesRestartsAndFindsTheHeal(t *testing.T) {
 	monitor := newStatusMonitor(nil, clock{})
 	newStatus := func(cpu uint64, link string, lagSeconds float64) *pb.NodeStatus {
 		return &pb.NodeStatus{
-			Counters: map[string]uint64{cpuCounter: cpu, "grants": cpu / 10},
+			Counters: map[string]uint64{cpuCounter: cpu, "grants": cpu / 10, heapGauge: cpu},
 			Peers:    []*pb.PeerRegionStatus{{Link: link, LagSeconds: lagSeconds}},
 		}
 	}

@@ -113,8 +113,14 @@ func (d *dispatcher) startRequest(item *request) {
 		item.writeIndex = d.checker.RecordWrite(item.write, now)
 	case item.schedule.Kind == workload.Read:
 		last := &d.lastWrites[item.write.Account%tokenSlotCount]
-		if last.account == item.write.Account && last.region != item.schedule.Region {
-			consistencyToken, item.attempt.Token = last.consistencyToken, last.writeIndex
+		if last.account != item.write.Account {
+			break
+		}
+		// The read must see that write, in its region also without a token. Naming the write keeps this check exact
+		// when the collector widens the intervals.
+		item.attempt.Token = last.writeIndex
+		if last.region != item.schedule.Region {
+			consistencyToken = last.consistencyToken
 		}
 	case item.schedule.IsRetry:
 		original := d.originals[item.schedule.Sequence]

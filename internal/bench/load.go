@@ -79,9 +79,12 @@ func (p *requestPipeline) popRequest() *request {
 	return item
 }
 
-// openAccounts opens every account in its home region and waits until every region has them all.
-func (r *run) openAccounts(ctx context.Context) error {
-	accountCount := r.workload.GetOptions().AccountCount
+// openAllAccounts assigns the parts, has each open its accounts, and waits until every region has them all.
+func (r *run) openAllAccounts(ctx context.Context, peers peerGroup) error {
+	parts, err := r.divideWorkload(peers)
+	if err != nil {
+		return err
+	}
 	r.progress.startPhase("connecting", unknownTotal)
 	existingCount, err := r.waitForAccountCount(ctx, 0)
 	if err != nil {
@@ -91,10 +94,44 @@ func (r *run) openAccounts(ctx context.Context) error {
 		return fmt.Errorf("exclusive is set, but the cluster already has %d accounts", existingCount)
 	}
 
+	startedAt, options := r.Now(), r.workload.GetOptions()
+	r.part = parts[0]
+	if err := peers.visitPeers(func(peer *peerConnection) error {
+		return peer.sendMessage(assignment{Seed: options.Seed, AccountPrefix: options.AccountPrefix, Part: parts[peer.Index]})
+	}); err != nil {
+		return err
+	}
+	if err := r.openAccounts(ctx); err != nil {
+		return err
+	}
+	if err := peers.visitPeers((*peerConnection).receiveSignal); err != nil {
+		return err
+	}
+	r.openDuration = r.Now() - startedAt
+
+	r.progress.startPhase("waiting for replication", unknownTotal)
+	_, err = r.waitForAccountCount(ctx, existingCount+uint64(options.AccountCount))
+	return err
+}
+
+// openAccounts opens this part's accounts, each in its home region.
+func (r *run) openAccounts(ctx context.Context) error {
+	if r.Part.CollectOnly {
+		return nil
+	}
+	totalCount, accountCount := r.workload.GetOptions().AccountCount, 0
+	for index := range totalCount {
+		if r.workload.HasAccount(r.part, index) {
+			accountCount++
+		}
+	}
 	r.progress.startPhase("opening accounts", int64(accountCount))
 	builder, nextIndex := r.newChecker(), 0
 	pipeline := startPipeline(ctx, func() *request {
-		if nextIndex == accountCount {
+		for nextIndex < totalCount && !r.workload.HasAccount(r.part, nextIndex) {
+			nextIndex++
+		}
+		if nextIndex == totalCount {
 			return nil
 		}
 		account := r.workload.GetAccount(nextIndex)
@@ -118,10 +155,7 @@ func (r *run) openAccounts(ctx context.Context) error {
 		}
 		r.progress.updatePhase(int64(dispatch.openedCount), nil)
 	}
-
-	r.progress.startPhase("waiting for replication", unknownTotal)
-	_, err = r.waitForAccountCount(ctx, existingCount+uint64(accountCount))
-	return err
+	return nil
 }
 
 // waitForAccountCount waits until every region's audit has at least minimum accounts, and returns the highest count.
@@ -152,9 +186,25 @@ func (r *run) waitForAccountCount(ctx context.Context, minimum uint64) (highest 
 	return highest, nil
 }
 
+// applyAndDrainLoad applies this part's load and waits for its outcomes.
+func (r *run) applyAndDrainLoad(ctx context.Context, dispatch *dispatcher) error {
+	r.progress.startPhase("running "+r.Spec.Name, int64(r.Duration))
+	cpuTimeBefore := getProcessCPUTime()
+	if err := r.applyLoad(ctx, dispatch); err != nil {
+		return err
+	}
+	dispatch.metrics.cpuTime = getProcessCPUTime() - cpuTimeBefore
+	r.progress.startPhase("resolving unknown outcomes", unknownTotal)
+	return dispatch.drainRequests(ctx)
+}
+
 // applyLoad sends the workload's operations until the run's duration has passed.
 func (r *run) applyLoad(ctx context.Context, dispatch *dispatcher) error {
-	generator, err := r.workload.NewGenerator(workload.Part{})
+	if r.Part.CollectOnly {
+		sleepFor(ctx, dispatch.metrics.start+r.Duration-r.Now())
+		return ctx.Err()
+	}
+	generator, err := r.workload.NewGenerator(r.part)
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,8 @@ type loadMetrics struct {
 	answeredCount, onTimeCount, refusedCount int
 	unknownAttemptCount, readErrorCount      int
 	generatorLag, readLatency                latencyHistogram
+	// cpuTime is what the generator's process used.
+	cpuTime time.Duration
 }
 
 func newLoadMetrics(start, duration time.Duration) *loadMetrics {

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 // maxGeneratorLagMilliseconds is the limit on the 99th percentile of the delay from a payment's scheduled start to its
 // first attempt in a valid open-loop run.
 const maxGeneratorLagMilliseconds = 10
+
+// windowSeconds is the length of the consecutive windows of worst_window_local_p99_ms.
+const windowSeconds = 5
 
 // Summary describes a set of payments.
 type Summary struct {
@@ -37,6 +41,7 @@ type Summary struct {
 type Costs struct {
 	CPUMicrosecondsPerPayment float64 `json:"cpu_us_per_payment"`
 	WANBytesPerPayment        float64 `json:"wan_bytes_per_payment"`
+	DiskBytesPerPayment       float64 `json:"disk_bytes_per_payment"`
 	RightsMessagesPerSecond   float64 `json:"rights_messages_per_second"`
 }
 
@@ -57,11 +62,21 @@ type Report struct {
 	Rate            float64   `json:"rate"`
 	DurationSeconds float64   `json:"duration_seconds"`
 	// Valid is false if the generator lagged behind its schedule.
-	Valid             bool    `json:"valid"`
-	GeneratorLagP99Ms float64 `json:"generator_lag_p99_ms"`
-	GeneratorLagMaxMs float64 `json:"generator_lag_max_ms"`
+	Valid                              bool    `json:"valid"`
+	GeneratorLagP99Ms                  float64 `json:"generator_lag_p99_ms"`
+	GeneratorLagMaxMs                  float64 `json:"generator_lag_max_ms"`
+	GeneratorCPUMicrosecondsPerPayment float64 `json:"generator_cpu_us_per_payment"`
+	PartCount                          int     `json:"part_count"`
+	ClockErrorMs                       float64 `json:"clock_error_ms"`
+	OpenSeconds                        float64 `json:"open_seconds"`
 	Summary
+	WorstWindowLocalP99Ms float64 `json:"worst_window_local_p99_ms"`
 	Costs
+	UsageSummary
+	// The audits are those during the load.
+	AuditCount          int     `json:"audit_count"`
+	AuditErrorCount     int     `json:"audit_error_count"`
+	MaxAuditSeconds     float64 `json:"max_audit_seconds"`
 	UnknownAttemptCount int     `json:"unknown_attempt_count"`
 	ReadCount           int     `json:"read_count"`
 	ReadErrorCount      int     `json:"read_error_count"`
@@ -75,6 +90,7 @@ type Report struct {
 	Violations     []checker.Violation `json:"violations"`
 	Counters       map[string]uint64   `json:"counters"`
 	PerClass       map[string]Summary  `json:"per_class"`
+	PerNode        []NodeUsage         `json:"per_node"`
 	PerSecond      []SecondReport      `json:"per_second"`
 
 	classNames []string
@@ -108,6 +124,16 @@ func (a *accumulator) addPayment(class checker.Class, flags uint8, latency time.
 	}
 }
 
+func (a *accumulator) merge(other *accumulator) {
+	for class, count := range other.counts {
+		a.counts[class] += count
+	}
+	a.onTimeCount += other.onTimeCount
+	a.confirmedDuringLoadCount += other.confirmedDuringLoadCount
+	a.latency.Merge(other.latency.Histogram)
+	a.localLatency.Merge(other.localLatency.Histogram)
+}
+
 func (a *accumulator) buildSummary(duration time.Duration) Summary {
 	fundedCount := a.counts[checker.ClassConfirmed] + a.counts[checker.ClassFalseRefusal] + a.counts[checker.ClassUnknown]
 	return Summary{
@@ -125,50 +151,77 @@ func (a *accumulator) buildSummary(duration time.Duration) Summary {
 	}
 }
 
-func (r *run) buildReport(metrics *loadMetrics, findings checker.Report) *Report {
+// buildReport merges the metrics of all parts.
+func (r *run) buildReport(parts []*loadMetrics, findings checker.Report) *Report {
 	options := r.workload.GetOptions()
 	report := &Report{
 		Workload: r.Spec.Name, Interface: r.Interface, Seed: r.Seed, AccountCount: options.AccountCount,
-		AccountPrefix: options.AccountPrefix, DurationSeconds: r.Duration.Seconds(), Valid: true,
-		UnknownAttemptCount: metrics.unknownAttemptCount,
-		ReadCount:           int(metrics.readLatency.TotalCount()) + metrics.readErrorCount, ReadErrorCount: metrics.readErrorCount,
-		ReadP50Ms: metrics.readLatency.getMilliseconds(50), ReadP99Ms: metrics.readLatency.getMilliseconds(99),
-		ViolationCount: findings.ViolationCount, Violations: append([]checker.Violation{}, findings.Violations...),
+		AccountPrefix: options.AccountPrefix, DurationSeconds: r.Duration.Seconds(), PartCount: len(parts),
+		OpenSeconds: r.openDuration.Seconds(), AuditCount: len(r.auditSeconds), AuditErrorCount: r.auditErrorCount,
+		MaxAuditSeconds: slices.Max(append(r.auditSeconds, 0)),
+		ViolationCount:  findings.ViolationCount, Violations: append([]checker.Violation{}, findings.Violations...),
 		PerClass: map[string]Summary{}, classNames: r.workload.ListClassNames(),
 	}
-	if !r.Spec.ClosedLoop {
-		report.Rate = options.Rate
-		report.GeneratorLagP99Ms, report.GeneratorLagMaxMs = metrics.generatorLag.getMilliseconds(99), metrics.generatorLag.getMilliseconds(100)
-		report.Valid = report.GeneratorLagP99Ms <= maxGeneratorLagMilliseconds
+	r.summarizePayments(report, parts)
+	readLatency := newLatencyHistogram()
+	for _, part := range parts {
+		readLatency.Merge(part.readLatency.Histogram)
+		report.UnknownAttemptCount += part.unknownAttemptCount
+		report.ReadErrorCount += part.readErrorCount
+		report.GeneratorCPUMicrosecondsPerPayment += divide(float64(part.cpuTime.Microseconds()), float64(report.PaymentCount))
+		if !r.Spec.ClosedLoop {
+			report.Rate = options.Rate
+			report.GeneratorLagP99Ms = max(report.GeneratorLagP99Ms, part.generatorLag.getMilliseconds(99))
+			report.GeneratorLagMaxMs = max(report.GeneratorLagMaxMs, part.generatorLag.getMilliseconds(100))
+		}
 	}
+	report.Valid = report.GeneratorLagP99Ms <= maxGeneratorLagMilliseconds
+	report.ReadCount = int(readLatency.TotalCount()) + report.ReadErrorCount
+	report.ReadP50Ms, report.ReadP99Ms = readLatency.getMilliseconds(50), readLatency.getMilliseconds(99)
+	return report
+}
 
-	total, byClass, writeIndex := newAccumulator(), make([]*accumulator, len(report.classNames)), metrics.firstWrite
+// summarizePayments fills the summaries of the run, and of its classes, seconds and windows.
+func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
+	byClass, nextWrites := make([]*accumulator, len(report.classNames)), make([]checker.WriteIndex, len(parts))
 	for class := range byClass {
 		byClass[class] = newAccumulator()
 	}
-	for index, second := range metrics.seconds {
-		current := newAccumulator()
-		for _, payment := range second.payments {
-			latency := time.Duration(payment.latencyMicroseconds) * time.Microsecond
-			if payment.flags&flagAnswered == 0 { // The final verification may have resolved it.
-				sinceFirstAttempt, _ := r.checker.GetLatency(writeIndex)
-				latency += sinceFirstAttempt
-			}
-			class := r.checker.GetClass(writeIndex)
-			for _, target := range [...]*accumulator{total, current, byClass[payment.class]} {
-				target.addPayment(class, payment.flags, latency)
-			}
-			writeIndex++
-		}
-		current.confirmedDuringLoadCount = second.confirmedCount
-		length := min(time.Second, r.Duration-time.Duration(index)*time.Second)
-		report.PerSecond = append(report.PerSecond, SecondReport{Second: index, Summary: current.buildSummary(length)})
+	for index, part := range parts {
+		nextWrites[index] = part.firstWrite
 	}
-	report.Summary = total.buildSummary(r.Duration)
+	window := newLatencyHistogram()
+	for second, secondCount := 0, len(parts[0].seconds); second < secondCount; second++ {
+		current, confirmedCount := newAccumulator(), 0
+		for index, part := range parts {
+			confirmedCount += part.seconds[second].confirmedCount
+			for _, payment := range part.seconds[second].payments {
+				latency := time.Duration(payment.latencyMicroseconds) * time.Microsecond
+				if payment.flags&flagAnswered == 0 { // The final verification may have resolved it.
+					sinceFirstAttempt, _ := r.checker.GetLatency(nextWrites[index])
+					latency += sinceFirstAttempt
+				}
+				class := r.checker.GetClass(nextWrites[index])
+				current.addPayment(class, payment.flags, latency)
+				byClass[payment.class].addPayment(class, payment.flags, latency)
+				nextWrites[index]++
+			}
+		}
+		current.confirmedDuringLoadCount = confirmedCount
+		length := min(time.Second, r.Duration-time.Duration(second)*time.Second)
+		report.PerSecond = append(report.PerSecond, SecondReport{Second: second, Summary: current.buildSummary(length)})
+		window.Merge(current.localLatency.Histogram)
+		if (second+1)%windowSeconds == 0 || second+1 == secondCount {
+			report.WorstWindowLocalP99Ms = max(report.WorstWindowLocalP99Ms, window.getMilliseconds(99))
+			window.Reset()
+		}
+	}
+	total := newAccumulator()
 	for class, name := range report.classNames {
 		report.PerClass[name] = byClass[class].buildSummary(r.Duration)
+		total.merge(byClass[class])
 	}
-	return report
+	report.Summary = total.buildSummary(r.Duration)
 }
 
 // addCosts adds the increase of the nodes' counters, over the whole load and in each second.
@@ -184,6 +237,7 @@ func computeCosts(counters map[string]uint64, answeredCount int, seconds float64
 	return Costs{
 		CPUMicrosecondsPerPayment: divide(float64(counters[cpuCounter]), float64(answeredCount)),
 		WANBytesPerPayment:        divide(float64(counters["wan_bytes_sent"]), float64(answeredCount)),
+		DiskBytesPerPayment:       divide(float64(counters["disk_bytes_written"]), float64(answeredCount)),
 		RightsMessagesPerSecond:   float64(counters["rights_messages_sent"]) / seconds,
 	}
 }

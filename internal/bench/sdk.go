@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,8 +15,11 @@ import (
 	"woodhaven.example/escrowdb/internal/checker"
 )
 
-// auditTimeout is longer than attemptTimeout, because an audit reads every account.
-const auditTimeout = 30 * time.Second
+const (
+	// auditTimeout is longer than attemptTimeout, because an audit reads every account.
+	auditTimeout    = 30 * time.Second
+	remoteNodeCount = 3
+)
 
 // sdkCluster holds one SDK client per region. It is the sender of InterfaceSDK, and serves every other purpose
 // than the load with all interfaces.
@@ -23,12 +28,31 @@ type sdkCluster struct {
 	clients []*client.Client
 }
 
-func dialCluster(ctx context.Context, endpoints *client.Endpoints) (*sdkCluster, error) {
+// selectEndpoints returns the nodes that a part calls. One that is limited to a region sends only a few retries and
+// reads to the others, so it keeps remoteNodeCount of their nodes. The collector needs all nodes for their status.
+func selectEndpoints(endpoints *client.Endpoints, part PartOptions) *client.Endpoints {
+	selected := *endpoints
+	selected.Regions = maps.Clone(endpoints.Regions)
+	for name, region := range endpoints.Regions {
+		if part.isRemote(name) && len(region.Nodes) > remoteNodeCount {
+			first := part.Index * remoteNodeCount % len(region.Nodes)
+			selected.Regions[name] = client.RegionEndpoints{Nodes: slices.Concat(region.Nodes, region.Nodes)[first:][:remoteNodeCount]}
+		}
+	}
+	return &selected
+}
+
+func (o *PartOptions) isRemote(region string) bool {
+	return o.Index > 0 && o.Region != "" && o.Region != region
+}
+
+func dialCluster(ctx context.Context, options *Options) (*sdkCluster, error) {
 	cluster := &sdkCluster{ctx: ctx}
-	for _, region := range endpoints.ListRegions() {
+	for _, region := range options.Endpoints.ListRegions() {
 		// One client stands for many customers, so a token of its own would make each wait for the others' writes.
-		regionClient, err := client.New(endpoints, client.Options{
+		regionClient, err := client.New(options.Endpoints, client.Options{
 			Region: region, Timeout: attemptTimeout + responseGrace, AttemptTimeout: attemptTimeout, DisableConsistencyToken: true,
+			DisableLeaderRouting: options.Part.isRemote(region),
 		})
 		if err != nil {
 			cluster.closeConnections()

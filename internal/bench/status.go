@@ -12,8 +12,11 @@ import (
 
 const (
 	statusInterval = 250 * time.Millisecond
-	statusTimeout  = time.Second
-	cpuCounter     = "cpu_microseconds"
+	// A region of more than largeRegionSize nodes is polled every largeRegionStatusInterval.
+	largeRegionSize           = 20
+	largeRegionStatusInterval = time.Second
+	statusTimeout             = time.Second
+	cpuCounter                = "cpu_microseconds"
 	// caughtUpLagSeconds is the replication lag of a region that has caught up. An idle region cuts once a second.
 	caughtUpLagSeconds = 2
 )
@@ -32,6 +35,10 @@ type statusMonitor struct {
 	heals []time.Duration
 	// caughtUpAt is the first time after the last heal at which no node lagged, or 0.
 	caughtUpAt time.Duration
+	// unsettledCount is the number of nodes that are partitioned or lag.
+	unsettledCount int
+	// loadEnd is when the nodes' usage stops being updated.
+	loadEnd time.Duration
 }
 
 type monitoredRegion struct {
@@ -44,6 +51,7 @@ type monitoredRegion struct {
 type monitoredNode struct {
 	counters                 map[string]uint64
 	isPartitioned, isLagging bool
+	usage                    NodeUsage
 }
 
 // nodeKey holds the indexes of a region and of one of its nodes.
@@ -74,13 +82,21 @@ func (m *statusMonitor) pollAllNodes(ctx context.Context) map[string]uint64 {
 	return maps.Clone(m.counters)
 }
 
-// startPolling polls each node at multiples of statusInterval after start, until ctx ends.
-func (m *statusMonitor) startPolling(ctx context.Context, group *sync.WaitGroup, start time.Duration) {
+// startPolling polls each node at multiples of the interval after start, until ctx ends.
+func (m *statusMonitor) startPolling(ctx context.Context, group *sync.WaitGroup, start, duration time.Duration) {
+	m.loadEnd = start + duration + statusInterval/2
+	for _, node := range m.nodes {
+		node.usage.firstSampleAt = start
+	}
 	for region := range m.regions {
+		interval := statusInterval
+		if _, isLarge := m.nodes[nodeKey{region, largeRegionSize}]; isLarge {
+			interval = largeRegionStatusInterval
+		}
 		group.Go(func() {
 			for {
-				intervalStart := max(m.Now()-start, 0).Truncate(statusInterval)
-				if !sleepFor(ctx, start+intervalStart+statusInterval-m.Now()) {
+				intervalStart := max(m.Now()-start, 0).Truncate(interval)
+				if !sleepFor(ctx, start+intervalStart+interval-m.Now()) {
 					return
 				}
 				m.pollRegion(ctx, region, int(intervalStart/time.Second))
@@ -113,33 +129,34 @@ func (m *statusMonitor) addSample(key nodeKey, status *pb.NodeStatus, second int
 	}
 	node := m.nodes[key]
 	if status != nil {
-		m.addCounters(node, status.GetCounters(), second)
+		m.addCounters(node, status, second, now)
 	}
 	wasPartitioned := node.isPartitioned
+	if node.isPartitioned || node.isLagging {
+		m.unsettledCount--
+	}
 	node.isPartitioned, node.isLagging = false, false
 	for _, peer := range status.GetPeers() {
 		node.isPartitioned = node.isPartitioned || peer.GetLink() == "unreachable"
 		node.isLagging = node.isLagging || peer.GetLagSeconds() > caughtUpLagSeconds
 	}
+	if node.isPartitioned || node.isLagging {
+		m.unsettledCount++
+	}
 	// A node that is down or leads no shard reports no peers, which is not a heal.
 	if wasPartitioned && !node.isPartitioned && len(status.GetPeers()) > 0 {
 		m.heals, m.caughtUpAt = append(m.heals, now), 0
 	}
-	if len(m.heals) == 0 || m.caughtUpAt != 0 {
-		return
+	if len(m.heals) > 0 && m.caughtUpAt == 0 && m.unsettledCount == 0 {
+		m.caughtUpAt = now
 	}
-	for _, other := range m.nodes {
-		if other.isPartitioned || other.isLagging {
-			return
-		}
-	}
-	m.caughtUpAt = now
 }
 
 // addCounters treats a decrease of the CPU counter as a restart, after which every counter began at 0.
-func (m *statusMonitor) addCounters(node *monitoredNode, counters map[string]uint64, second int) {
-	previous := node.counters
+func (m *statusMonitor) addCounters(node *monitoredNode, status *pb.NodeStatus, second int, now time.Duration) {
+	previous, counters := node.counters, status.GetCounters()
 	if node.counters = counters; previous == nil {
+		node.usage = newNodeUsage(status.GetName(), counters, now)
 		return
 	}
 	if counters[cpuCounter] < previous[cpuCounter] {
@@ -149,9 +166,16 @@ func (m *statusMonitor) addCounters(node *monitoredNode, counters map[string]uin
 		m.countersBySecond[second] = map[string]uint64{}
 	}
 	for name, value := range counters {
-		increase := value - min(previous[name], value)
-		m.counters[name] += increase
-		m.countersBySecond[second][name] += increase
+		if !isGauge(name) {
+			increase := value - min(previous[name], value)
+			m.counters[name] += increase
+			m.countersBySecond[second][name] += increase
+		}
+	}
+	// The first poll after the load also counts if the load was too short for any other.
+	if now <= m.loadEnd || node.usage.cpuMicroseconds == 0 {
+		node.usage.cpuMicroseconds += counters[cpuCounter] - previous[cpuCounter]
+		node.usage.addSample(counters, now)
 	}
 }
 

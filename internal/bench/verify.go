@@ -71,10 +71,44 @@ func (r *run) startProbes(ctx context.Context, group *sync.WaitGroup, dispatch *
 		repeatProbe(r.AuditInterval, func(attempt checker.Attempt) {
 			if audit, err := r.cluster.getAudit(ctx, attempt.Region, r.SettleTimeout); err == nil {
 				attempt.AnsweredAt = r.Now()
-				dispatch.postTask(func() { r.checker.RecordAudit(attempt, audit) })
+				dispatch.postTask(func() {
+					r.checker.RecordAudit(attempt, audit)
+					r.auditSeconds = append(r.auditSeconds, (attempt.AnsweredAt - attempt.SentAt).Seconds())
+				})
+			} else if ctx.Err() == nil {
+				dispatch.postTask(func() { r.auditErrorCount++ })
 			}
 		})
 	})
+}
+
+// verification is the result of verifyCluster.
+type verification struct {
+	convergedAt time.Duration
+	converged   bool
+	peerMetrics []*loadMetrics
+}
+
+// verifyCluster collects the other parts' records and compares the cluster with the whole record.
+func (r *run) verifyCluster(ctx context.Context, peers peerGroup) (result verification, err error) {
+	cluster := &verificationCluster{ctx: ctx, run: r}
+	options := checker.VerifyOptions{
+		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
+	}
+	r.progress.startPhase("verifying", unknownTotal)
+	if len(peers) == 0 {
+		result.convergedAt, result.converged = r.checker.Verify(cluster, options)
+		return result, nil
+	}
+	// Convergence is timed first, because the records can take minutes to arrive.
+	result.converged = r.checker.WaitForConvergence(cluster, options) != nil
+	result.convergedAt = r.Now()
+	r.progress.startPhase("collecting the other parts' records", unknownTotal)
+	if result.peerMetrics, err = r.collectRecords(peers); err == nil && result.converged {
+		r.progress.startPhase("verifying balances and history", unknownTotal)
+		_, result.converged = r.checker.Verify(cluster, options)
+	}
+	return result, err
 }
 
 // verificationCluster implements checker.Cluster.

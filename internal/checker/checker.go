@@ -35,6 +35,8 @@ type Options struct {
 	// Exclusive states that the cluster holds only this run's accounts, so that the final audit's counts
 	// are known exactly.
 	Exclusive bool
+	// AllAccountsOpen states that every account is open before the first read, even if another Checker has its opening.
+	AllAccountsOpen bool
 }
 
 // Checker holds the record of one run. It is not safe for concurrent use.

@@ -46,7 +46,7 @@ func (c *Checker) RecordRead(account AccountIndex, attempt Attempt, state *pb.Ac
 // RecordReadError records a read of an account that returned an error.
 func (c *Checker) RecordReadError(account AccountIndex, attempt Attempt, outcome Outcome) {
 	c.checkDeadline(attempt)
-	if outcome == Unknown || outcome == NotFound && !c.isOpenBefore(account, attempt.SentAt) {
+	if outcome == Unknown || outcome == NotFound && !c.options.AllAccountsOpen && !c.isOpenBefore(account, attempt.SentAt) {
 		return
 	}
 	rule := RuleValidAnswer

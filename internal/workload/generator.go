@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -49,6 +50,17 @@ type Operation struct {
 // A class's payments are divided by customer, and a hot account's by sequence number.
 type Part struct {
 	Index, Count int
+	// Region, if not empty, selects only the payments that arrive there, with their reads and retries in any region.
+	Region string
+}
+
+// HasAccount reports whether an account belongs to part, when the accounts are divided like their payments at home.
+func (w *Workload) HasAccount(part Part, index int) bool {
+	return index%max(part.Count, 1) == part.Index && part.hasRegion(w, w.GetHome(index))
+}
+
+func (p *Part) hasRegion(w *Workload, region int) bool {
+	return p.Region == "" || p.Region == w.options.Regions[region]
 }
 
 // Generator produces an endless sequence of operations with Poisson arrivals, ordered by time.
@@ -97,6 +109,9 @@ func (w *Workload) NewGenerator(part Part) (*Generator, error) {
 	}
 	if part.Index < 0 || part.Index >= part.Count {
 		return nil, fmt.Errorf("part index is %d, expected 0 to %d", part.Index, part.Count-1)
+	}
+	if part.Region != "" && !slices.Contains(w.options.Regions, part.Region) {
+		return nil, fmt.Errorf("part region is %q, expected one of %v", part.Region, w.options.Regions)
 	}
 	g := &Generator{workload: w, part: part, random: w.trafficSeed}
 	var weightSum float64
@@ -166,7 +181,7 @@ func (g *Generator) generateClassPayment(classIndex int, at time.Duration) {
 func (g *Generator) schedulePayment(payment Operation, reads Reads, retries Retries, partKey uint64) {
 	payment.Sequence, payment.Owner = g.sequence, payment.Region
 	g.sequence++
-	if partKey%uint64(g.part.Count) != uint64(g.part.Index) {
+	if partKey%uint64(g.part.Count) != uint64(g.part.Index) || !g.part.hasRegion(g.workload, payment.Region) {
 		return
 	}
 	// A source per payment keeps g.random identical in all parts.

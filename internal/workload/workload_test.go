@@ -71,7 +71,7 @@ func TestPartsPartitionTheOperationsOfASeed(t *testing.T) {
 			remaining[operation] = true
 		}
 		for index := range 3 {
-			for _, operation := range generateUntil(t, newTestWorkload(t, name, options), Part{index, 3}, 30*time.Second) {
+			for _, operation := range generateUntil(t, newTestWorkload(t, name, options), Part{Index: index, Count: 3}, 30*time.Second) {
 				require.True(t, remaining[operation], "%s: %+v", name, operation)
 				delete(remaining, operation)
 			}

@@ -1,0 +1,69 @@
+package checker
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newEmptyFixture() fixture {
+	return fixture{New(Options{Regions: testRegions, GetAccountID: getTestAccountID})}
+}
+
+func (f fixture) importRecord(t testing.TB, source fixture, offset ClockOffset) {
+	importer, err := f.StartImport(source.ExportHeader(), offset)
+	require.NoError(t, err)
+	require.NoError(t, source.ExportChunks(importer.ImportChunk))
+	require.True(t, importer.IsComplete())
+}
+
+func newExportedFixture() fixture {
+	source := newFixture()
+	paid := source.recordPayment(newTransfer(alice, bob, 30), newAttempt(us, 10, 20), Confirmed)
+	source.RecordAnswer(paid, newAttempt(eu, 21, 22), Confirmed)
+	split := newTransfer(alice, 0, 3)
+	split.Legs, split.LocalOnly = []Leg{{bob, 1}, {euros, 2}}, true
+	source.recordPayment(split, newAttempt(ap, 5, 30), Unknown)
+	source.RecordRead(bob, Attempt{Region: ap, SentAt: 30, AnsweredAt: 40, Token: paid}, newState(-1))
+	return source
+}
+
+func TestImportWithoutOffsetReproducesTheRecord(t *testing.T) {
+	source, target := newExportedFixture(), newEmptyFixture()
+	target.importRecord(t, source, ClockOffset{})
+	source.options, target.options = Options{}, Options{}
+	require.Equal(t, source, target)
+}
+
+func TestClockErrorHidesOnlyWhatItCouldExplain(t *testing.T) {
+	// The transfer is confirmed at 20. A read that misses it starts at 1030 on a clock that is 1000 ahead.
+	reader := newEmptyFixture()
+	reader.RecordRead(bob, newAttempt(us, 1030, 1040), newState(0))
+	for offset, expected := range map[ClockOffset][]Rule{{-1005, -995}: {RuleReadBounds}, {-1015, -985}: nil} {
+		target := newFixture()
+		target.recordPayment(newTransfer(alice, bob, 30), newAttempt(us, 10, 20), Confirmed)
+		target.importRecord(t, reader, offset)
+		require.Equal(t, expected, getRules(target.Check()), "%v", offset)
+	}
+}
+
+func TestTokenKeepsAReadExactDespiteClockError(t *testing.T) {
+	source, target := newEmptyFixture(), newFixture()
+	paid := source.recordPayment(newTransfer(alice, bob, 30), newAttempt(us, 1010, 1020), Confirmed)
+	source.RecordRead(alice, Attempt{Region: us, SentAt: 1030, AnsweredAt: 1040, Token: paid}, newState(100))
+	target.importRecord(t, source, ClockOffset{-100, 100})
+	require.Equal(t, []Rule{RuleReadBounds}, getRules(target.Check()))
+}
+
+func FuzzImportChunk(f *testing.F) {
+	source := newExportedFixture()
+	require.NoError(f, source.ExportChunks(func(chunk []byte) error { f.Add(chunk); return nil }))
+	f.Fuzz(func(t *testing.T, chunk []byte) {
+		target := newEmptyFixture()
+		importer, err := target.StartImport(source.ExportHeader(), ClockOffset{})
+		require.NoError(t, err)
+		if importer.ImportChunk(chunk) == nil && importer.IsComplete() {
+			require.Positive(t, target.Check().ViolationCount, "the header has a violation")
+		}
+	})
+}
