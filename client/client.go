@@ -25,7 +25,11 @@ const (
 	DefaultAttemptTimeout       = 2 * time.Second
 	DefaultSilenceTimeout       = 200 * time.Millisecond
 	DefaultMaxPendingOperations = 1 << 20
+	DefaultBatchInterval        = time.Millisecond
 )
+
+// MaxBatchInterval is the limit on [Options.BatchInterval], which keeps it well below the silence timeout.
+const MaxBatchInterval = 20 * time.Millisecond
 
 // Options configures a [Client]. The zero value of a field selects its default.
 type Options struct {
@@ -41,12 +45,13 @@ type Options struct {
 	SilenceTimeout time.Duration
 	// MaxPendingOperations limits the operations that are submitted and not complete. More fail with [ErrQueueFull].
 	MaxPendingOperations int
-	// BatchDelay is how long an operation waits for others to share its message. With 256 concurrent callers, 1 ms
-	// gives 16 times fewer messages. It is off because it adds to every call's latency and saves no client CPU. Set
-	// it when the nodes or the network are limited by the number of messages. See journal/sdk-batching.md.
-	BatchDelay time.Duration
+	// BatchInterval is the minimum time between two messages to one node, and between its messages of results. An
+	// operation waits only if a message left less than that long ago. A longer interval saves CPU on both sides and adds
+	// up to twice its length to a call's latency. The limit is [MaxBatchInterval]; time.Nanosecond sends at once.
+	// See journal/sdk-batching.md.
+	BatchInterval time.Duration
 	// DisableLeaderRouting spreads operations over all nodes instead of sending each to its shard's leader. That costs
-	// a hop inside the region and saves polling the nodes' status, so it suits short-lived processes.
+	// a hop inside the region and saves polling a node's status, so it suits short-lived processes.
 	DisableLeaderRouting bool
 	// DisableConsistencyToken stops the client from keeping and sending a token of its own. Reads still see the writes
 	// that were confirmed in this region.
@@ -62,7 +67,7 @@ func (o *Options) applyDefaults(endpoints *Endpoints) error {
 		return fmt.Errorf("region is %q, expected one of %s", o.Region, strings.Join(regions, ", "))
 	}
 	for name, duration := range map[string]time.Duration{
-		"Timeout": o.Timeout, "AttemptTimeout": o.AttemptTimeout, "SilenceTimeout": o.SilenceTimeout, "BatchDelay": o.BatchDelay,
+		"Timeout": o.Timeout, "AttemptTimeout": o.AttemptTimeout, "SilenceTimeout": o.SilenceTimeout, "BatchInterval": o.BatchInterval,
 	} {
 		if duration < 0 {
 			return fmt.Errorf("option %s is %s, expected 0 or more", name, duration)
@@ -71,6 +76,10 @@ func (o *Options) applyDefaults(endpoints *Endpoints) error {
 	if o.MaxPendingOperations < 0 {
 		return fmt.Errorf("option MaxPendingOperations is %d, expected 0 or more", o.MaxPendingOperations)
 	}
+	if o.BatchInterval > MaxBatchInterval {
+		return fmt.Errorf("option BatchInterval is %s, the limit is %s", o.BatchInterval, MaxBatchInterval)
+	}
+	o.BatchInterval = cmp.Or(o.BatchInterval, DefaultBatchInterval)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
 	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, DefaultAttemptTimeout)
 	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, DefaultSilenceTimeout)

@@ -220,7 +220,7 @@ func TestConsistencyToken(t *testing.T) {
 	require.ErrorIs(t, ledger.MergeConsistencyToken("garbage"), client.ErrInvalid)
 
 	// Calls that share a wake-up of the sender keep their own tokens.
-	delayed := openClient(t, client.Options{BatchDelay: 5 * time.Millisecond}, newEchoNode())
+	delayed := openClient(t, client.Options{BatchInterval: 5 * time.Millisecond}, newEchoNode())
 	sent, expected := make([]string, 30), make([]string, 30)
 	var group sync.WaitGroup
 	for index := range sent {

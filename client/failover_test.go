@@ -231,10 +231,9 @@ func TestOperationsFollowTheShardLeader(t *testing.T) {
 	nodes := newNamedNodes(shardCount, func(int, string) {})
 	for _, node := range nodes {
 		node.HandleUnary = func(context.Context, any) (any, error) {
-			status := &escrowdbv1.NodeStatus{ShardCount: shardCount, Replicas: []*escrowdbv1.ReplicaStatus{{Group: "coordinator", Leader: "us-1"}}}
+			status := &escrowdbv1.NodeStatus{}
 			for shard := range shardCount {
-				status.Replicas = append(status.Replicas,
-					&escrowdbv1.ReplicaStatus{Group: fmt.Sprintf("shard-%d", shard), Leader: fmt.Sprintf("us-%d", getLeader(shard)+1)})
+				status.ShardLeaders = append(status.ShardLeaders, fmt.Sprintf("us-%d", getLeader(shard)+1))
 			}
 			return status, nil
 		}

@@ -72,7 +72,7 @@ func (n *node) isResponsive() bool { return n.failure.Load() == nil }
 
 // enqueue takes ownership of operations, unless the node is not responsive.
 func (n *node) enqueue(operations []*operation, now time.Time) bool {
-	dueTime := now.Add(n.client.options.BatchDelay + n.client.options.AttemptTimeout + resultGracePeriod)
+	dueTime := now.Add(n.client.options.BatchInterval + n.client.options.AttemptTimeout + resultGracePeriod)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if !n.isResponsive() {

@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
 )
 
@@ -14,8 +14,6 @@ const (
 	leaderRefreshInterval    = 2 * time.Second
 	minLeaderRefreshInterval = 200 * time.Millisecond
 	leaderRefreshTimeout     = time.Second
-	// maxRoutedShardCount bounds the table that a node's answer can make the client allocate.
-	maxRoutedShardCount = 1 << 16
 )
 
 // selectNode returns the responsive node for the next attempt of a call on accountID, or nil. It prefers the leader
@@ -41,8 +39,13 @@ func (c *Client) selectNode(accountID string, previous *node, rotation uint32) *
 
 func (c *Client) hasResponsiveNode() bool { return slices.ContainsFunc(c.nodes, (*node).isResponsive) }
 
-// trackLeaders refreshes c.leaders periodically and after failures. A stale table costs a hop, never an answer.
+// trackLeaders refreshes c.leaders periodically and after failures, from one node at a time, so that the cost does
+// not depend on the number of nodes. A stale table costs a hop, never an answer.
 func (c *Client) trackLeaders() {
+	nodesByName := make(map[string]*node, len(c.nodes))
+	for _, target := range c.nodes {
+		nodesByName[target.name] = target
+	}
 	for {
 		select {
 		case <-c.lifetime.Done():
@@ -50,40 +53,36 @@ func (c *Client) trackLeaders() {
 		case <-c.staleLeaders:
 		case <-time.After(leaderRefreshInterval):
 		}
-		responsive := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.isResponsive() })
-		ctx, cancel := context.WithTimeout(c.lifetime, leaderRefreshTimeout)
-		leaders := c.findLeaders(getStatuses(ctx, responsive))
-		cancel()
-		if len(leaders) > 0 {
-			c.leaders.Store(&leaders)
+		source := c.selectNode("", nil, rand.Uint32())
+		if source == nil {
+			continue
 		}
-		if slices.Contains(leaders, nil) {
+		if !c.refreshLeaders(source, nodesByName) {
 			c.staleLeaders.notify()
 		}
 		waitFor(c.lifetime, minLeaderRefreshInterval)
 	}
 }
 
-// findLeaders returns, per shard, the leader that the replica with the highest term names.
-func (c *Client) findLeaders(reports []NodeReport) []*node {
-	shardCount := 0
-	for _, report := range reports {
-		shardCount = max(shardCount, int(report.Status.GetShardCount()))
+// refreshLeaders reports whether source named a leader for every shard. The other shards keep their last leader,
+// since source may be cut off from its region.
+func (c *Client) refreshLeaders(source *node, nodesByName map[string]*node) bool {
+	ctx, cancel := context.WithTimeout(c.lifetime, leaderRefreshTimeout)
+	defer cancel()
+	status, err := source.connection.GetStatus(ctx, &escrowdbv1.GetStatusRequest{})
+	names := status.GetShardLeaders()
+	if len(names) == 0 {
+		return err == nil
 	}
-	if shardCount > maxRoutedShardCount {
-		return nil
+	leaders := make([]*node, len(names))
+	if previous := c.leaders.Load(); previous != nil {
+		copy(leaders, *previous)
 	}
-	leaders, terms := make([]*node, shardCount), make([]uint64, shardCount)
-	for _, report := range reports {
-		for _, replica := range report.Status.GetReplicas() {
-			shard, err := strconv.Atoi(strings.TrimPrefix(replica.GetGroup(), "shard-"))
-			if err != nil || shard < 0 || shard >= shardCount || replica.GetTerm() < terms[shard] {
-				continue
-			}
-			if index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == replica.GetLeader() }); index >= 0 {
-				leaders[shard], terms[shard] = c.nodes[index], replica.GetTerm()
-			}
+	for shard, name := range names {
+		if name != "" {
+			leaders[shard] = nodesByName[name]
 		}
 	}
-	return leaders
+	c.leaders.Store(&leaders)
+	return !slices.Contains(names, "")
 }

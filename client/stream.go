@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
@@ -34,6 +35,7 @@ func (n *node) runStream() error {
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(n.client.lifetime)
 	defer cancel()
+	ctx = metadata.AppendToOutgoingContext(ctx, "batch-interval", n.client.options.BatchInterval.String())
 	stream, err := n.connection.Execute(ctx, grpc.ForceCodecV2(streamCodec{}))
 	if err != nil {
 		return err
@@ -61,21 +63,27 @@ func (n *node) deliverResults(answered []*operation, batch *escrowdbv1.ResultBat
 	}
 }
 
-// runSender sends whatever is queued whenever it wakes. It returns at the first error, which Recv also reports.
+// runSender sends whatever is queued whenever it wakes, at most once per BatchInterval. It returns at the first error,
+// which Recv also reports.
 func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
 	var buffer []attempt
+	var nextSendTime time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.hasWork:
 		}
-		if delay := n.client.options.BatchDelay; delay > 0 && !waitFor(ctx, delay) {
-			return
+		if delay := time.Until(nextSendTime); delay > 0 {
+			time.Sleep(delay)
+		} else {
+			// The scheduler runs a woken goroutine next. Yielding lets callers that are already runnable join the batch.
+			runtime.Gosched()
 		}
-		// The scheduler runs a woken goroutine next. Yielding lets callers that are already runnable join the batch.
-		runtime.Gosched()
 		attempts, needsProbe := n.takeUnsent(buffer)
+		if len(attempts) > 0 {
+			nextSendTime = time.Now().Add(n.client.options.BatchInterval)
+		}
 		if needsProbe && stream.SendMsg(encodedBatch{}) != nil || n.sendAttempts(stream, attempts) != nil {
 			return
 		}

@@ -73,6 +73,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.AuditInterval, "audit-interval", 5*time.Second, "time between audits during the load; 0 disables them")
 	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
+	flags.DurationVar(&options.BatchInterval, "batch-interval", client.DefaultBatchInterval, "minimum time between the SDK's messages to a node")
 	flags.StringVar(&part, "part", "", "INDEX/COUNT: run as one of several generators; part 0 checks and reports the run")
 	flags.StringVar(&options.Part.CollectorAddress, "collector", "", "with --part: the HOST:PORT on which part 0 listens")
 	flags.StringVar(&options.Part.Region, "region", "", "with --part: send only the payments that arrive in this region")

@@ -64,6 +64,8 @@ type Options struct {
 	AssumeHealthy bool
 	// Exclusive states that the cluster holds only this run's accounts, so that the audit's counts must match exactly.
 	Exclusive bool
+	// BatchInterval is the SDK's minimum time between messages on a stream. 0 sends at once.
+	BatchInterval time.Duration
 	// Part divides the run among several processes.
 	Part PartOptions
 	// Progress receives the progress display. Nil disables it.
@@ -80,6 +82,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("concurrency is %d, expected 0 to %d", o.Concurrency, maxConcurrency)
 	case o.SettleTimeout <= 0:
 		return fmt.Errorf("settle timeout is %v, expected above 0", o.SettleTimeout)
+	case o.BatchInterval < 0 || o.BatchInterval > client.MaxBatchInterval:
+		return fmt.Errorf("batch interval is %v, expected 0 to %v", o.BatchInterval, client.MaxBatchInterval)
 	case o.AuditInterval < 0:
 		return fmt.Errorf("audit interval is %v, expected at least 0", o.AuditInterval)
 	case len(o.Endpoints.Regions) > config.MaxRegions:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -13,6 +14,8 @@ const (
 	gcPercent = 50
 	// ballastSize keeps a small heap from being collected constantly. The ballast's pages are never resident.
 	ballastSize = 128 << 20
+	// rusageBlockSize is the unit of Rusage.Oublock on Linux.
+	rusageBlockSize = 512
 )
 
 // configureGC sets the collector's pacing unless GOGC is set. The caller keeps the returned ballast alive.
@@ -27,11 +30,18 @@ func configureGC() (ballast []byte) {
 	return make([]byte, ballastSize)
 }
 
-// addProcessCounters sets cpu_microseconds and heap_bytes.
+// addProcessCounters sets cpu_microseconds, disk_bytes_written, heap_bytes and, on Linux, resident_bytes.
 func addProcessCounters(counters map[string]uint64, ballast []byte) {
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		counters["cpu_microseconds"] = uint64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
+		counters["disk_bytes_written"] = uint64(usage.Oublock) * rusageBlockSize
+	}
+	if statistics, err := os.ReadFile("/proc/self/statm"); err == nil {
+		var virtualPageCount, residentPageCount uint64
+		if _, err := fmt.Sscan(string(statistics), &virtualPageCount, &residentPageCount); err == nil {
+			counters["resident_bytes"] = residentPageCount * uint64(os.Getpagesize())
+		}
 	}
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(samples)

@@ -38,6 +38,9 @@ func (h *Host) getStatus() *escrowdbv1.NodeStatus {
 	status.Counters["syncs"] = h.disk.wal.Sequence() - h.startup.firstSequence
 	for group, placement := range h.placement[h.region] {
 		status.Ready = status.Ready && h.router.hasLeader(group)
+		if group < len(h.shards) {
+			status.ShardLeaders = append(status.ShardLeaders, h.getLeaderName(group))
+		}
 		if slices.Contains(placement, h.Node) {
 			status.Replicas = append(status.Replicas, h.getReplicaStatus(group))
 		}
@@ -56,11 +59,16 @@ func (h *Host) getStatus() *escrowdbv1.NodeStatus {
 	return status
 }
 
-func (h *Host) getReplicaStatus(group int) *escrowdbv1.ReplicaStatus {
-	status := &escrowdbv1.ReplicaStatus{Group: h.getGroupName(group), Role: "recovering"}
-	if h.router.hasLeader(group) {
-		status.Leader = h.Cluster.GetNode(h.router.leaders[group].node).Name
+// getLeaderName returns "" if no leader of the group is known.
+func (h *Host) getLeaderName(group int) string {
+	if !h.router.hasLeader(group) {
+		return ""
 	}
+	return h.Cluster.GetNode(h.router.leaders[group].node).Name
+}
+
+func (h *Host) getReplicaStatus(group int) *escrowdbv1.ReplicaStatus {
+	status := &escrowdbv1.ReplicaStatus{Group: h.getGroupName(group), Role: "recovering", Leader: h.getLeaderName(group)}
 	running := h.findGroup(uint32(group))
 	if running == nil {
 		return status

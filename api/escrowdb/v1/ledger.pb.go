@@ -1650,10 +1650,13 @@ type NodeStatus struct {
 	Peers    []*PeerRegionStatus `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
 	Alarms   []string            `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	// Totals since the process started: cpu_microseconds, wan_bytes_sent, rights_messages_sent, grants, elections, ...
+	// A name that ends in _bytes, such as heap_bytes or resident_bytes, is a current size instead.
 	Counters map[string]uint64 `protobuf:"bytes,7,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// All regions of the cluster.
-	Regions       []string `protobuf:"bytes,8,rep,name=regions,proto3" json:"regions,omitempty"`
-	ShardCount    uint32   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Regions    []string `protobuf:"bytes,8,rep,name=regions,proto3" json:"regions,omitempty"`
+	ShardCount uint32   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// For each shard of the region, the name of its leader, or empty if this node knows none.
+	ShardLeaders  []string `protobuf:"bytes,10,rep,name=shard_leaders,json=shardLeaders,proto3" json:"shard_leaders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1749,6 +1752,13 @@ func (x *NodeStatus) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetShardLeaders() []string {
+	if x != nil {
+		return x.ShardLeaders
+	}
+	return nil
 }
 
 type Operation struct {
@@ -2309,7 +2319,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x1f\n" +
 	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
-	"lagSeconds\"\x8e\x03\n" +
+	"lagSeconds\"\xb3\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2321,7 +2331,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bcounters\x18\a \x03(\v2%.escrowdb.v1.NodeStatus.CountersEntryR\bcounters\x12\x18\n" +
 	"\aregions\x18\b \x03(\tR\aregions\x12\x1f\n" +
 	"\vshard_count\x18\t \x01(\rR\n" +
-	"shardCount\x1a;\n" +
+	"shardCount\x12#\n" +
+	"\rshard_leaders\x18\n" +
+	" \x03(\tR\fshardLeaders\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xab\x03\n" +
