@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"crypto/tls"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -28,11 +27,9 @@ func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
 		grpc.ForceServerCodecV2(Codec{}),
 		// Unlike an interceptor, a tap handle rejects a call before its message is received and decoded.
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-			if strings.HasPrefix(info.FullMethodName, "/grpc.reflection.") {
-				return ctx, nil
-			}
 			return service.parseHeaders(ctx, info.Header.Get)
 		}),
+		grpc.StreamInterceptor(service.interceptStream),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),

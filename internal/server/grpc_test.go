@@ -89,7 +89,7 @@ func TestUnaryCalls(t *testing.T) {
 
 func TestReflectionDescribesLedger(t *testing.T) {
 	f := startFixture(t, &fixedBackend{}, nil)
-	stream, err := reflectionpb.NewServerReflectionClient(f.connection).ServerReflectionInfo(t.Context())
+	stream, err := reflectionpb.NewServerReflectionClient(f.connection).ServerReflectionInfo(withAuthorization(t.Context(), f.readHeader))
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&reflectionpb.ServerReflectionRequest{
 		MessageRequest: &reflectionpb.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "escrowdb.v1.Ledger"},
@@ -198,7 +198,7 @@ func TestExecuteBoundsOperationsInFlight(t *testing.T) {
 		// synctest also fails the test if a goroutine of the stream outlives the cancellation.
 		synctest.Test(t, func(t *testing.T) {
 			backend := make(manualBackend, 100)
-			s := &service{converter: NewConverter(newTestCluster(), 0), backend: backend, stopping: context.Background()}
+			s := &service{converter: NewConverter(newTestCluster(), 0), backend: backend, stopping: context.Background(), metrics: newRequestMetrics()}
 			ctx := context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeWrite})
 			go func() { _ = s.Execute(endlessStream{ctx: ctx}) }()
 			synctest.Wait()

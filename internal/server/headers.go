@@ -26,8 +26,11 @@ const (
 
 // callOptions holds the parsed HTTP headers or gRPC metadata of a call.
 type callOptions struct {
-	scope config.Scope
-	token []uint64
+	secret string
+	scope  config.Scope
+	// revoked ends when the secret stops being valid. Only streams have it.
+	revoked context.Context
+	token   []uint64
 	// timeout is 0 if the header is absent.
 	timeout time.Duration
 }
@@ -38,8 +41,8 @@ type callOptionsKey struct{}
 func (s *service) parseHeaders(ctx context.Context, getValues func(name string) []string) (context.Context, error) {
 	var options callOptions
 	var err error
-	if options.scope, err = s.authenticateCall(getValues(authorizationHeader)); err != nil {
-		return ctx, err
+	if err = s.authenticateCall(getValues(authorizationHeader), &options); err != nil {
+		return ctx, s.metrics.countRejection(err)
 	}
 	for _, text := range getValues(tokenHeader) {
 		if options.token, err = s.converter.MergeToken(options.token, tokenHeader, text); err != nil {
@@ -56,20 +59,23 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 	return context.WithValue(ctx, callOptionsKey{}, &options), nil
 }
 
-func (s *service) authenticateCall(values []string) (scope config.Scope, err error) {
+// authenticateCall sets the secret and the scope of options.
+func (s *service) authenticateCall(values []string, options *callOptions) error {
 	if len(values) != 1 {
-		return scope, status.Errorf(codes.Unauthenticated,
+		return status.Errorf(codes.Unauthenticated,
 			"found %d Authorization headers, expected one of the form \"Bearer TOKEN\"", len(values))
 	}
 	scheme, secret, _ := strings.Cut(values[0], " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return scope, status.Error(codes.Unauthenticated, "invalid Authorization header: expected \"Bearer TOKEN\"")
+		return status.Error(codes.Unauthenticated, "invalid Authorization header: expected \"Bearer TOKEN\"")
 	}
-	scope, found := s.cluster.Load().Authenticate(strings.TrimSpace(secret))
+	secret = strings.TrimSpace(secret)
+	scope, found := s.cluster.Load().Authenticate(secret)
 	if !found {
-		return scope, status.Error(codes.Unauthenticated, "invalid Authorization header: unknown token")
+		return status.Error(codes.Unauthenticated, "invalid Authorization header: unknown token")
 	}
-	return scope, nil
+	options.secret, options.scope = secret, scope
+	return nil
 }
 
 // getCallOptions returns the options that parseHeaders stored. It panics for a call that was not authenticated.

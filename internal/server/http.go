@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"woodhaven.example/escrowdb/api"
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
@@ -47,12 +46,9 @@ func newHTTPServer(service *service, tlsConfig *tls.Config, logger *slog.Logger)
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/", gateway)
-	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, http.StatusOK, api.OpenAPIDocument)
-	})
-	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	mux.HandleFunc("GET /readyz", service.serveReadiness)
-	mux.Handle("GET /metrics", newMetricsHandler(service, logger))
+	for _, route := range service.listRoutes(tlsConfig, logger) {
+		mux.Handle(route.pattern, service.protectRoute(route))
+	}
 	return &http.Server{
 		Handler:           mux,
 		TLSConfig:         tlsConfig.Clone(),

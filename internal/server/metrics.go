@@ -19,6 +19,14 @@ const (
 	maxScrapesInFlight = 8
 )
 
+// gaugeHelpTexts lists the entries of NodeStatus.counters that are not totals.
+var gaugeHelpTexts = map[string]string{
+	"heap_bytes":            "Size of the objects on the heap.",
+	"configuration_version": "Version of the running cluster configuration.",
+	"conservation_failed":   "1 if this node's last audit found balances that differ from the net inflow.",
+	"replica_mismatches":    "Number of comparisons with other replicas whose last result was a difference.",
+}
+
 // probeStatus returns the node's status for the unauthenticated endpoints.
 func (s *service) probeStatus(ctx context.Context) (*pb.NodeStatus, error) {
 	response, err := s.submitAndWait(ctx, &wire.Request{Operation: wire.Operation_STATUS}, probeTimeout)
@@ -31,6 +39,7 @@ func newMetricsHandler(service *service, logger *slog.Logger) http.Handler {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		statusCollector{service},
+		service.metrics,
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{
 		ErrorLog:            slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
@@ -68,6 +77,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge("alarms", "Number of active alarms.", float64(len(nodeStatus.GetAlarms())), nil)
 	for name, value := range nodeStatus.GetCounters() {
+		if help, isGauge := gaugeHelpTexts[name]; isGauge {
+			sendGauge(name, help, float64(value), nil)
+			continue
+		}
 		sendMetric(prometheus.CounterValue, name+"_total", "Total of "+name+" since the process started.", float64(value), nil)
 	}
 	for _, replica := range nodeStatus.GetReplicas() {

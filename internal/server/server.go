@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
@@ -39,6 +40,8 @@ type Options struct {
 	Backend Backend
 	// TLS applies to both listeners. Nil means plaintext.
 	TLS *tls.Config
+	// NodeTLS verifies the API listeners of other nodes, from which the web console collects reports.
+	NodeTLS *tls.Config
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -66,11 +69,16 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	}
 	stopping, stopStreams := context.WithCancel(context.Background())
 	service := &service{
-		converter: NewConverter(o.Cluster, o.Node.Region()),
-		backend:   o.Backend,
-		stopping:  stopping,
+		converter:    NewConverter(o.Cluster, o.Node.Region()),
+		backend:      o.Backend,
+		stopping:     stopping,
+		node:         o.Node,
+		startTime:    time.Now(),
+		metrics:      newRequestMetrics(),
+		reportClient: newReportClient(o.NodeTLS),
 	}
 	service.cluster.Store(o.Cluster)
+	service.announceReload()
 	httpServer, err := newHTTPServer(service, o.TLS, o.Logger)
 	if err != nil {
 		stopStreams()
@@ -98,8 +106,11 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	return s, nil
 }
 
-// SetCluster switches to a successor of the running configuration, whose tokens then authenticate new calls.
-func (s *Server) SetCluster(cluster *config.Cluster) { s.service.cluster.Store(cluster) }
+// SetCluster switches to a successor of the running configuration, and ends the streams whose tokens it lacks.
+func (s *Server) SetCluster(cluster *config.Cluster) {
+	s.service.cluster.Store(cluster)
+	s.service.announceReload()
+}
 
 // Stop refuses new requests and waits for the responses to those in flight. When ctx ends, it closes every connection.
 // Stop the Backend afterwards. It is safe to call Stop more than once.
@@ -111,4 +122,5 @@ func (s *Server) Stop(ctx context.Context) {
 		s.httpServer.Close()
 	}
 	s.serving.Wait()
+	s.service.reportClient.CloseIdleConnections()
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,15 @@ type service struct {
 	backend   Backend
 	// stopping ends when Server.Stop is called.
 	stopping context.Context
+	// reloaded is closed and replaced after each change of cluster.
+	reloaded     atomic.Pointer[chan struct{}]
+	node         config.NodeID
+	startTime    time.Time
+	metrics      *requestMetrics
+	reportClient *http.Client
 }
+
+func (s *service) getUptime() time.Duration { return time.Since(s.startTime) }
 
 func (s *service) CreateAccount(ctx context.Context, message *pb.CreateAccountRequest) (*pb.WriteResponse, error) {
 	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertCreateAccount, s.converter.RenderWrite)
@@ -76,13 +85,19 @@ func executeUnary[Message, Result any](
 ) (*Result, error) {
 	options := getCallOptions(ctx)
 	if err := options.requireScope(scope); err != nil {
-		return nil, err
+		return nil, s.metrics.countRejection(err)
 	}
 	request := &wire.Request{Token: options.token}
 	if err := convert(message, request); err != nil {
-		return nil, err
+		return nil, s.metrics.countRejection(err)
 	}
+	startTime := time.Now()
 	response, err := s.submitAndWait(ctx, request, options.selectTimeout(ctx))
+	class := requestClass{operation: request.Operation, code: wire.Code_TIMEOUT}
+	if response != nil {
+		class = classifyRequest(request, response)
+	}
+	s.metrics.observeRequests(class, time.Since(startTime), 1)
 	if err != nil {
 		return nil, err
 	}

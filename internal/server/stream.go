@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -27,6 +28,8 @@ type completion struct {
 	request  *wire.Request
 	response *wire.Response
 	err      error
+	// startTime is the server's uptime when the batch arrived.
+	startTime time.Duration
 }
 
 // executeStream serves one Execute call with two goroutines.
@@ -56,6 +59,9 @@ func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
 	defer context.AfterFunc(s.stopping, func() {
 		e.closeInput(status.Error(codes.Unavailable, "the node is stopping; retry on another node with the same ID"))
 	})()
+	if revoked := getCallOptions(stream.Context()).revoked; revoked != nil {
+		defer context.AfterFunc(revoked, func() { e.closeInput(errTokenRevoked) })()
+	}
 	go func() { e.closeInput(e.receiveBatches()) }()
 	err := e.sendResults()
 	e.closeInput(err)
@@ -83,6 +89,7 @@ func (e *executeStream) receiveBatches() error {
 		if err := e.stream.RecvMsg(&message); err != nil {
 			return err
 		}
+		startTime := e.service.getUptime()
 		if message.operationCount > MaxBatchOperations {
 			return newFieldError("operations length", message.operationCount, "the limit is %d", MaxBatchOperations)
 		}
@@ -99,7 +106,7 @@ func (e *executeStream) receiveBatches() error {
 		}
 		if len(requests) > 0 {
 			e.service.backend.Submit(requests, func(index int, response *wire.Response) {
-				e.appendCompletions(completion{tag: tags[index], request: requests[index], response: response})
+				e.appendCompletions(completion{tag: tags[index], request: requests[index], response: response, startTime: startTime})
 			})
 		}
 	}
@@ -164,6 +171,7 @@ func (e *executeStream) sendResults() error {
 		if completions, err = e.exchangeCompletions(completions); err != nil {
 			return err
 		}
+		e.service.metrics.observeCompletions(completions, e.service.getUptime())
 		// Any message answers a probe.
 		if len(completions) == 0 {
 			if err := e.stream.Send(&pb.ResultBatch{}); err != nil {

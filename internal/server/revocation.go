@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+var errTokenRevoked = status.Error(codes.Unauthenticated, "the Authorization token of this stream was revoked, or its scope changed")
+
+// announceReload wakes every watchToken.
+func (s *service) announceReload() {
+	if previous := s.reloaded.Swap(new(make(chan struct{}))); previous != nil {
+		close(*previous)
+	}
+}
+
+// watchToken calls revoke once the call's token no longer has its scope. It returns when ctx ends.
+func (s *service) watchToken(ctx context.Context, revoke func()) {
+	options := getCallOptions(ctx)
+	for {
+		reloaded := *s.reloaded.Load()
+		if scope, _ := s.cluster.Load().Authenticate(options.secret); scope != options.scope {
+			revoke()
+			return
+		}
+		select {
+		case <-reloaded:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// interceptStream makes a stream reject the messages that arrive after its token was revoked. A handler that must also
+// end an idle stream waits for callOptions.revoked.
+func (s *service) interceptStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	revoked, revoke := context.WithCancel(context.Background())
+	defer revoke()
+	getCallOptions(stream.Context()).revoked = revoked
+	go s.watchToken(stream.Context(), revoke)
+	return handler(server, revocableStream{stream, revoked})
+}
+
+type revocableStream struct {
+	grpc.ServerStream
+	revoked context.Context
+}
+
+func (s revocableStream) RecvMsg(message any) error {
+	err := s.ServerStream.RecvMsg(message)
+	if err == nil && s.revoked.Err() != nil {
+		return errTokenRevoked
+	}
+	return err
+}
