@@ -26,6 +26,8 @@ type Cluster struct {
 	ShardCount int      `json:"shard_count"`
 	Regions    []Region `json:"regions"`
 	Tokens     []Token  `json:"tokens"`
+	// RevokedCertificates lists the serial numbers of node certificates that no node accepts.
+	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
 }
 
 // Region lists the nodes of one region.

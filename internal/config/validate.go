@@ -10,11 +10,12 @@ import (
 )
 
 var (
-	regionNamePattern = regexp.MustCompile(`^[a-z0-9-]{1,16}$`)
-	nodeNamePattern   = regexp.MustCompile(`^[a-z0-9-]{1,63}$`)
-	hostNamePattern   = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
-	clusterIDPattern  = regexp.MustCompile(`^[A-Za-z0-9-]{1,64}$`)
-	sha256Pattern     = regexp.MustCompile(`^[0-9a-f]{64}$`)
+	regionNamePattern   = regexp.MustCompile(`^[a-z0-9-]{1,16}$`)
+	nodeNamePattern     = regexp.MustCompile(`^[a-z0-9-]{1,63}$`)
+	hostNamePattern     = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
+	clusterIDPattern    = regexp.MustCompile(`^[A-Za-z0-9-]{1,64}$`)
+	serialNumberPattern = regexp.MustCompile(`^[0-9a-f]{40}$`)
+	sha256Pattern       = regexp.MustCompile(`^[0-9a-f]{64}$`)
 )
 
 // Validate returns an error that names the first invalid field.
@@ -40,6 +41,11 @@ func (c *Cluster) Validate() error {
 		names[node.Name] = true
 		if err := c.validateNode(node, addressOwners); err != nil {
 			return fmt.Errorf("node %q: %w", node.Name, err)
+		}
+	}
+	for index, serialNumber := range c.RevokedCertificates {
+		if !serialNumberPattern.MatchString(serialNumber) {
+			return fmt.Errorf("revoked_certificates[%d] is %q, expected 40 lower-case hexadecimal digits", index, serialNumber)
 		}
 	}
 	return c.validateTokens()

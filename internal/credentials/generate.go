@@ -69,11 +69,7 @@ func Generate(directory string, cluster *config.Cluster) error {
 		return err
 	}
 	for _, node := range cluster.IterateNodes() {
-		issued, err := issueCertificate(newNodeTemplate(node), authority)
-		if err != nil {
-			return fmt.Errorf("issue the certificate of node %q: %w", node.Name, err)
-		}
-		if err := config.WriteFile(getNodePath(directory, node.Name), slices.Concat(issued.certificatePEM, issued.keyPEM)); err != nil {
+		if err := writeNodeCertificate(directory, node, authority); err != nil {
 			return err
 		}
 	}

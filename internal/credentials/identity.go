@@ -30,9 +30,12 @@ func Load(directory string, cluster *config.Cluster, node config.NodeID) (*Ident
 	}
 	name := cluster.GetNode(node).Name
 	path := getNodePath(directory, name)
-	certificate, err := tls.LoadX509KeyPair(path, path)
+	certificate, err := loadNodeCertificate(directory, name)
 	if err != nil {
-		return nil, fmt.Errorf("load the certificate of node %q from %s: %w", name, path, err)
+		return nil, err
+	}
+	if err := checkRevocation(cluster, certificate.Leaf); err != nil {
+		return nil, fmt.Errorf("%s: %w; install the one from `escrowdb certificate reissue %s`", path, err, name)
 	}
 	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: getPeerServerName(name)}); err != nil {
 		return nil, fmt.Errorf("%s is not a valid certificate for node %q: %w", path, name, err)
@@ -50,6 +53,7 @@ func (i *Identity) newPeerConfig() *tls.Config {
 		Certificates:           []tls.Certificate{i.certificate},
 		MinVersion:             tls.VersionTLS13,
 		SessionTicketsDisabled: true,
+		VerifyConnection:       i.verifyPeer,
 		// Small initial records only add system calls: a frame is unusable until all of it has arrived.
 		DynamicRecordSizingDisabled: true,
 	}
@@ -59,10 +63,6 @@ func (i *Identity) newPeerConfig() *tls.Config {
 func (i *Identity) NewPeerServerConfig() *tls.Config {
 	result := i.newPeerConfig()
 	result.ClientAuth, result.ClientCAs = tls.RequireAndVerifyClientCert, i.roots
-	result.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := i.IdentifyPeer(state)
-		return err
-	}
 	return result
 }
 
@@ -83,7 +83,7 @@ func (i *Identity) IdentifyPeer(state tls.ConnectionState) (config.NodeID, error
 	if !found {
 		return 0, fmt.Errorf("the peer's certificate names node %q, which is not in the cluster configuration", name)
 	}
-	return peer, nil
+	return peer, checkRevocation(i.cluster.Load(), state.VerifiedChains[0][0])
 }
 
 // NewAPIConfig returns the configuration of the HTTP and gRPC listeners, or nil (plaintext) if both are on loopback.

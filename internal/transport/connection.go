@@ -22,6 +22,8 @@ type connection struct {
 	socket *socket
 	secure *tls.Conn
 	writer *bufio.Writer
+	// peerState holds the peer's certificate.
+	peerState tls.ConnectionState
 	// writing is guarded by link.mutex. The goroutine that sets it owns writer.
 	writing bool
 	// hasReceived belongs to the reading goroutine.

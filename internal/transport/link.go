@@ -14,6 +14,9 @@ import (
 // maxInlineBatchSize is the largest batch that the caller of Flush encrypts and writes itself.
 const maxInlineBatchSize = 128 << 10
 
+// outageLogDelay keeps the staggered start or stop of a cluster, and the restart of a node, out of the log.
+const outageLogDelay = 3 * time.Second
+
 // batch is a list of payloads and the total size of their frames.
 type batch struct {
 	payloads [][]byte
@@ -41,7 +44,9 @@ type link struct {
 	// lastDemandTime is when the link last had traffic but no connection.
 	lastDemandTime time.Time
 	lastDialTime   time.Time
-	failureLogged  bool
+	// failureTime is when the current outage began, or zero.
+	failureTime   time.Time
+	failureLogged bool
 }
 
 // enqueue adds payload to the queue, or drops it if the queue is full. An empty queue accepts a payload of any size.
@@ -140,7 +145,7 @@ func (l *link) observeReceive(connection *connection) {
 		connection.hasReceived = true
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if l.failureLogged {
+		if l.failureTime = (time.Time{}); l.failureLogged {
 			l.failureLogged = false
 			l.log(slog.LevelInfo, "peer is reachable again")
 		}
@@ -156,10 +161,17 @@ func (l *link) detach(connection *connection, cause error) {
 	}
 }
 
-// handleFailureLocked drops the queue of an unreachable peer and logs the first failure of an outage.
+// handleFailureLocked drops the queue of an unreachable peer and logs an outage once it has lasted for
+// outageLogDelay.
 func (l *link) handleFailureLocked(cause error) {
 	l.dropQueueLocked()
-	if !l.failureLogged && !errors.Is(cause, errIdle) && l.transport.context.Err() == nil {
+	if l.failureLogged || errors.Is(cause, errIdle) || l.transport.context.Err() != nil {
+		return
+	}
+	if l.failureTime.IsZero() {
+		l.failureTime = time.Now()
+	}
+	if time.Since(l.failureTime) >= outageLogDelay {
 		l.failureLogged = true
 		l.log(slog.LevelWarn, "no connection to peer", "error", cause)
 	}

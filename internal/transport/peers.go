@@ -26,6 +26,11 @@ func (t *Transport) SetCluster(cluster *config.Cluster) {
 	t.peers.Store(table)
 	// The identity admits a new peer only once it has a link.
 	t.options.Identity.SetCluster(cluster)
+	for _, connection := range t.listConnections() {
+		if _, err := t.options.Identity.IdentifyPeer(connection.peerState); err != nil {
+			connection.close(err)
+		}
+	}
 }
 
 func (t *Transport) getCluster() *config.Cluster { return t.peers.Load().cluster }

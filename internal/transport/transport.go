@@ -167,9 +167,11 @@ func (t *Transport) register(link *link, socket *socket, secure *tls.Conn) {
 		socket.startBuffering(&t.wanBytesSent)
 	}
 	connection := &connection{link: link, socket: socket, secure: secure, writer: bufio.NewWriterSize(secure, tlsRecordSize)}
+	connection.peerState = secure.ConnectionState()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.context.Err() != nil {
+	// SetCluster may have revoked the certificate since the handshake.
+	if _, err := t.options.Identity.IdentifyPeer(connection.peerState); err != nil || t.context.Err() != nil {
 		_ = socket.Close()
 		return
 	}
