@@ -24,7 +24,7 @@ import (
 const (
 	// garbageCollectionPercent trades memory for speed: a run's live heap is small and its allocation rate high.
 	garbageCollectionPercent = 400
-	progressInterval         = 1000
+	progressInterval         = 500
 	maxFailureLineCount      = 3
 )
 

@@ -75,7 +75,10 @@ func (i *injector) rollBackDisk() {
 	if target.disk != disk {
 		return
 	}
-	i.loadEnd = max(i.loadEnd, s.now+time.Second)
+	// Only the first rollback extends the load, so that a run of nothing but rollbacks ends.
+	if s.counters["sim_fault_rollback"] == 1 {
+		i.loadEnd = max(i.loadEnd, s.now+time.Second)
+	}
 	i.stopNodes([]*node{target}, (*node).killProcess)
 	target.replaceDisk(backup)
 	target.isCorrupt = isCorrupt

@@ -53,20 +53,18 @@ func (l *eventLoop) popEvent() event {
 	return first
 }
 
-// runUntil runs events until isDone returns true, and reports whether that happened within timeout.
-// Events must not call it.
-func (l *eventLoop) runUntil(timeout time.Duration, isDone func() bool) bool {
+// runUntil runs events until isDone returns true or timeout has passed. Events must not call it.
+func (l *eventLoop) runUntil(timeout time.Duration, isDone func() bool) {
 	deadline := l.now + timeout
 	for !isDone() {
 		if len(l.heap) == 0 || l.heap[0].at > deadline {
 			l.now = deadline
-			return false
+			return
 		}
 		next := l.popEvent()
 		l.now = next.at
 		next.run()
 	}
-	return true
 }
 
 func (l *eventLoop) runFor(duration time.Duration) {

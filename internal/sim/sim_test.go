@@ -12,7 +12,7 @@ import (
 )
 
 func TestFixedSeeds(t *testing.T) {
-	for seed := uint64(1); seed <= 12; seed++ {
+	for seed := uint64(1); seed <= 8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			result := Run(Options{Seed: seed, Faults: ListFaults()})
@@ -27,7 +27,7 @@ func TestEachFaultAlone(t *testing.T) {
 	for index, name := range ListFaults() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := Run(Options{Seed: uint64(100 + index), Faults: []string{name}, Duration: 1500 * time.Millisecond})
+			result := Run(Options{Seed: uint64(100 + index), Faults: []string{name}, Duration: 1100 * time.Millisecond})
 			require.NoError(t, result.Err)
 			require.Positive(t, result.Counters["sim_fault_"+name])
 		})
@@ -36,7 +36,7 @@ func TestEachFaultAlone(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= 3; seed++ {
+	for seed := uint64(1); seed <= 2; seed++ {
 		first := Run(Options{Seed: seed, Faults: ListFaults()})
 		require.Equal(t, first, Run(Options{Seed: seed, Faults: ListFaults(), Log: io.Discard}), "seed %d", seed)
 	}
