@@ -21,6 +21,7 @@ type host interface {
 	Submit(request *wire.Request, index int, done func(index int, response *wire.Response))
 	Tick()
 	Flush() error
+	GetFlushDelay() (time.Duration, bool)
 	Close()
 	BeginShutdown()
 	IsLeading() bool
@@ -134,16 +135,19 @@ func (l *eventLoop) runHost(ctx context.Context) (failure error) {
 }
 
 func (l *eventLoop) processInputs(ctx context.Context, host host) error {
-	ticker := time.NewTicker(l.tickInterval)
-	defer ticker.Stop()
+	// One timer serves ticks and delayed flushes. It is reset only to fire earlier, or after it has fired.
+	timer := time.NewTimer(l.tickInterval)
+	defer timer.Stop()
+	tickTime := time.Now().Add(l.tickInterval)
+	timerTime := tickTime
 	shuttingDown := false
 	// Cancellation is polled, at least once per tick, to keep the select small.
 	for ctx.Err() == nil {
-		tickDue := false
+		fired := false
 		select {
 		case <-l.backend.inbox.ready:
-		case <-ticker.C:
-			tickDue = true
+		case <-timer.C:
+			fired = true
 		}
 		if !shuttingDown && l.shutdownRequested.Load() {
 			shuttingDown = true
@@ -152,13 +156,23 @@ func (l *eventLoop) processInputs(ctx context.Context, host host) error {
 		if err := l.deliverInputs(host); err != nil {
 			return err
 		}
-		if tickDue {
+		now := time.Now()
+		if !now.Before(tickTime) {
+			tickTime = now.Add(l.tickInterval)
 			host.Tick()
 		}
 		if err := host.Flush(); err != nil {
 			return err
 		}
 		l.flushNetwork()
+		wakeTime := tickTime
+		if delay, needed := host.GetFlushDelay(); needed && now.Add(delay).Before(wakeTime) {
+			wakeTime = now.Add(delay)
+		}
+		if fired || wakeTime.Before(timerTime) || timerTime.Before(now) {
+			timerTime = wakeTime
+			timer.Reset(time.Until(wakeTime))
+		}
 		if shuttingDown && !host.IsLeading() {
 			l.handedOverOnce.Do(func() { close(l.handedOver) })
 		}

@@ -45,11 +45,12 @@ func (h *fakeHost) Close() {
 	}
 }
 
-func (*fakeHost) Receive(config.NodeID, []byte) {}
-func (*fakeHost) Tick()                         {}
-func (*fakeHost) Flush() error                  { return nil }
-func (h *fakeHost) BeginShutdown()              { h.follower = true }
-func (h *fakeHost) IsLeading() bool             { return !h.follower }
+func (*fakeHost) Receive(config.NodeID, []byte)        {}
+func (*fakeHost) GetFlushDelay() (time.Duration, bool) { return 0, false }
+func (*fakeHost) Tick()                                {}
+func (*fakeHost) Flush() error                         { return nil }
+func (h *fakeHost) BeginShutdown()                     { h.follower = true }
+func (h *fakeHost) IsLeading() bool                    { return !h.follower }
 
 func succeed() error { return nil }
 

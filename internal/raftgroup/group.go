@@ -144,11 +144,16 @@ func (g *Group) Receive(encoded *wire.RaftMessage) {
 func (g *Group) step(message *raftpb.Message) { _ = g.raft.Step(message) }
 
 // Propose appends an entry to the log, which then owns it. It returns false during a transfer of leadership.
-func (g *Group) Propose(entry []byte) bool { return g.leading && g.raft.Propose(entry) == nil }
+func (g *Group) Propose(entry []byte) bool {
+	if !g.leading || g.raft.Propose(entry) != nil {
+		return false
+	}
+	g.reads.attachToEntry()
+	return true
+}
 
 // Process does all work that Raft has ready, and reports whether there was any.
 func (g *Group) Process() bool {
-	g.startRead()
 	worked := g.applyPending()
 	for ; g.raft.HasReady(); worked = true {
 		ready := g.raft.Ready()
@@ -261,7 +266,12 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 	case entry.GetType() != raftpb.EntryNormal:
 		return g.applyMembershipChange(entry)
 	case len(entry.Data) > 0:
-		return g.machine.Apply(entry.Data)
+		if err := g.machine.Apply(entry.Data); err != nil {
+			return err
+		}
+		if g.leading {
+			g.reads.serveEntry()
+		}
 	case !g.leading && g.state.RaftState == raft.StateLeader && entry.GetTerm() == g.GetTerm():
 		g.Node.Count("elections")
 		g.setLeading(true)

@@ -2,13 +2,17 @@ package raftgroup
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 )
 
-// readQueue batches linearizable reads: one ReadIndex round serves all that arrived before it started.
+// readQueue batches linearizable reads. An entry that commits proves, as a ReadIndex round does, that the replica led
+// after the entry was proposed. So reads wait for the next entry if one is coming, and cost no message of their own.
 type readQueue struct {
 	waiting []func()
+	// byEntry holds the reads of each proposed entry that is not yet applied.
+	byEntry [][]func()
 	// batch belongs to the round numbered sequence, which has been confirmed if index is not 0.
 	batch    []func()
 	sequence uint64
@@ -23,11 +27,26 @@ func (g *Group) getReadContext() []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), g.GetTerm()), g.reads.sequence)
 }
 
-func (g *Group) startRead() {
-	if reads := &g.reads; len(reads.batch) == 0 && len(reads.waiting) > 0 {
-		reads.batch, reads.waiting = reads.waiting, reads.batch
-		reads.sequence++
-		g.raft.ReadIndex(g.getReadContext())
+// CanStartReads reports whether reads are waiting, and no ReadIndex round is running.
+func (g *Group) CanStartReads() bool { return len(g.reads.batch) == 0 && len(g.reads.waiting) > 0 }
+
+// StartReads starts a ReadIndex round for the waiting reads. It is for a leader that has nothing to propose.
+func (g *Group) StartReads() {
+	reads := &g.reads
+	reads.batch, reads.waiting = reads.waiting, reads.batch
+	reads.sequence++
+	g.raft.ReadIndex(g.getReadContext())
+}
+
+func (q *readQueue) attachToEntry() {
+	q.byEntry, q.waiting = append(q.byEntry, q.waiting), make([]func(), 0, len(q.waiting))
+}
+
+func (q *readQueue) serveEntry() {
+	batch := q.byEntry[0]
+	q.byEntry = slices.Delete(q.byEntry, 0, 1)
+	for _, serve := range batch {
+		serve()
 	}
 }
 

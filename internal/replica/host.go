@@ -38,10 +38,12 @@ type Host struct {
 	// fitUntil says, by node index, until when a node of this region counts as able to lead.
 	fitUntil []time.Duration
 
-	now      time.Duration
-	stopping bool
-	err      error
-	counters map[string]uint64
+	now time.Duration
+	// flushTime is when something that the last Flush held back becomes due, or 0.
+	flushTime time.Duration
+	stopping  bool
+	err       error
+	counters  map[string]uint64
 	// alarms maps each alarm to the time when it was last raised.
 	alarms map[string]time.Duration
 }
@@ -67,7 +69,7 @@ func NewHost(options Options) (*Host, error) {
 		Options: options, region: options.Node.Region(), regionCount: len(cluster.Regions),
 		shards: make([]*shardReplica, cluster.ShardCount), counters: map[string]uint64{}, alarms: map[string]time.Duration{},
 		fitUntil: make([]time.Duration, len(cluster.Regions[options.Node.Region()].Nodes)),
-		outbox:   outbox{envelopes: map[destination]*wire.Envelope{}},
+		outbox:   outbox{lanes: map[destination]*outboxLane{}},
 		now:      options.Clock.Elapsed(),
 	}
 	for region := range cluster.Regions {
@@ -237,7 +239,7 @@ func (h *Host) Tick() {
 
 // Flush ends a turn: it proposes, applies, starts a sync and sends. After an error the Host must be closed.
 func (h *Host) Flush() error {
-	h.now = h.Clock.Elapsed()
+	h.now, h.flushTime = h.Clock.Elapsed(), 0
 	for worked := h.startup.running; h.err == nil; worked = false {
 		if local := h.outbox.takeLocal(); local != nil {
 			h.dispatch(h.Node, local)

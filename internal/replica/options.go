@@ -60,6 +60,11 @@ type Options struct {
 type Tuning struct {
 	// CutInterval is the least time between two cuts.
 	CutInterval time.Duration
+	// RoundInterval is the least time between two Raft rounds of a shard.
+	RoundInterval time.Duration
+	// SpacingPerPeer, times the number of nodes in the region that a node is busy with, is the least time between two
+	// of its messages to one of them.
+	SpacingPerPeer time.Duration
 	// CheckpointBytes is the volume of a group's entries between two checkpoints.
 	CheckpointBytes int
 	// ImageArrivals is the least number of a shard's postings between two account images.
@@ -72,6 +77,8 @@ type Tuning struct {
 
 func (t Tuning) applyDefaults() Tuning {
 	t.CutInterval = cmp.Or(t.CutInterval, 20*time.Millisecond)
+	t.RoundInterval = cmp.Or(t.RoundInterval, time.Millisecond)
+	t.SpacingPerPeer = cmp.Or(t.SpacingPerPeer, 300*time.Microsecond)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
 	t.ImageArrivals = cmp.Or(t.ImageArrivals, 1<<20)
 	return t

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"slices"
+	"time"
+
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -10,13 +13,37 @@ type destination struct {
 	bulk bool
 }
 
-// outbox gathers one envelope per destination during a turn.
+const (
+	// maxSpacing limits the wait of a message to a node of the region. remoteSpacing applies to other regions.
+	maxSpacing    = 5 * time.Millisecond
+	remoteSpacing = 5 * time.Millisecond
+	// A peer is busy if it was sent busyMessageCount messages in the last spacingPeriod.
+	spacingPeriod    = 100 * time.Millisecond
+	busyMessageCount = 8
+)
+
+// outbox gathers one envelope per destination.
+//
+// A message costs far more CPU than its contents, so an envelope waits until spacing has passed since the last one to
+// its destination. An idle link therefore adds no delay, and a busy one has a bounded message rate. The spacing grows
+// with the number of busy peers, which bounds the node's total. Raft messages never wait: the proposer paces them.
 type outbox struct {
-	envelopes map[destination]*wire.Envelope
-	// order lists the keys of envelopes, so that sending is deterministic.
-	order []destination
+	lanes map[destination]*outboxLane
+	// pending lists the lanes that have an envelope, and used those that sent one in this period.
+	pending, used []*outboxLane
+	spacing       time.Duration
+	periodEnd     time.Duration
 	// local is the envelope from this node to itself, which is never encoded.
 	local *wire.Envelope
+}
+
+type outboxLane struct {
+	destination
+	envelope  wire.Envelope
+	isPending bool
+	// sendTime is the earliest time for the next message.
+	sendTime     time.Duration
+	messageCount int
 }
 
 func (o *outbox) takeLocal() *wire.Envelope {
@@ -25,7 +52,7 @@ func (o *outbox) takeLocal() *wire.Envelope {
 	return local
 }
 
-// getEnvelope returns the envelope that goes to a node at the end of this turn.
+// getEnvelope returns the envelope that goes to a node next.
 func (h *Host) getEnvelope(to config.NodeID, bulk bool) *wire.Envelope {
 	outbox := &h.outbox
 	if to == h.Node {
@@ -35,12 +62,15 @@ func (h *Host) getEnvelope(to config.NodeID, bulk bool) *wire.Envelope {
 		return outbox.local
 	}
 	key := destination{to, bulk}
-	envelope := outbox.envelopes[key]
-	if envelope == nil {
-		envelope = new(wire.Envelope)
-		outbox.envelopes[key], outbox.order = envelope, append(outbox.order, key)
+	lane := outbox.lanes[key]
+	if lane == nil {
+		lane = &outboxLane{destination: key}
+		outbox.lanes[key] = lane
 	}
-	return envelope
+	if !lane.isPending {
+		lane.isPending, outbox.pending = true, append(outbox.pending, lane)
+	}
+	return &lane.envelope
 }
 
 // getLeaderEnvelope returns the envelope to the leader of a group of this region, or nil if none is known.
@@ -58,16 +88,53 @@ func (h *Host) sendReply(to config.NodeID, id uint64, response *wire.Response) {
 
 func (h *Host) sendEnvelopes() {
 	outbox := &h.outbox
-	if len(outbox.order) == 0 {
-		return
+	if h.now >= outbox.periodEnd {
+		h.updateSpacing()
 	}
-	position, wallTime, canLead := h.getDiskPosition(), h.Clock.WallTime(), h.canLead()
-	for _, key := range outbox.order {
-		envelope := outbox.envelopes[key]
+	var position *wire.DiskPosition
+	var wallTime int64
+	var canLead bool
+	outbox.pending = slices.DeleteFunc(outbox.pending, func(lane *outboxLane) bool {
+		envelope := &lane.envelope
+		if len(envelope.RaftMessages) == 0 && !lane.bulk && !h.isDue(lane.sendTime) {
+			return false
+		}
+		if position == nil {
+			position, wallTime, canLead = h.getDiskPosition(), h.Clock.WallTime(), h.canLead()
+		}
 		envelope.Disk, envelope.WallTime, envelope.CanLead = position, wallTime, canLead
-		h.Network.Send(key.node, key.bulk, wire.Marshal(envelope))
-		delete(outbox.envelopes, key)
-	}
-	h.counters["messages_sent"] += uint64(len(outbox.order))
-	outbox.order = outbox.order[:0]
+		h.Network.Send(lane.node, lane.bulk, wire.Marshal(envelope))
+		h.counters["messages_sent"]++
+		lane.envelope, lane.isPending, lane.sendTime = wire.Envelope{}, false, h.now+remoteSpacing
+		if lane.node.Region() == h.region {
+			lane.sendTime = h.now + outbox.spacing
+			if lane.messageCount++; lane.messageCount == 1 {
+				outbox.used = append(outbox.used, lane)
+			}
+		}
+		return true
+	})
 }
+
+func (h *Host) updateSpacing() {
+	outbox := &h.outbox
+	outbox.spacing, outbox.periodEnd = 0, h.now+spacingPeriod
+	for _, lane := range outbox.used {
+		if lane.messageCount >= busyMessageCount {
+			outbox.spacing = min(outbox.spacing+h.Tuning.SpacingPerPeer, maxSpacing)
+		}
+		lane.messageCount = 0
+	}
+	outbox.used = outbox.used[:0]
+}
+
+// isDue reports whether deadline has come. If it has not, the driver is asked to call Flush then.
+func (h *Host) isDue(deadline time.Duration) bool {
+	if h.now < deadline && (h.flushTime == 0 || deadline < h.flushTime) {
+		h.flushTime = deadline
+	}
+	return h.now >= deadline
+}
+
+// GetFlushDelay returns how soon the last Flush needs another, even without input. It returns false if it needs none.
+func (h *Host) GetFlushDelay() (time.Duration, bool) { return h.flushTime - h.now, h.flushTime != 0 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -33,6 +35,8 @@ type proposer struct {
 	writeCount int
 	// lastEntrySize predicts the size of the next entry.
 	lastEntrySize int
+	// roundTime is the earliest time for the next partial entry or ReadIndex round.
+	roundTime time.Duration
 }
 
 type remoteBatch struct {
@@ -65,10 +69,13 @@ func (p *proposer) flush() {
 		}
 		if len(p.queued) == 0 {
 			p.isDue = false
+			if p.group.CanStartReads() && p.beginRound() {
+				p.group.StartReads()
+			}
 			return
 		}
 		next := p.queued[0]
-		if len(p.inFlight) > 0 && len(next.entry) < maxEntrySize {
+		if len(next.entry) < maxEntrySize && !p.beginRound() {
 			return
 		}
 		// The entry starts with a placeholder for the clock.
@@ -80,6 +87,15 @@ func (p *proposer) flush() {
 		p.queued[0], p.queued = proposal{}, p.queued[1:]
 		p.inFlight, p.lastEntrySize = append(p.inFlight, next), len(next.entry)
 	}
+}
+
+// beginRound reports whether a round of messages to the followers may start, and if so starts the wait for the next.
+func (p *proposer) beginRound() bool {
+	if len(p.inFlight) > 0 || !p.host.isDue(p.roundTime) {
+		return false
+	}
+	p.roundTime = p.host.now + max(p.host.outbox.spacing, p.host.Tuning.RoundInterval)
+	return true
 }
 
 func (p *proposer) takeApplied() proposal {

@@ -59,6 +59,8 @@ type process struct {
 	host      *replica.Host
 	startedAt time.Duration
 	inputs    []func()
+	// flushTime is when the earliest delayed flush is scheduled.
+	flushTime time.Duration
 	// spareInputs is the buffer that inputs alternates with.
 	spareInputs []func()
 	lanes       [storage.LaneCount][]diskTask
@@ -238,6 +240,9 @@ func (p *process) runBatch() {
 	p.spareInputs = batch
 	if err := p.host.Flush(); err != nil {
 		p.handleError(err)
+	} else if delay, needed := p.host.GetFlushDelay(); needed && (p.flushTime <= p.s.now || p.s.now+delay < p.flushTime) {
+		p.flushTime = p.s.now + delay
+		p.s.scheduleAfter(delay, func() { p.enqueueInput(func() {}) })
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -158,6 +159,27 @@ func (file *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		return copy(buffer, file.mapping[offset:]), nil
 	}
 	return file.File.ReadAt(buffer, offset)
+}
+
+// writebackSize is the largest piece of a buffered write that the disk gets at once.
+const writebackSize = 256 << 10
+
+// WriteAt sends buffered writes to the disk at once, piece by piece. Left in the page cache, they would all reach the
+// disk at the next sync, and the commits of the write-ahead log would queue behind them.
+func (file *osFile) WriteAt(data []byte, offset int64) (written int, err error) {
+	if file.writesThrough {
+		return file.File.WriteAt(data, offset)
+	}
+	for piece := range slices.Chunk(data, writebackSize) {
+		count, err := file.File.WriteAt(piece, offset+int64(written))
+		if err == nil {
+			err = writeBack(file.File, offset+int64(written), int64(count))
+		}
+		if written += count; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (file *osFile) Sync() error {

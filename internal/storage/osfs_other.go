@@ -11,3 +11,6 @@ const directFlags = 0
 func syncData(file *os.File) error {
 	return file.Sync()
 }
+
+// writeBack leaves the timing of writes to the operating system.
+func writeBack(*os.File, int64, int64) error { return nil }
