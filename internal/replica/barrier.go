@@ -8,8 +8,14 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// barrierRepeatInterval is how long a waiting operation goes without a new barrier, in case a message was lost.
-const barrierRepeatInterval = 300 * time.Millisecond
+const (
+	// barrierRepeatInterval is how long a waiting operation goes without a new barrier, in case a message was lost.
+	barrierRepeatInterval = 450 * time.Millisecond
+	// barrierMessageInterval is the least time between two messages to one peer that carry only a nonce or an answer.
+	barrierMessageInterval = 90 * time.Millisecond
+	// maxCarrierSize keeps nonces and answers out of the full batches of a backlog.
+	maxCarrierSize = 32 << 10
+)
 
 // barrier brings a shard up to everything that was confirmed anywhere before a request arrived, which it needs before
 // it can refuse for lack of funds or deny that an account exists.
@@ -17,6 +23,9 @@ const barrierRepeatInterval = 300 * time.Millisecond
 // It sends each peer a nonce. The peer reads linearizably, and echoes the nonce with the timestamp of its newest
 // posting on the shard. The peer is covered once the applied cut reaches that timestamp. Nonces rise, so one answer
 // serves every earlier request too.
+//
+// Under load a replication batch goes to each peer with every cut, so nonces and answers travel in those and cost no
+// message. That delays an answer very little, because it is useless before the peer's next marker.
 type barrier struct {
 	*shardLeader
 	// firstNonce is random, so that an answer to an earlier leader matches none of the nonces up to lastNonce.
@@ -31,6 +40,10 @@ type barrierPeer struct {
 	coveredNonce uint64
 	// answers are not covered yet.
 	answers []*wire.BarrierAnswer
+	// unsentNonce and unsentAnswer wait for a message to the peer. They get their own at messageTime.
+	unsentNonce  uint64
+	unsentAnswer *wire.BarrierAnswer
+	messageTime  time.Duration
 }
 
 // barrierTicket stands for the first nonce that was issued after a request arrived.
@@ -59,29 +72,58 @@ func newBarrier(leader *shardLeader) barrier {
 	return barrier{shardLeader: leader, firstNonce: nonce + 1, lastNonce: nonce, peers: make([]barrierPeer, leader.host.regionCount)}
 }
 
-// request starts a barrier at the end of this turn.
-func (b *barrier) request() barrierTicket {
-	b.isRequested = true
+// getTicket returns the ticket of the next barrier, without starting it.
+func (b *barrier) getTicket() barrierTicket {
 	return barrierTicket{nonce: b.lastNonce + 1, time: b.host.now}
 }
 
+// request starts a barrier at the end of this turn, unless one that serves ticket started recently.
+func (b *barrier) request(ticket barrierTicket) {
+	b.isRequested = b.isRequested || ticket.nonce > b.lastNonce || b.host.now-max(b.sendTime, ticket.time) >= barrierRepeatInterval
+}
+
 func (b *barrier) flush() {
-	if !b.isRequested {
-		return
+	if b.isRequested {
+		b.sendTime = b.host.now
+		b.lastNonce++
+		b.host.counters["barriers"]++
 	}
-	b.isRequested, b.sendTime = false, b.host.now
-	b.lastNonce++
-	b.host.counters["barriers"]++
-	for peer := range b.peers {
-		if peer != b.host.region && b.links.getState(peer) != linkUnreachable {
-			b.links.getMessage(peer).BarrierNonce = b.lastNonce
+	for region := range b.peers {
+		peer := &b.peers[region]
+		if b.isRequested && region != b.host.region && b.links.getState(region) != linkUnreachable {
+			peer.unsentNonce = b.lastNonce
+		}
+		if (peer.unsentNonce != 0 || peer.unsentAnswer != nil) && b.host.now >= peer.messageTime {
+			peer.messageTime = b.host.now + barrierMessageInterval
+			b.links.getMessage(region)
 		}
 	}
+	b.isRequested = false
+}
+
+// attach adds the unsent nonce and answer for its receiver to a message that is about to go to the region hop.
+func (b *barrier) attach(hop int, message *wire.RegionMessage) {
+	if route, _ := b.links.findRoute(int(message.ToRegion)); int(message.FromRegion) != b.host.region || route != hop {
+		return
+	}
+	peer, size := &b.peers[message.ToRegion], message.SizeVT()
+	if size > maxCarrierSize && len(message.Batches) > 0 {
+		return
+	}
+	if len(message.Batches) > 0 {
+		peer.messageTime = max(peer.messageTime, b.host.now+2*b.host.Tuning.CutInterval)
+	}
+	message.BarrierNonce, message.BarrierAnswer, peer.unsentNonce, peer.unsentAnswer = peer.unsentNonce, peer.unsentAnswer, 0, nil
+	if message.Status == nil && len(message.Batches)+len(message.Calls)+len(message.Replies) == 0 {
+		b.host.counters["rights_messages_sent"]++
+		size = 0
+	}
+	b.host.counters["rights_bytes_sent"] += uint64(message.SizeVT() - size)
 }
 
 func (b *barrier) answer(peer int, nonce uint64) {
 	b.group.Read(func() {
-		b.links.getMessage(peer).BarrierAnswer = &wire.BarrierAnswer{Nonce: nonce, Timestamp: b.ledger.GetLatest(b.host.region)}
+		b.peers[peer].unsentAnswer = &wire.BarrierAnswer{Nonce: nonce, Timestamp: b.ledger.GetLatest(b.host.region)}
 	})
 }
 
@@ -107,6 +149,16 @@ func (b *barrier) getPeerState(ticket barrierTicket, peer int) peerState {
 	}
 }
 
+// isPending reports whether a peer that may still answer has not passed the barrier of ticket.
+func (b *barrier) isPending(ticket barrierTicket) bool {
+	for peer := range b.peers {
+		if b.getPeerState(ticket, peer) == peerPending {
+			return true
+		}
+	}
+	return false
+}
+
 // awaitOwner calls resume once the shard has every opening that the owner of accountID confirmed before now. If the
 // owner is unreachable, it fails the operation.
 func (b *barrier) awaitOwner(operation *operation, accountID string, resume func()) {
@@ -115,7 +167,9 @@ func (b *barrier) awaitOwner(operation *operation, accountID string, resume func
 		return
 	}
 	operation.crossRegion = true
-	b.waiters = append(b.waiters, ownerWaiter{operation, accountID, b.request(), resume})
+	ticket := b.getTicket()
+	b.request(ticket)
+	b.waiters = append(b.waiters, ownerWaiter{operation, accountID, ticket, resume})
 }
 
 // poll takes note of covered answers, and resumes the operations that have passed.
@@ -134,7 +188,7 @@ func (b *barrier) poll() {
 			b.replyUnreachable(waiter.operation, waiter.accountID)
 		default:
 			b.waiters = append(b.waiters, waiter)
-			b.isRequested = b.isRequested || b.host.now-b.sendTime >= barrierRepeatInterval
+			b.request(waiter.ticket)
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/money"
@@ -17,8 +16,12 @@ import (
 )
 
 const (
-	// requestInterval is the least time between two rounds of barrier and borrow requests for one account.
-	requestInterval = 125 * time.Millisecond
+	// requestInterval is the least time between two rounds of borrow requests for one account. A round is repeated
+	// unchanged only after requestRepeatInterval, in case a message was lost.
+	requestInterval       = 125 * time.Millisecond
+	requestRepeatInterval = 400 * time.Millisecond
+	// barrierDelay is how long a debit that the visible rights cover borrows without a barrier. Most never need one.
+	barrierDelay = 350 * time.Millisecond
 	// reviewInterval is the longest that a queue goes without a review, which timeouts need.
 	reviewInterval = 25 * time.Millisecond
 	// priorityLifetime is how long a debit that timed out keeps its priority for a retry.
@@ -48,8 +51,15 @@ type debitQueue struct {
 	reserve     int64
 	isDue       bool
 	requestTime time.Duration
+	lastRound   requestRound
 	// expired keeps the priorities of debits that timed out, by payment ID.
 	expired map[string]expiredDebit
+}
+
+// requestRound is what a round of borrow requests asked for.
+type requestRound struct {
+	amounts  rights.Amounts
+	priority cut.Timestamp
 }
 
 type expiredDebit struct {
@@ -62,9 +72,8 @@ type waitingDebit struct {
 	queue *debitQueue
 	// priority is the shard's clock when the debit first had to wait.
 	priority cut.Timestamp
-	// ticket has no nonce until the queue's next round of requests.
-	ticket barrierTicket
-	state  debitState
+	ticket   barrierTicket
+	state    debitState
 }
 
 type debitState uint8
@@ -90,6 +99,12 @@ func (b *borrowing) getReserve(accountID string) int64 {
 	return 0
 }
 
+// isBorrowing reports whether a debit waits for the account's rights.
+func (b *borrowing) isBorrowing(key ledger.AccountKey) bool {
+	queue := b.queuesByKey[key]
+	return queue != nil && queue.reserve > 0
+}
+
 // enqueue adds a debit to its account's queue, or returns it there after a proposal that did not decide it.
 func (b *borrowing) enqueue(operation *operation, key ledger.AccountKey) {
 	if operation.waiter != nil {
@@ -106,7 +121,7 @@ func (b *borrowing) enqueue(operation *operation, key ledger.AccountKey) {
 		queue = &debitQueue{accountID: strings.Clone(operation.Account), key: key, requestTime: b.host.now - requestInterval}
 		b.queues, b.queuesByID[queue.accountID], b.queuesByKey[key] = append(b.queues, queue), queue, queue
 	}
-	debit := &waitingDebit{operation: operation, queue: queue, priority: b.ledger.GetClock()}
+	debit := &waitingDebit{operation: operation, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.getTicket()}
 	if earlier, found := queue.expired[operation.PaymentId]; found {
 		debit.priority = earlier.priority
 	}
@@ -165,35 +180,16 @@ func (b *borrowing) flush() {
 	b.due = b.due[:0]
 }
 
-// accountRights is an account's shares as this region sees them, capped at the largest amount.
-type accountRights struct {
-	// reachable has 0 for this region and for those whose link is down.
-	shares, reachable [config.MaxRegions]int64
-	// obtainable is the sum of the local and the reachable shares.
-	obtainable int64
-}
-
-func (b *borrowing) getRights(key ledger.AccountKey) (view accountRights) {
-	account := b.ledger.GetAccount(key)
-	for region := range b.host.regionCount {
-		view.shares[region] = account.Shares[region].Clamp()
-		if region != b.host.region && b.links.getState(region) != linkUnreachable {
-			view.reachable[region] = view.shares[region]
-		}
-		view.obtainable = money.AddSaturating(view.obtainable, view.reachable[region])
-	}
-	view.obtainable = money.AddSaturating(view.obtainable, view.shares[b.host.region])
-	return view
-}
-
 // review assigns the account's rights to its waiting debits, oldest first. It proposes those that the local share
 // covers, refuses those that nothing covers, and asks for the rights that the rest need.
 func (b *borrowing) review(queue *debitQueue) {
 	b.dropEnded(queue)
-	view := b.getRights(queue.key)
-	local, obtainable := view.shares[b.host.region], view.obtainable
+	view := b.placer.GetView(queue.key)
+	local, obtainable := view.Shares[b.host.region], int64(0)
+	for _, share := range view.Shares[:b.host.regionCount] {
+		obtainable = money.AddSaturating(obtainable, share)
+	}
 	var oldestBorrower *waitingDebit
-	needsRequests := false
 	queue.reserve = 0
 	for _, debit := range queue.debits {
 		if debit.state == debitRefusing {
@@ -207,19 +203,25 @@ func (b *borrowing) review(queue *debitQueue) {
 			local, obtainable = max(0, local-debit.Amount), max(0, obtainable-debit.Amount)
 			continue
 		}
-		if refusal := b.findRefusal(debit, &view); refusal != escrowdbv1.Reason_none {
-			debit.state = debitRefusing
-			b.proposeWrite(debit.operation, refusal, queue.reserve)
-			continue
+		isPending := b.barrier.isPending(debit.ticket)
+		if !isPending {
+			if refusal := b.findRefusal(debit, &view); refusal != escrowdbv1.Reason_none {
+				debit.state = debitRefusing
+				b.proposeWrite(debit.operation, refusal, queue.reserve)
+				continue
+			}
 		}
-		needsRequests, debit.state = true, debitUncovered
+		debit.state = debitUncovered
 		if debit.Amount <= obtainable-queue.reserve {
 			debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.Amount
 			oldestBorrower = cmp.Or(oldestBorrower, debit)
 		}
+		if isPending && (debit.state == debitUncovered || b.host.now-debit.ticket.time >= barrierDelay) {
+			b.barrier.request(debit.ticket)
+		}
 	}
-	if needsRequests && b.host.now-queue.requestTime >= requestInterval {
-		b.sendRequests(queue, &view, queue.reserve-local, oldestBorrower)
+	if oldestBorrower != nil && b.host.now-queue.requestTime >= requestInterval {
+		b.sendRequests(queue, requestRound{b.placer.policy.PlanBorrow(queue.key, &view, queue.reserve-local), oldestBorrower.priority})
 	}
 }
 
@@ -236,22 +238,17 @@ func (b *borrowing) dropEnded(queue *debitQueue) {
 	})
 }
 
-// findRefusal returns the reason to refuse a debit that the local share does not cover, or none to keep it waiting.
-func (b *borrowing) findRefusal(debit *waitingDebit, view *accountRights) escrowdbv1.Reason {
-	if debit.ticket.nonce == 0 {
-		return escrowdbv1.Reason_none
-	}
+// findRefusal returns the reason to refuse a debit that has passed its barrier and that the local share does not
+// cover, or none to keep it waiting.
+func (b *borrowing) findRefusal(debit *waitingDebit, view *rights.View) escrowdbv1.Reason {
 	var balance, reachable int64
 	allCovered := true
 	for region := range b.host.regionCount {
-		state := b.barrier.getPeerState(debit.ticket, region)
-		if state == peerPending {
-			return escrowdbv1.Reason_none
-		}
-		allCovered = allCovered && state == peerCovered
-		balance = money.AddSaturating(balance, view.shares[region])
-		if region == b.host.region || (state == peerCovered && view.reachable[region] > 0) {
-			reachable = money.AddSaturating(reachable, view.shares[region])
+		balance = money.AddSaturating(balance, b.ledger.GetShare(debit.queue.key, region))
+		if b.barrier.getPeerState(debit.ticket, region) == peerCovered {
+			reachable = money.AddSaturating(reachable, view.Shares[region])
+		} else {
+			allCovered = false
 		}
 	}
 	switch {
@@ -264,27 +261,23 @@ func (b *borrowing) findRefusal(debit *waitingDebit, view *accountRights) escrow
 	}
 }
 
-// sendRequests starts a barrier, and asks for shortfall in the same messages.
-func (b *borrowing) sendRequests(queue *debitQueue, view *accountRights, shortfall int64, oldestBorrower *waitingDebit) {
-	queue.requestTime = b.host.now
-	ticket := b.barrier.request()
-	for _, debit := range queue.debits {
-		if debit.ticket.nonce == 0 {
-			debit.ticket = ticket
-		}
+func (b *borrowing) sendRequests(queue *debitQueue, round requestRound) {
+	if round == queue.lastRound && b.host.now-queue.requestTime < requestRepeatInterval {
+		return
 	}
-	var amounts [config.MaxRegions]int64
-	rights.PlanBorrow(shortfall, view.reachable[:b.host.regionCount], amounts[:b.host.regionCount])
-	for donor, amount := range amounts {
+	queue.requestTime, queue.lastRound = b.host.now, round
+	for donor, amount := range &round.amounts {
 		if amount > 0 {
-			message := b.links.getMessage(donor)
-			message.SeenTimestamp = b.ledger.GetCut().Vector[donor]
-			message.BorrowRequests = append(message.BorrowRequests, &wire.BorrowRequest{
-				Account: uint32(queue.key), Amount: amount, Priority: oldestBorrower.priority,
-			})
-			b.host.counters["borrow_requests"]++
+			b.sendRequest(queue.key, donor, amount, round.priority)
 		}
 	}
+}
+
+func (b *borrowing) sendRequest(key ledger.AccountKey, donor int, amount int64, priority cut.Timestamp) {
+	message := b.links.getMessage(donor)
+	message.SeenTimestamp = b.ledger.GetCut().Vector[donor]
+	message.BorrowRequests = append(message.BorrowRequests, &wire.BorrowRequest{Account: uint32(key), Amount: amount, Priority: priority})
+	b.host.counters["borrow_requests"]++
 }
 
 // getReserveAgainst returns the rights that this region keeps from a peer's debit with the given priority: those of

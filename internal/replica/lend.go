@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/rights"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -24,8 +24,7 @@ type lending struct {
 
 type grant struct {
 	account ledger.AccountKey
-	peer    int
-	amount  int64
+	amounts rights.Amounts
 	// timestamp is 0 until the grant is applied.
 	timestamp cut.Timestamp
 	time      time.Duration
@@ -42,24 +41,33 @@ func (l *lending) receiveRequest(peer int, request *wire.BorrowRequest, seen cut
 		return
 	}
 	for _, earlier := range l.recentByAccount[key] {
-		if earlier.peer == peer && (earlier.timestamp == 0 || earlier.timestamp > seen) {
-			amount = max(0, amount-earlier.amount)
+		if earlier.timestamp == 0 || earlier.timestamp > seen {
+			amount = max(0, amount-earlier.amounts[peer])
 		}
 	}
 	reserve := l.borrowing.getReserveAgainst(key, peer, request.Priority)
-	account := l.ledger.GetAccount(key)
-	if amount = min(amount, account.Shares[l.host.region].AddAmount(-reserve).Clamp()); amount <= 0 {
-		return
+	if amount = min(amount, l.ledger.GetShare(key, l.host.region)-reserve); amount > 0 {
+		var amounts rights.Amounts
+		amounts[peer] = amount
+		l.proposeGrant(key, &amounts, reserve)
 	}
-	var amounts [config.MaxRegions]int64
-	amounts[peer] = amount
-	proposed, open := &grant{account: key, peer: peer, amount: amount, time: l.host.now}, l.proposer.getOpenProposal()
+}
+
+// proposeGrant grants amounts, as far as the local share exceeds reserve when the command is applied.
+func (l *lending) proposeGrant(key ledger.AccountKey, amounts *rights.Amounts, reserve int64) {
+	proposed, open := &grant{account: key, amounts: *amounts, time: l.host.now}, l.proposer.getOpenProposal()
 	open.entry, open.grants = ledger.AppendGrant(open.entry, key, amounts[:], reserve), append(open.grants, proposed)
 	l.recent, l.recentByAccount[key] = append(l.recent, proposed), append(l.recentByAccount[key], proposed)
 }
 
 func (l *lending) finishGrant(applied *grant, result ledger.GrantResult) {
-	applied.amount, applied.timestamp = result.Amount, result.Timestamp
+	// The ledger serves the regions in order, until the share is used up.
+	remaining := result.Amount
+	for region, amount := range &applied.amounts {
+		applied.amounts[region] = min(amount, remaining)
+		remaining -= applied.amounts[region]
+	}
+	applied.timestamp = result.Timestamp
 	if result.Amount > 0 {
 		l.host.counters["grants"]++
 	}

@@ -112,6 +112,7 @@ func (t *linkTable) sendDirect(region int, message *wire.RegionMessage, bulk boo
 	if status := t.peers[region].status; status != nil {
 		node = config.NodeID(status.Leader)
 	}
+	t.barrier.attach(region, message)
 	t.sendToNode(node, message, bulk)
 }
 
@@ -124,10 +125,6 @@ func (t *linkTable) flush() {
 	for region := range t.peers {
 		if message := t.peers[region].message; message != nil {
 			t.peers[region].message = nil
-			if message.BarrierNonce != 0 || message.BarrierAnswer != nil || len(message.BorrowRequests) > 0 {
-				t.host.counters["rights_messages_sent"]++
-				t.host.counters["rights_bytes_sent"] += uint64(message.SizeVT())
-			}
 			hop, _ := t.findRoute(region)
 			t.sendDirect(hop, message, false)
 		}

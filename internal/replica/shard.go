@@ -24,6 +24,8 @@ func (s *shardReplica) start() (err error) {
 	s.group, err = s.host.startGroup(s.shard, s, func(leading bool) {
 		if s.leader = nil; leading {
 			s.leader = newShardLeader(s)
+		} else {
+			s.SetObserver(nil)
 		}
 	})
 	return err
@@ -80,6 +82,7 @@ type shardLeader struct {
 	barrier     barrier
 	borrowing   borrowing
 	lending     lending
+	placer      *placer
 	forwarder   forwarder
 	audits      []runningAudit
 	noticeTime  time.Duration
@@ -99,6 +102,7 @@ func newShardLeader(replica *shardReplica) *shardLeader {
 	l.barrier = newBarrier(l)
 	l.borrowing = newBorrowing(l)
 	l.lending = newLending(l)
+	l.placer = newPlacer(l)
 	l.forwarder = newForwarder(l)
 	return l
 }
@@ -137,6 +141,7 @@ func (l *shardLeader) tick() {
 func (l *shardLeader) flush() {
 	l.host.announceLeadership(l.shard, l.group.GetTerm(), &l.noticeTime)
 	l.borrowing.flush()
+	l.placer.flush()
 	l.barrier.flush()
 	l.links.flush()
 	l.cuts.flush()
@@ -167,6 +172,9 @@ func (l *shardLeader) receiveRegionMessage(message *wire.RegionMessage) {
 	}
 	for _, request := range message.BorrowRequests {
 		l.lending.receiveRequest(peer, request, message.SeenTimestamp)
+	}
+	for _, hint := range message.Hints {
+		l.placer.receiveHint(hint)
 	}
 	for _, call := range message.Calls {
 		l.serve(caller{isRegion: true, region: peer}, call)

@@ -4,11 +4,9 @@ import (
 	"cmp"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/money"
-	"woodhaven.example/escrowdb/internal/rights"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -41,8 +39,7 @@ func (l *shardLeader) buildWrite(operation *operation) *ledger.Write {
 	l.detailBuffer = l.detailBuffer[:0]
 	switch operation.Operation {
 	case wire.Operation_OPEN:
-		var shares [config.MaxRegions]int64
-		rights.SplitOpening(l.host.region, operation.Amount, shares[:l.host.regionCount])
+		shares := l.placer.policy.SplitOpening(money.PackCurrency(operation.Currency), operation.Amount)
 		write.Kind = ledger.KindOpening
 		l.detailBuffer = ledger.AppendOpeningDetail(l.detailBuffer, money.PackCurrency(operation.Currency), shares[:])
 	case wire.Operation_DEPOSIT:

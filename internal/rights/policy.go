@@ -1,42 +1,138 @@
 // Package rights decides where an account's rights should be. It is policy only: the ledger checks every grant and
-// every debit, so a wrong decision here costs latency and never money.
+// every debit, so a wrong decision here costs latency and never money. docs/rights.md describes the policies.
 package rights
 
-// Ordinary accounts keep reserveFloor at home, and spread reservePercent of the rest evenly over the other regions.
-const (
-	reserveFloor   = 20000
-	reservePercent = 48
+import (
+	"math"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
 )
 
-// SplitOpening fills shares, which is indexed by region, with the initial split of an opening balance.
-func SplitOpening(home int, balance int64, shares []int64) {
-	var reserve int64
-	if len(shares) > 1 && balance > reserveFloor {
-		reserve = (balance - reserveFloor) / 100 * reservePercent / int64(len(shares)-1)
-	}
-	for region := range shares {
-		shares[region] = reserve
-	}
-	shares[home] = balance - reserve*int64(len(shares)-1)
+// Amounts is indexed by region.
+type Amounts [config.MaxRegions]int64
+
+// View is an account as one region sees it.
+type View struct {
+	// Shares are capped at the largest amount. A region whose link is down has 0.
+	Shares Amounts
+	// Reachable is true for this region and for those whose link is up.
+	Reachable [config.MaxRegions]bool
+	// IsBorrowing means that a local debit waits for rights, so that none may be granted unasked.
+	IsBorrowing bool
 }
 
-// PlanBorrow fills requests with the amount to ask of each region to make up shortfall. shares holds what each
-// region could give, and 0 for the borrower and for unreachable regions. It asks the richest regions first, and
-// takes a quarter of what the last donor would have left, so that the next debit need not borrow.
-func PlanBorrow(shortfall int64, shares, requests []int64) {
-	clear(requests)
+// Shard is what a Policy may read and do. It is the leader of one shard in one region.
+type Shard interface {
+	GetView(account ledger.AccountKey) View
+	// GetShare and GetCurrency may be called from ObserveActivity, which precedes the change of the share.
+	GetShare(account ledger.AccountKey, region int) int64
+	GetCurrency(account ledger.AccountKey) money.Currency
+	// GetProgress returns the timestamp up to which the postings of origin have been observed.
+	GetProgress(origin int) cut.Timestamp
+	// Grant proposes to move amounts to other regions, as far as the local share exceeds reserve.
+	Grant(account ledger.AccountKey, amounts *Amounts, reserve int64)
+	// Prefetch asks donor for rights that no debit waits for yet.
+	Prefetch(account ledger.AccountKey, donor int, amount int64)
+}
+
+// Policy places the rights of one shard's accounts. It lives on the shard's leader for one term, and none of its
+// state has to survive. Each region runs its own instance, which can give away only that region's share.
+type Policy interface {
+	ledger.Observer
+	// SplitOpening returns the initial shares of an account that this region opens.
+	SplitOpening(currency money.Currency, balance int64) Amounts
+	// PlanBorrow returns the amount to ask of each region to make up shortfall.
+	PlanBorrow(account ledger.AccountKey, view *View, shortfall int64) Amounts
+	// SetHint records a hint, and returns false if the policy has no room for it.
+	SetHint(account ledger.AccountKey, hint Hint) bool
+	// Rebalance moves the rights of the accounts that are due. It is called in every turn of the event loop.
+	Rebalance(now time.Duration)
+}
+
+// Options configures a Policy.
+type Options struct {
+	Shard               Shard
+	Region, RegionCount int
+}
+
+// New returns the policy with the given name. The empty name selects the default, config.RightsDemand.
+//
+// The other four are published policies, kept as baselines. journal/rights-placement.md has their measurements.
+func New(name config.RightsPolicy, options Options) Policy {
+	switch name {
+	case config.RightsEven:
+		// Gains: no state, and no grant before a borrow. Off because a fifth of the balance often does not cover a payment
+		// at home. Turn it on if payments arrive evenly in all regions and are tiny against the balances.
+		return &staticPolicy{Options: options, splitsEvenly: true, surplusDivisor: 4}
+	case config.RightsHome:
+		// Gains: a payment of the whole balance is local at home, also in a partition. Off because every payment
+		// elsewhere borrows. Turn it on if accounts are debited only in their owner region.
+		return &homePolicy{staticPolicy: staticPolicy{Options: options}, returns: newDelayQueue(homeReturnDelay)}
+	case config.RightsShortfall:
+		// Gains: the least rights moved. Off because every payment away from home borrows, as does every payment of a hot
+		// account there. Turn it on if each account is credited and debited in one region.
+		return &staticPolicy{Options: options}
+	case config.RightsThreshold:
+		// Gains: refills before a share is empty, without a demand estimate. Off because no fixed threshold suits both
+		// small and hot accounts. Turn it on if all payments are far below refillThreshold and all balances far above.
+		return &thresholdPolicy{
+			staticPolicy: staticPolicy{Options: options, splitsEvenly: true, surplusDivisor: 2},
+			refills:      newDelayQueue(refillDelay),
+		}
+	default:
+		return newDemandPolicy(options)
+	}
+}
+
+// findRichestPeer returns the other region with the largest positive share and no request yet, or -1.
+func (o *Options) findRichestPeer(view *View, requests *Amounts) int {
+	richest := -1
+	for region, share := range view.Shares[:o.RegionCount] {
+		if region != o.Region && share > 0 && requests[region] == 0 && (richest < 0 || share > view.Shares[richest]) {
+			richest = region
+		}
+	}
+	return richest
+}
+
+// borrowFromRichest asks the richest regions first. If surplusDivisor is positive, it also asks for that fraction of
+// what the last donor would have left.
+func (o *Options) borrowFromRichest(view *View, shortfall, surplusDivisor int64) (requests Amounts) {
 	for shortfall > 0 {
-		donor := -1
-		for region, share := range shares {
-			if share > 0 && requests[region] == 0 && (donor < 0 || share > shares[donor]) {
-				donor = region
-			}
-		}
+		donor := o.findRichestPeer(view, &requests)
 		if donor < 0 {
-			return
+			break
 		}
-		amount := min(shortfall, shares[donor])
-		requests[donor] = amount + (shares[donor]-amount)/4
-		shortfall -= amount
+		requests[donor] = min(shortfall, view.Shares[donor])
+		shortfall -= requests[donor]
+		if surplusDivisor > 0 {
+			requests[donor] += (view.Shares[donor] - requests[donor]) / surplusDivisor
+		}
+	}
+	return requests
+}
+
+// splitWithReserve gives reserve to each other region, and the rest of balance to this one.
+func (o *Options) splitWithReserve(balance, reserve int64) (shares Amounts) {
+	for region := range o.RegionCount {
+		shares[region] = reserve
+	}
+	shares[o.Region] = balance - reserve*int64(o.RegionCount-1)
+	return shares
+}
+
+// convertToAmount rounds value down, and clamps it to the range of an amount.
+func convertToAmount(value float64) int64 {
+	switch {
+	case value >= math.MaxInt64:
+		return math.MaxInt64
+	case value > 0:
+		return int64(value)
+	default:
+		return 0
 	}
 }

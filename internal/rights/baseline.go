@@ -1,0 +1,82 @@
+package rights
+
+import (
+	"math"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+const (
+	homeReturnDelay = time.Second
+	// refillThreshold is the local share below which thresholdPolicy asks for more.
+	refillThreshold = 20000
+	refillDelay     = 50 * time.Millisecond
+)
+
+// staticPolicy moves rights only for a debit that waits. It ignores hints.
+type staticPolicy struct {
+	Options
+	// splitsEvenly is false if an opening balance stays at home.
+	splitsEvenly   bool
+	surplusDivisor int64
+}
+
+func (p *staticPolicy) ObserveActivity(ledger.Activity)      {}
+func (p *staticPolicy) SetHint(ledger.AccountKey, Hint) bool { return true }
+func (p *staticPolicy) Rebalance(time.Duration)              {}
+
+func (p *staticPolicy) SplitOpening(_ money.Currency, balance int64) Amounts {
+	if p.splitsEvenly {
+		return p.splitWithReserve(balance, balance/int64(p.RegionCount))
+	}
+	return p.splitWithReserve(balance, 0)
+}
+
+func (p *staticPolicy) PlanBorrow(_ ledger.AccountKey, view *View, shortfall int64) Amounts {
+	return p.borrowFromRichest(view, shortfall, p.surplusDivisor)
+}
+
+// homePolicy returns every credit that arrives elsewhere to the account's owner region.
+type homePolicy struct {
+	staticPolicy
+	returns delayQueue
+}
+
+func (p *homePolicy) ObserveActivity(activity ledger.Activity) {
+	if activity.Change > 0 && activity.Origin == p.Region && activity.Account.Owner() != p.Region {
+		p.returns.add(activity.Account, activity.Origin)
+	}
+}
+
+func (p *homePolicy) Rebalance(now time.Duration) {
+	p.returns.visitDue(now, func(account ledger.AccountKey, _ int) {
+		if view := p.Shard.GetView(account); !view.IsBorrowing && view.Reachable[account.Owner()] && view.Shares[p.Region] > 0 {
+			var amounts Amounts
+			amounts[account.Owner()] = math.MaxInt64
+			p.Shard.Grant(account, &amounts, 0)
+		}
+	})
+}
+
+// thresholdPolicy asks the richest peer for half of its share when a debit leaves the local one below a threshold.
+type thresholdPolicy struct {
+	staticPolicy
+	refills delayQueue
+}
+
+func (p *thresholdPolicy) ObserveActivity(activity ledger.Activity) {
+	if activity.Change < 0 && activity.Origin == p.Region && p.Shard.GetShare(activity.Account, p.Region)+activity.Change < refillThreshold {
+		p.refills.add(activity.Account, activity.Origin)
+	}
+}
+
+func (p *thresholdPolicy) Rebalance(now time.Duration) {
+	p.refills.visitDue(now, func(account ledger.AccountKey, _ int) {
+		view := p.Shard.GetView(account)
+		if donor := p.findRichestPeer(&view, new(Amounts)); donor >= 0 && view.Shares[donor] > view.Shares[p.Region] {
+			p.Shard.Prefetch(account, donor, view.Shares[donor]/2)
+		}
+	})
+}

@@ -1,0 +1,209 @@
+package rights
+
+import (
+	"math"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+const (
+	// busyReviewDelay is the least time between two reviews of a busy account, apart from those for large credits.
+	busyReviewDelay = 50 * time.Millisecond
+	// ordinaryReviewDelay gives a new leader the time to notice that an account is busy.
+	ordinaryReviewDelay = 200 * time.Millisecond
+	// returnDelay is how long a credit outside the owner region stays where it arrived.
+	returnDelay = 30 * time.Second
+	// hintSweepInterval and hintSweepCount check a full table in 100 s.
+	hintSweepInterval = 100 * time.Millisecond
+
+	// minGain is the least fall in the miss rate of an account's next debit that is worth grants.
+	minGain = 0.003
+	// returnFraction is the part of a balance above which a surplus returns home whatever the gain.
+	returnFraction = 0.125
+	// sampleInterval is the number of ordinary debits per sample of the models.
+	sampleInterval = 4
+	// busySurplusDivisor sizes a busy account's borrow, since more debits will follow before a push arrives.
+	busySurplusDivisor = 4
+)
+
+// demandPolicy pushes rights to where they will be spent, before a debit needs them.
+//
+// Every region observes every posting, so all of them compute nearly the same targets for an account, without any
+// message. A region above its target grants the surplus; nothing is requested. The targets come from:
+//
+//   - hints, which claim their part of the balance first;
+//   - for a busy account, its measured demand per region (spread.go);
+//   - for any other account, the split that minimises the chance that its next debit must borrow, under a model of all
+//     ordinary debits (ordinary.go). That needs no state per account.
+//
+// Only payments and hints cause reviews, never grants, so regions whose estimates differ cannot start a cycle.
+type demandPolicy struct {
+	Options
+	busy    busyTable
+	hints   hintTable
+	amounts map[money.Currency]*amountModel
+	travel  travelModel
+
+	urgentReviews, busyReviews, ordinaryReviews, returns delayQueue
+
+	now, hintSweepTime time.Duration
+	scoreEpoch         uint8
+	debitCount         uint32
+}
+
+func newDemandPolicy(options Options) *demandPolicy {
+	return &demandPolicy{
+		Options:       options,
+		busy:          busyTable{accounts: map[ledger.AccountKey]*busyAccount{}, expiries: newDelayQueue(busyLifetime)},
+		hints:         hintTable{byAccount: map[ledger.AccountKey][]Hint{}},
+		amounts:       map[money.Currency]*amountModel{},
+		travel:        travelModel{awayRate: newAverage(priorAwayRate), repeatRate: newAverage(priorRepeatRate)},
+		urgentReviews: newDelayQueue(0), busyReviews: newDelayQueue(busyReviewDelay),
+		ordinaryReviews: newDelayQueue(ordinaryReviewDelay), returns: newDelayQueue(returnDelay),
+	}
+}
+
+func (p *demandPolicy) getAmountModel(currency money.Currency) *amountModel {
+	model := p.amounts[currency]
+	if model == nil {
+		model = new(newAmountModel())
+		p.amounts[currency] = model
+	}
+	return model
+}
+
+func (p *demandPolicy) SplitOpening(currency money.Currency, balance int64) Amounts {
+	var view View
+	for region := range p.RegionCount {
+		view.Reachable[region] = true
+	}
+	next := p.travel.getForecast(p.getAmountModel(currency), p.Region, p.Region, view.Reachable[:p.RegionCount])
+	return p.splitWithReserve(balance, convertToAmount(next.findBestSplit(float64(balance))[(p.Region+1)%p.RegionCount]))
+}
+
+func (p *demandPolicy) PlanBorrow(account ledger.AccountKey, view *View, shortfall int64) Amounts {
+	if p.busy.find(account) != nil {
+		return p.borrowFromRichest(view, shortfall, busySurplusDivisor)
+	}
+	return p.borrowFromRichest(view, shortfall, 0)
+}
+
+func (p *demandPolicy) SetHint(account ledger.AccountKey, hint Hint) bool {
+	p.urgentReviews.add(account, account.Owner())
+	return p.hints.set(account, hint)
+}
+
+func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
+	account, busy := activity.Account, p.busy.find(activity.Account)
+	if activity.Change < 0 {
+		if len(p.hints.accounts) > 0 && !activity.IsRefused {
+			p.hints.recordDebit(account, activity.Origin, -activity.Change)
+		}
+		if busy == nil && p.busy.countDebit(account, activity.Origin, p.scoreEpoch) {
+			busy = p.busy.add(account, &p.Options)
+		}
+	}
+	switch {
+	case busy != nil:
+		p.observeBusy(&activity, busy)
+	case activity.Change < 0:
+		p.observeOrdinaryDebit(&activity)
+	case activity.Origin != p.Region || !p.isSignificant(&activity):
+	case activity.Origin == account.Owner() || len(p.hints.byAccount[account]) > 0:
+		p.ordinaryReviews.add(account, account.Owner())
+	default:
+		p.returns.add(account, account.Owner())
+	}
+}
+
+func (p *demandPolicy) observeBusy(activity *ledger.Activity, busy *busyAccount) {
+	if activity.Change > 0 && activity.Origin == p.Region && activity.Change > p.Shard.GetShare(activity.Account, p.Region) {
+		p.urgentReviews.add(activity.Account, activity.Origin)
+	}
+	// A refused debit is demand that a top-up will meet. It counts for at most a few mean debits, since its amount is
+	// not bounded by any balance.
+	if amount := -float64(activity.Change); amount > 0 {
+		if activity.IsRefused && busy.amount.weight > 0 {
+			amount = min(amount, floorDebitCount*busy.amount.value)
+		}
+		busy.demand[activity.Origin].addDebit(amount)
+		busy.amount.add(amount)
+		busy.debitCount++
+	}
+	if !busy.isQueued {
+		busy.isQueued = true
+		p.busyReviews.add(activity.Account, activity.Origin)
+	}
+}
+
+func (p *demandPolicy) observeOrdinaryDebit(activity *ledger.Activity) {
+	isAway := activity.Origin != activity.Account.Owner()
+	p.travel.observeDebit(activity.Account, activity.Origin, p.now)
+	if p.debitCount++; p.debitCount%sampleInterval == 0 {
+		p.travel.awayRate.addEvent(isAway)
+		p.getAmountModel(p.Shard.GetCurrency(activity.Account)).add(-activity.Change)
+	}
+	if !activity.IsRefused && (isAway || p.isSignificant(activity)) {
+		p.ordinaryReviews.add(activity.Account, activity.Origin)
+	}
+}
+
+// isSignificant reports whether activity moves its share across one of four boundaries per power of two. Large
+// changes always do, and a series of small ones does in time.
+func (p *demandPolicy) isSignificant(activity *ledger.Activity) bool {
+	const ignoredMantissaBits = 50
+	before := float64(p.Shard.GetShare(activity.Account, activity.Origin))
+	return (math.Float64bits(before)^math.Float64bits(before+float64(activity.Change)))>>ignoredMantissaBits != 0
+}
+
+func (p *demandPolicy) Rebalance(now time.Duration) {
+	p.now, p.scoreEpoch = now, uint8(now/scoreHalfLife)
+	p.busy.dropIdle(now)
+	if now >= p.hintSweepTime {
+		p.hintSweepTime = now + hintSweepInterval
+		p.hints.sweep(now, func(account ledger.AccountKey) { p.returns.add(account, account.Owner()) })
+	}
+	p.urgentReviews.visitDue(now, p.review)
+	p.busyReviews.visitDue(now, p.review)
+	p.ordinaryReviews.visitDue(now, p.review)
+	p.returns.visitDue(now, p.review)
+}
+
+// review grants this region's surplus of an account whose latest debit was in the region visited.
+func (p *demandPolicy) review(account ledger.AccountKey, visited int) {
+	if busy := p.busy.find(account); busy != nil {
+		busy.isQueued = false
+		p.reviewBusy(account, busy)
+		return
+	}
+	view, home := p.Shard.GetView(account), account.Owner()
+	if view.Shares[p.Region] == 0 || view.IsBorrowing {
+		return
+	}
+	shares := view.getShares()
+	balance := shares.getSum()
+	claims, claimed := p.hints.getClaims(account, &view, balance)
+	if !view.Reachable[visited] {
+		visited = home
+	}
+	if !view.Reachable[home] {
+		// The customer is either cut off too, or where the latest debit was.
+		if home = visited; !view.Reachable[home] {
+			return
+		}
+	}
+	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, visited, view.Reachable[:p.RegionCount])
+	targets := next.findBestSplit(balance - claimed)
+	targets.add(&claims)
+	isWorthwhile := next.getMissRate(&shares)-next.getMissRate(&targets) >= minGain && claimed == 0
+	for region, claim := range &claims {
+		isWorthwhile = isWorthwhile || shares[region] < claim
+	}
+	// Rights that arrived with a recent credit stay, unless a debit elsewhere has shown that they are needed there.
+	isExcess := p.Region != home && shares[p.Region]-targets[p.Region] > returnFraction*balance && !p.returns.contains(account)
+	if isWorthwhile || isExcess {
+		p.grantSurplus(account, &shares, &targets)
+	}
+}

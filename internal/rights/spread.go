@@ -1,0 +1,134 @@
+package rights
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ledger"
+)
+
+const (
+	// Each region keeps a floor: enough for floorSeconds of the account's whole demand, which is the time that rights
+	// need to follow a shift, or for floorDebitCount debits. All floors take at most maxFloorFraction of the balance.
+	floorSeconds     = 0.5
+	floorDebitCount  = 16
+	maxFloorFraction = 0.5
+	// The floors shrink to 0 while the balance falls from fullFloorSeconds of demand to noFloorSeconds, so that all
+	// regions run dry together.
+	fullFloorSeconds = 4.0
+	noFloorSeconds   = 1.0
+
+	// A region gets rights when it lacks a part of its target: toleranceDeviations standard errors of its demand,
+	// but within minTolerance and maxTolerance.
+	toleranceDeviations = 3
+	minTolerance        = 0.06
+	maxTolerance        = 0.5
+	// minDonorFraction is the least part of all deficits that is worth one region's grant.
+	minDonorFraction = 0.1
+	// minSpreadDebitCount is the number of debits per region below which spreading a balance leaves useless shares.
+	minSpreadDebitCount = 2
+	// maxProjection bounds the time over which a remote share is extrapolated.
+	maxProjection = 500 * time.Millisecond
+)
+
+// vector holds one value per region.
+type vector [config.MaxRegions]float64
+
+func (v *vector) scale(factor float64) {
+	for region := range v {
+		v[region] *= factor
+	}
+}
+
+func (v *vector) add(other *vector) {
+	for region := range v {
+		v[region] += other[region]
+	}
+}
+
+func (v *vector) getSum() (sum float64) {
+	for _, value := range v {
+		sum += value
+	}
+	return sum
+}
+
+func (v *View) getShares() (shares vector) {
+	for region, share := range &v.Shares {
+		shares[region] = float64(share)
+	}
+	return shares
+}
+
+// reviewBusy spreads the whole reachable balance of a busy account in proportion to demand.
+func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) {
+	view := p.Shard.GetView(account)
+	shares, now := view.getShares(), p.Shard.GetProgress(p.Region)
+	var rates, standardErrors vector
+	var reachableCount float64
+	for region := range busy.demand {
+		progress := p.Shard.GetProgress(region)
+		if busy.demand[region].advance(progress); view.Reachable[region] {
+			reachableCount++
+			rates[region], standardErrors[region] = busy.demand[region].getRate()
+			lag := min(max(time.Duration(now-progress), 0), maxProjection)
+			shares[region] = max(0, shares[region]-rates[region]*lag.Seconds())
+		}
+	}
+	balance, totalRate := shares.getSum(), rates.getSum()
+	claims, claimed := p.hints.getClaims(account, &view, balance)
+	if view.IsBorrowing || totalRate == 0 || (claimed == 0 && balance < minSpreadDebitCount*reachableCount*busy.amount.value) {
+		return
+	}
+	fade := min(max((balance/totalRate-noFloorSeconds)/(fullFloorSeconds-noFloorSeconds), 0), 1)
+	floor := min(max(floorSeconds*totalRate, floorDebitCount*busy.amount.value), fade*maxFloorFraction*(balance-claimed)/reachableCount)
+	targets := spreadByRate(balance-claimed, floor, &rates, view.Reachable[:p.RegionCount])
+	targets.add(&claims)
+	for region := range busy.demand {
+		tolerance := maxTolerance
+		if rates[region] > 0 {
+			tolerance = min(max(toleranceDeviations*standardErrors[region]/rates[region], minTolerance), maxTolerance)
+		}
+		if shares[region] < max(targets[region]*(1-tolerance), min(floor*(1-maxTolerance/2), targets[region]), claims[region]) {
+			p.grantSurplus(account, &shares, &targets)
+			return
+		}
+	}
+}
+
+// spreadByRate divides balance among the reachable regions in proportion to rates, but gives each at least floor.
+func spreadByRate(balance, floor float64, rates *vector, reachable []bool) (targets vector) {
+	var hasFloor [config.MaxRegions]bool
+	totalRate := rates.getSum()
+	for isChanged := true; isChanged; {
+		isChanged = false
+		for region, isReachable := range reachable {
+			if !isReachable || hasFloor[region] {
+				continue
+			}
+			if targets[region] = balance * rates[region] / totalRate; targets[region] < floor {
+				targets[region], hasFloor[region], isChanged = floor, true, true
+				balance, totalRate = balance-floor, totalRate-rates[region]
+			}
+		}
+	}
+	return targets
+}
+
+// grantSurplus divides this region's surplus among the regions below their targets, in proportion to their deficits.
+// When every region with a surplus does so, the deficits are filled exactly once, without any coordination.
+func (p *demandPolicy) grantSurplus(account ledger.AccountKey, shares, targets *vector) {
+	var deficits vector
+	for region := range p.RegionCount {
+		deficits[region] = max(0, targets[region]-shares[region])
+	}
+	surplus, totalDeficit := shares[p.Region]-targets[p.Region], deficits.getSum()
+	if surplus < max(1, minDonorFraction*totalDeficit) || totalDeficit == 0 {
+		return
+	}
+	var amounts Amounts
+	for region := range p.RegionCount {
+		amounts[region] = convertToAmount(surplus*deficits[region]/totalDeficit + 0.5)
+	}
+	p.Shard.Grant(account, &amounts, convertToAmount(targets[p.Region]))
+}
