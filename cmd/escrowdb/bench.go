@@ -71,6 +71,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "outstanding operations of a closed-loop workload (default: 40000 for sdk, else 512)")
 	flags.DurationVar(&options.SettleTimeout, "settle-timeout", time.Minute, "limit on each wait for the cluster before and after the load")
 	flags.DurationVar(&options.AuditInterval, "audit-interval", 5*time.Second, "time between audits during the load; 0 disables them")
+	flags.BoolVar(&options.CheckDeadlines, "check-deadlines", false, "treat an answer after its timeout as a violation; with grpc or json, pause no node")
 	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
 	flags.DurationVar(&options.BatchInterval, "batch-interval", client.DefaultBatchInterval, "minimum time between the SDK's messages to a node")

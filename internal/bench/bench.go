@@ -68,6 +68,10 @@ type Options struct {
 	BatchInterval time.Duration
 	// Part divides the run among several processes.
 	Part PartOptions
+	// CheckDeadlines makes an answer after its timeout a violation. With a unary Interface, no node may be paused.
+	CheckDeadlines bool
+	// Observer may be nil.
+	Observer Observer
 	// Progress receives the progress display. Nil disables it.
 	Progress io.Writer
 }
@@ -175,7 +179,7 @@ func (r *run) acceptAssignment(assigned assignment) (err error) {
 
 func (r *run) newChecker() *checker.Checker {
 	return checker.New(checker.Options{
-		Regions: r.regions, Exclusive: r.Exclusive, AllAccountsOpen: true,
+		Regions: r.regions, DeadlineSlack: deadlineSlack, Exclusive: r.Exclusive, AllAccountsOpen: true,
 		GetAccountID: func(index checker.AccountIndex) string { return r.workload.GetAccountID(int(index)) },
 	})
 }

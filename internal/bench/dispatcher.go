@@ -139,7 +139,7 @@ func (d *dispatcher) startRequest(item *request) {
 
 func (d *dispatcher) sendAttempt(item *request, consistencyToken string, now time.Duration) {
 	d.inFlightCount++
-	item.attempt.SentAt = now
+	item.attempt.SentAt, item.attempt.Timeout = now, d.getCheckedTimeout()
 	if region := item.attempt.Region; consistencyToken == "" {
 		d.unsent[region] = append(d.unsent[region], item)
 	} else {
@@ -263,6 +263,7 @@ func (d *dispatcher) handleAnswer(item *request) {
 	default:
 		d.metrics.addAnswer(item, outcome)
 		if outcome == checker.Confirmed {
+			d.notifyObserver(item)
 			d.lastWrites[item.write.Account%tokenSlotCount] = lastWrite{
 				item.result.GetWrite().GetConsistencyToken(), item.write.Account, item.writeIndex, item.attempt.Region,
 			}

@@ -190,6 +190,9 @@ func (r *run) waitForAccountCount(ctx context.Context, minimum uint64) (highest 
 func (r *run) applyAndDrainLoad(ctx context.Context, dispatch *dispatcher) error {
 	r.progress.startPhase("running "+r.Spec.Name, int64(r.Duration))
 	cpuTimeBefore := getProcessCPUTime()
+	if r.Observer != nil {
+		r.Observer.ObserveLoadStart()
+	}
 	if err := r.applyLoad(ctx, dispatch); err != nil {
 		return err
 	}

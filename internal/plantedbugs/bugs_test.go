@@ -1,0 +1,80 @@
+package plantedbugs
+
+// substitution replaces the only occurrence of original in a file, whose path is relative to internal.
+type substitution struct{ path, original, replacement string }
+
+type plantedBug struct {
+	name string
+	// faults restricts the simulator to the kinds of fault that can expose the bug. Empty means all kinds.
+	faults        string
+	substitutions []substitution
+}
+
+var ignoreStaleDisk = substitution{
+	"witness/check.go", "	record := answer.Record\n",
+	"	record := answer.Record\n	if c.vouches[witness] = true; !c.isNewDisk {\n		return nil\n	}\n",
+}
+
+var plantedBugs = []plantedBug{
+	{"confirm_before_sync", "power_loss,slow_disk", []substitution{
+		{"raftgroup/group.go", "g.Node.AfterSync(func() { g.sendResponses(message) })", "g.sendResponses(message)"},
+	}},
+	{"apply_grant_twice", "", []substitution{
+		{"ledger/posting.go", "visitShareList(p.Detail, addShare)", "visitShareList(p.Detail, addShare)\nvisitShareList(p.Detail, addShare)"},
+	}},
+	{"spend_staged_grant", "", []substitution{
+		{"ledger/write.go", ".AddAmount(-write.Reserve)", ".AddAmount(l.sumStagedGrants(key) - write.Reserve)"},
+		{"ledger/receive.go", "// stagedPosting locates", `
+			func (l *Ledger) sumStagedGrants(key AccountKey) (sum int64) {
+				for origin := range l.origins {
+					log := &l.origins[origin]
+					if origin == l.options.Region || log.stagedOffset == log.length {
+						continue
+					}
+					records, _ := stream.ReadRecords(log, log.stagedOffset, 4096)
+					_ = stream.VisitRecords(records, func(payload []byte) error {
+						var p Posting
+						if p.Decode(payload) == nil && p.Kind == KindGrant && p.Account == key && p.Timestamp > l.cut.Vector[origin] {
+							visitShareList(p.Detail, func(region int, amount int64) {
+								if region == l.options.Region {
+									sum += amount
+								}
+							})
+						}
+						return nil
+					})
+				}
+				return sum
+			}
+			// stagedPosting locates`},
+	}},
+	{"skip_dependency_check", "", []substitution{
+		{"cut/planner.go", "received.Covers(&candidates[index].Vector)", "true"},
+	}},
+	{"emptied_replica_votes", "empty_disk,kill,partition", []substitution{
+		{"replica/disk.go", "err = storage.FormatWAL(options.FS, walOptions)", "err = Format(options.FS, options.Cluster, options.Node)"},
+		ignoreStaleDisk,
+	}},
+	{"forget_refusal", "", []substitution{
+		{"ledger/write.go", "		if found && first.HasSameBody(", "		found = found && !first.IsRefused()\n		if found && first.HasSameBody("},
+	}},
+	{"read_from_deposed_leader", "partition,pause", []substitution{
+		{"raftgroup/read.go", "g.reads.waiting = append(g.reads.waiting, serve)", "serve()"},
+	}},
+	{"rolled_back_replica_votes", "rollback,kill,partition", []substitution{ignoreStaleDisk}},
+	{"confirm_before_credit", "", []substitution{
+		{"replica/credits.go", "e.getCommittedThrough(payee.Shard) < response.Timestamp", "e.getCommittedThrough(payee.Shard) == 0"},
+	}},
+	{"cut_splits_transfer", "", []substitution{
+		{"replica/credits.go", "closed = min(closed, e.getCommittedThrough(shard))", "_ = shard"},
+	}},
+	{"refuse_without_barrier", "", []substitution{
+		{"replica/barrier.go", "b.peers[peer].coveredNonce >= ticket.nonce", "ticket.nonce != 0"},
+	}},
+	{"ignore_consistency_token", "", []substitution{
+		{"replica/query.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},
+	}},
+	{"lose_grant", "", []substitution{
+		{"ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
+	}},
+}
