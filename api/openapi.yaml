@@ -54,3 +54,5 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.SetPlacementHint, option: *read}
     - {method: escrowdb.v1.Ledger.GetAudit, option: *read}
     - {method: escrowdb.v1.Ledger.GetStatus, option: *read}
+    - {method: escrowdb.v1.Ledger.GetConfiguration, option: *read}
+    - {method: escrowdb.v1.Ledger.ApplyConfiguration, option: *read}

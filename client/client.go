@@ -51,7 +51,8 @@ type Options struct {
 	// See journal/sdk-batching.md.
 	BatchInterval time.Duration
 	// DisableLeaderRouting spreads operations over all nodes instead of sending each to its shard's leader. That costs
-	// a hop inside the region and saves polling a node's status, so it suits short-lived processes.
+	// a hop inside the region and saves polling a node's status, so it suits short-lived processes. The client then
+	// also does not learn of nodes that join the region.
 	DisableLeaderRouting bool
 	// DisableConsistencyToken stops the client from keeping and sending a token of its own. Reads still see the writes
 	// that were confirmed in this region.
@@ -89,10 +90,11 @@ func (o *Options) applyDefaults(endpoints *Endpoints) error {
 
 // Client is a connection to the nodes of one region. It is safe for concurrent use; share one per region and process.
 type Client struct {
-	options Options
-	nodes   []*node
-	token   sessionToken
-	retries retryQueue
+	options   Options
+	endpoints *Endpoints
+	nodes     atomic.Pointer[[]*node]
+	token     sessionToken
+	retries   retryQueue
 
 	pendingCount atomic.Int64
 	// rotation spreads the operations that have no preferred node.
@@ -100,6 +102,10 @@ type Client struct {
 	// leaders is indexed by shard. An element is nil while the leader is unknown.
 	leaders      atomic.Pointer[[]*node]
 	staleLeaders signal
+
+	// discoveryMutex orders changes of nodes with Close. configurationVersion is that of the last list of nodes.
+	discoveryMutex       sync.Mutex
+	configurationVersion uint64
 
 	// lifetime ends at Close.
 	lifetime   context.Context
@@ -122,18 +128,18 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 	c := &Client{options: options, staleLeaders: newSignal(), retries: retryQueue{nodeRecovered: newSignal()}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.rotation.Store(rand.Uint32())
-	for index, endpoint := range endpoints.Regions[options.Region].Nodes {
-		connection, err := newConnection(endpoint.GRPC, endpoints)
-		if err != nil {
+	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate}
+	c.nodes.Store(new([]*node))
+	for _, endpoint := range endpoints.Regions[options.Region].Nodes {
+		if _, err := c.addNode(endpoint.Name, endpoint.GRPC); err != nil {
 			return nil, errors.Join(fmt.Errorf("node %s: %w", endpoint.Name, err), c.Close())
 		}
-		c.nodes = append(c.nodes, newNode(c, index, endpoint.Name, connection))
 	}
-	for _, node := range c.nodes {
+	for _, node := range c.getNodes() {
 		c.goroutines.Go(node.maintainStream)
 	}
 	c.goroutines.Go(c.runMonitor)
-	if !options.DisableLeaderRouting && len(c.nodes) > 1 {
+	if !options.DisableLeaderRouting && len(c.getNodes()) > 1 {
 		c.goroutines.Go(c.trackLeaders)
 	}
 	return c, nil
@@ -144,9 +150,13 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 func (c *Client) Close() (err error) {
 	c.closeOnce.Do(func() {
 		c.cancel()
-		for _, node := range c.nodes {
-			err = errors.Join(err, node.connection.close())
+		c.discoveryMutex.Lock()
+		for _, node := range c.getNodes() {
+			if !node.isRemoved.Load() {
+				err = errors.Join(err, node.connection.close())
+			}
 		}
+		c.discoveryMutex.Unlock()
 		c.goroutines.Wait()
 		for _, operation := range c.retries.close() {
 			c.giveUp(operation, ErrClosed)

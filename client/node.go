@@ -35,8 +35,13 @@ type node struct {
 	client     *Client
 	index      int
 	name       string
+	address    string
 	connection *connection
-	hasWork    signal
+	// isRemoved means that the node has left the cluster and its connection is closed.
+	isRemoved atomic.Bool
+	// wasListed means that a status has named the node. Only discoverNodes uses it.
+	wasListed bool
+	hasWork   signal
 	// failure is why the node takes no operations, or nil. It changes under mutex.
 	failure                        atomic.Pointer[attemptError]
 	notConnected, silent, timedOut *attemptError

@@ -107,7 +107,7 @@ func (c *Client) addToRetryQueue(operations []*operation) {
 
 // findRejection returns a node's refusal of the credentials, if no node has accepted them or is still to be asked.
 func (c *Client) findRejection() (rejection *attemptError) {
-	for _, node := range c.nodes {
+	for _, node := range c.getNodes() {
 		failure := node.failure.Load()
 		if failure == nil || failure == node.notConnected {
 			return nil
@@ -124,7 +124,7 @@ func (c *Client) explainDelay(last *attemptError) *attemptError {
 	if last != nil || c.hasResponsiveNode() {
 		return last
 	}
-	return c.nodes[0].failure.Load()
+	return c.getNodes()[0].failure.Load()
 }
 
 // runMonitor is the client's only timer. It detects silent nodes, enforces deadlines and starts retries.
@@ -138,7 +138,7 @@ func (c *Client) runMonitor() {
 		case <-c.retries.nodeRecovered:
 		case <-ticker.C:
 			tickCount++
-			for _, node := range c.nodes {
+			for _, node := range c.getNodes() {
 				node.checkSilence()
 				if tickCount%2 == 0 {
 					node.expireOperations(time.Now())

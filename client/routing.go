@@ -25,25 +25,28 @@ func (c *Client) selectNode(accountID string, previous *node, rotation uint32) *
 			return leader
 		}
 	}
-	start := int(rotation % uint32(len(c.nodes)))
+	nodes := c.getNodes()
+	start := int(rotation % uint32(len(nodes)))
 	if previous != nil {
 		start = previous.index + 1
 	}
-	for offset := range c.nodes {
-		if candidate := c.nodes[(start+offset)%len(c.nodes)]; candidate.isResponsive() {
+	for offset := range nodes {
+		if candidate := nodes[(start+offset)%len(nodes)]; candidate.isResponsive() {
 			return candidate
 		}
 	}
 	return nil
 }
 
-func (c *Client) hasResponsiveNode() bool { return slices.ContainsFunc(c.nodes, (*node).isResponsive) }
+func (c *Client) hasResponsiveNode() bool {
+	return slices.ContainsFunc(c.getNodes(), (*node).isResponsive)
+}
 
-// trackLeaders refreshes c.leaders periodically and after failures, from one node at a time, so that the cost does
+// trackLeaders refreshes c.nodes and c.leaders periodically and after failures, from one node at a time, so that the cost does
 // not depend on the number of nodes. A stale table costs a hop, never an answer.
 func (c *Client) trackLeaders() {
-	nodesByName := make(map[string]*node, len(c.nodes))
-	for _, target := range c.nodes {
+	nodesByName := map[string]*node{}
+	for _, target := range c.getNodes() {
 		nodesByName[target.name] = target
 	}
 	for {
@@ -70,6 +73,7 @@ func (c *Client) refreshLeaders(source *node, nodesByName map[string]*node) bool
 	ctx, cancel := context.WithTimeout(c.lifetime, leaderRefreshTimeout)
 	defer cancel()
 	status, err := source.connection.GetStatus(ctx, &escrowdbv1.GetStatusRequest{})
+	c.discoverNodes(status, nodesByName)
 	names := status.GetShardLeaders()
 	if len(names) == 0 {
 		return err == nil

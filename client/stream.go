@@ -14,9 +14,9 @@ import (
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
-// maintainStream keeps one Execute stream open until the client is closed.
+// maintainStream keeps one Execute stream open until the client is closed or the node is removed.
 func (n *node) maintainStream() {
-	for {
+	for !n.isRemoved.Load() {
 		failure := newAttemptError(n.name, n.runStream())
 		n.handleStreamEnd(failure)
 		delay := reconnectInterval

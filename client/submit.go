@@ -151,19 +151,19 @@ func (c *Client) assignID(request *escrowdbv1.Operation, now time.Time) (account
 // dispatch hands operations to nodes, with one lock acquisition and one wake-up per node.
 func (c *Client) dispatch(operations []*operation, now time.Time) {
 	rotation := c.rotation.Add(1)
-	groups := make([][]*operation, len(c.nodes))
+	groups := make([][]*operation, len(c.getNodes()))
 	var unassigned []*operation
 	for _, pending := range operations {
 		if cause := pending.call.checkExpiry(now); cause != nil {
 			c.giveUp(pending, cause)
-		} else if target := c.selectNode(pending.accountID, pending.lastNode, rotation); target != nil {
+		} else if target := c.selectNode(pending.accountID, pending.lastNode, rotation); target != nil && target.index < len(groups) {
 			groups[target.index] = append(groups[target.index], pending)
 		} else {
 			unassigned = append(unassigned, pending)
 		}
 	}
 	for index, group := range groups {
-		if len(group) > 0 && !c.nodes[index].enqueue(group, now) {
+		if len(group) > 0 && !c.getNodes()[index].enqueue(group, now) {
 			unassigned = append(unassigned, group...)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,7 +75,7 @@ func (c *Client) GetStatus(ctx context.Context) []NodeReport {
 		ctx, cancel = context.WithTimeout(ctx, c.options.AttemptTimeout)
 		defer cancel()
 	}
-	return getStatuses(ctx, c.nodes)
+	return getStatuses(ctx, slices.DeleteFunc(slices.Clone(c.getNodes()), func(n *node) bool { return n.isRemoved.Load() }))
 }
 
 func getStatuses(ctx context.Context, nodes []*node) []NodeReport {

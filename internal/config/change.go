@@ -27,7 +27,11 @@ func (c *Cluster) CheckSuccessor(next *Cluster) error {
 		return fmt.Errorf("regions has %d entries, expected %d: it cannot change", len(next.Regions), len(c.Regions))
 	}
 	for index := range c.Regions {
-		if err := c.Regions[index].checkSuccessor(&next.Regions[index]); err != nil {
+		err := c.Regions[index].checkSuccessor(&next.Regions[index])
+		if err == nil {
+			err = c.checkGroupSuccessors(next, index)
+		}
+		if err != nil {
 			return fmt.Errorf("regions[%d]: %w", index, err)
 		}
 	}
@@ -38,12 +42,15 @@ func (r *Region) checkSuccessor(next *Region) error {
 	switch {
 	case next.Name != r.Name:
 		return fmt.Errorf("name is %q, expected %q", next.Name, r.Name)
-	case len(next.Nodes) != len(r.Nodes):
-		return fmt.Errorf("nodes has %d entries, expected %d", len(next.Nodes), len(r.Nodes))
+	case len(next.Nodes) < len(r.Nodes):
+		return fmt.Errorf("nodes has %d entries, expected at least %d: a removed node keeps its entry", len(next.Nodes), len(r.Nodes))
 	}
 	for index, node := range r.Nodes {
 		if changed := next.Nodes[index]; changed.Name != node.Name || changed.Zone != node.Zone || changed.Witness != node.Witness {
 			return fmt.Errorf("nodes[%d] must keep name %q, zone %q and witness %t", index, node.Name, node.Zone, node.Witness)
+		}
+		if node.State == NodeRemoved && next.Nodes[index].State != NodeRemoved {
+			return fmt.Errorf("node %q was removed, and cannot return under that name", node.Name)
 		}
 	}
 	return nil

@@ -34,6 +34,8 @@ type Cluster struct {
 type Region struct {
 	Name  string `json:"name"`
 	Nodes []Node `json:"nodes"`
+	// Groups is the placement of the shards and then the coordinator. It is empty until the first membership change.
+	Groups []Group `json:"groups,omitempty"`
 }
 
 // Node is one process.
@@ -41,7 +43,8 @@ type Node struct {
 	Name string `json:"name"`
 	Zone string `json:"zone"`
 	// Witness marks a node that hosts no replica and serves no API. It only records its peers' disk sequence numbers.
-	Witness bool `json:"witness,omitempty"`
+	Witness bool      `json:"witness,omitempty"`
+	State   NodeState `json:"state,omitempty"`
 	// PeerAddress is the host:port for traffic between nodes.
 	PeerAddress string `json:"peer_address"`
 	// PeerAddressFrom overrides the address that nodes of the named regions dial, for NAT or a proxy.
@@ -95,12 +98,13 @@ func (c *Cluster) FindNode(name string) (NodeID, bool) {
 	return 0, false
 }
 
-// IterateNodes yields every node of every region, witnesses included, in ID order.
+// IterateNodes yields every node of every region, witnesses included and removed nodes excluded, in ID order.
 func (c *Cluster) IterateNodes() iter.Seq2[NodeID, *Node] {
 	return func(yield func(NodeID, *Node) bool) {
 		for region := range c.Regions {
 			for index := range c.Regions[region].Nodes {
-				if !yield(NewNodeID(region, index), &c.Regions[region].Nodes[index]) {
+				node := &c.Regions[region].Nodes[index]
+				if node.State != NodeRemoved && !yield(NewNodeID(region, index), node) {
 					return
 				}
 			}

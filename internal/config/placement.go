@@ -2,12 +2,12 @@ package config
 
 import "slices"
 
-// PlaceGroups returns the replicas of every Raft group of a region in a valid cluster: the shards at indexes
+// placeInitialGroups returns the replicas of every Raft group of a region in a new cluster: the shards at indexes
 // 0 to ShardCount-1, and the coordinator at index ShardCount. A group has ReplicaCount replicas in different zones,
 // and element 0 is its preferred leader. Replicas and leaders are spread as evenly as the zone sizes permit.
 //
 // The result depends only on the configuration. Stored data relies on it, so the algorithm must not change.
-func (c *Cluster) PlaceGroups(region int) [][]NodeID {
+func (c *Cluster) placeInitialGroups(region int) [][]NodeID {
 	zones := c.Regions[region].groupByZone()
 	replicaCounts := make([]int, len(c.Regions[region].Nodes))
 	// Shards carry the load, so they are balanced by themselves before the coordinator is added.
@@ -17,12 +17,12 @@ func (c *Cluster) PlaceGroups(region int) [][]NodeID {
 	return groups
 }
 
-// groupByZone returns the indexes of the non-witness nodes of each zone, in order of first appearance.
+// groupByZone returns the indexes of the nodes of each zone that accept replicas, in order of first appearance.
 func (r *Region) groupByZone() [][]int {
 	var zones [][]int
 	zoneIndexes := map[string]int{}
 	for index, node := range r.Nodes {
-		if node.Witness {
+		if !node.acceptsReplicas() {
 			continue
 		}
 		zone, found := zoneIndexes[node.Zone]

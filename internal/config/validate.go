@@ -28,17 +28,20 @@ func (c *Cluster) Validate() error {
 	case len(c.Regions) < 1 || len(c.Regions) > MaxRegions:
 		return fmt.Errorf("regions has %d entries, expected 1 to %d", len(c.Regions), MaxRegions)
 	}
+	names := map[string]bool{}
 	for index := range c.Regions {
+		for _, node := range c.Regions[index].Nodes {
+			if names[node.Name] {
+				return fmt.Errorf("node name %q is used twice", node.Name)
+			}
+			names[node.Name] = true
+		}
 		if err := c.validateRegion(index); err != nil {
 			return fmt.Errorf("region %q: %w", c.Regions[index].Name, err)
 		}
 	}
-	names, addressOwners := map[string]bool{}, map[string]string{}
+	addressOwners := map[string]string{}
 	for _, node := range c.IterateNodes() {
-		if names[node.Name] {
-			return fmt.Errorf("node name %q is used twice", node.Name)
-		}
-		names[node.Name] = true
 		if err := c.validateNode(node, addressOwners); err != nil {
 			return fmt.Errorf("node %q: %w", node.Name, err)
 		}
@@ -68,10 +71,10 @@ func (c *Cluster) validateRegion(index int) error {
 		nodeCount += len(zone)
 	}
 	if len(zones) < ReplicaCount {
-		return fmt.Errorf("has %d non-witness nodes in %d zones, expected at least %d nodes in %[3]d zones",
+		return fmt.Errorf("has %d active non-witness nodes in %d zones, expected at least %d nodes in %[3]d zones",
 			nodeCount, len(zones), ReplicaCount)
 	}
-	return nil
+	return c.validateGroups(region)
 }
 
 // validateNode records the node's addresses in addressOwners to detect duplicates.

@@ -42,6 +42,8 @@ type Options struct {
 	TLS *tls.Config
 	// NodeTLS verifies the API listeners of other nodes, from which the web console collects reports.
 	NodeTLS *tls.Config
+	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route.
+	ApplyCluster func(next *config.Cluster) error
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -71,6 +73,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	service := &service{
 		converter:    NewConverter(o.Cluster, o.Node.Region()),
 		backend:      o.Backend,
+		applyCluster: o.ApplyCluster,
 		stopping:     stopping,
 		node:         o.Node,
 		startTime:    time.Now(),

@@ -21,9 +21,10 @@ const backendGracePeriod = 100 * time.Millisecond
 type service struct {
 	pb.UnimplementedLedgerServer
 	// cluster is the running configuration.
-	cluster   atomic.Pointer[config.Cluster]
-	converter *Converter
-	backend   Backend
+	cluster      atomic.Pointer[config.Cluster]
+	converter    *Converter
+	backend      Backend
+	applyCluster func(next *config.Cluster) error
 	// stopping ends when Server.Stop is called.
 	stopping context.Context
 	// reloaded is closed and replaced after each change of cluster.

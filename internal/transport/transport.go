@@ -114,6 +114,8 @@ func (t *Transport) Send(to config.NodeID, bulk bool, payload []byte) {
 		t.droppedCount.Add(1)
 		t.options.Logger.Error("dropped a message with an invalid size or destination",
 			"node_id", to, "size", len(payload), "size_limit", MaxPayloadSize)
+	case t.getCluster().GetNode(to).State == config.NodeRemoved:
+		t.droppedCount.Add(1)
 	case to == t.options.Node:
 		t.options.Receive(to, payload)
 	case bulk:

@@ -28,22 +28,25 @@ type Envelope struct {
 	Disk     *DiskPosition `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	WallTime int64         `protobuf:"fixed64,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The sender is healthy enough to take over leadership.
-	CanLead        bool             `protobuf:"varint,3,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
-	RaftMessages   []*RaftMessage   `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Calls          []*Call          `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
-	Replies        []*Reply         `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
-	LeaderNotices  []*LeaderNotice  `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
-	CreditBatches  []*CreditBatch   `protobuf:"bytes,8,rep,name=credit_batches,json=creditBatches,proto3" json:"credit_batches,omitempty"`
-	CreditAcks     []*CreditAck     `protobuf:"bytes,9,rep,name=credit_acks,json=creditAcks,proto3" json:"credit_acks,omitempty"`
-	ShardReports   []*ShardReport   `protobuf:"bytes,10,rep,name=shard_reports,json=shardReports,proto3" json:"shard_reports,omitempty"`
-	CutBatches     []*CutBatch      `protobuf:"bytes,11,rep,name=cut_batches,json=cutBatches,proto3" json:"cut_batches,omitempty"`
-	RegionMessages []*RegionMessage `protobuf:"bytes,12,rep,name=region_messages,json=regionMessages,proto3" json:"region_messages,omitempty"`
-	LogRequests    []*LogChunk      `protobuf:"bytes,13,rep,name=log_requests,json=logRequests,proto3" json:"log_requests,omitempty"`
-	LogChunks      []*LogChunk      `protobuf:"bytes,14,rep,name=log_chunks,json=logChunks,proto3" json:"log_chunks,omitempty"`
-	WitnessQuery   *WitnessQuery    `protobuf:"bytes,15,opt,name=witness_query,json=witnessQuery,proto3" json:"witness_query,omitempty"`
-	WitnessAnswer  *WitnessAnswer   `protobuf:"bytes,16,opt,name=witness_answer,json=witnessAnswer,proto3" json:"witness_answer,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	CanLead              bool             `protobuf:"varint,3,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	RaftMessages         []*RaftMessage   `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Calls                []*Call          `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
+	Replies              []*Reply         `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
+	LeaderNotices        []*LeaderNotice  `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
+	CreditBatches        []*CreditBatch   `protobuf:"bytes,8,rep,name=credit_batches,json=creditBatches,proto3" json:"credit_batches,omitempty"`
+	CreditAcks           []*CreditAck     `protobuf:"bytes,9,rep,name=credit_acks,json=creditAcks,proto3" json:"credit_acks,omitempty"`
+	ShardReports         []*ShardReport   `protobuf:"bytes,10,rep,name=shard_reports,json=shardReports,proto3" json:"shard_reports,omitempty"`
+	CutBatches           []*CutBatch      `protobuf:"bytes,11,rep,name=cut_batches,json=cutBatches,proto3" json:"cut_batches,omitempty"`
+	RegionMessages       []*RegionMessage `protobuf:"bytes,12,rep,name=region_messages,json=regionMessages,proto3" json:"region_messages,omitempty"`
+	LogRequests          []*LogChunk      `protobuf:"bytes,13,rep,name=log_requests,json=logRequests,proto3" json:"log_requests,omitempty"`
+	LogChunks            []*LogChunk      `protobuf:"bytes,14,rep,name=log_chunks,json=logChunks,proto3" json:"log_chunks,omitempty"`
+	WitnessQuery         *WitnessQuery    `protobuf:"bytes,15,opt,name=witness_query,json=witnessQuery,proto3" json:"witness_query,omitempty"`
+	WitnessAnswer        *WitnessAnswer   `protobuf:"bytes,16,opt,name=witness_answer,json=witnessAnswer,proto3" json:"witness_answer,omitempty"`
+	ConfigurationVersion uint64           `protobuf:"varint,20,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	// The sender's cluster file, for a receiver with an older one.
+	Configuration []byte `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -184,6 +187,20 @@ func (x *Envelope) GetWitnessQuery() *WitnessQuery {
 func (x *Envelope) GetWitnessAnswer() *WitnessAnswer {
 	if x != nil {
 		return x.WitnessAnswer
+	}
+	return nil
+}
+
+func (x *Envelope) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *Envelope) GetConfiguration() []byte {
+	if x != nil {
+		return x.Configuration
 	}
 	return nil
 }
@@ -1367,7 +1384,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x8e\a\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xe9\a\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x12\x19\n" +
@@ -1388,7 +1405,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"log_chunks\x18\x0e \x03(\v2\x17.escrowdb.wire.LogChunkR\tlogChunks\x12@\n" +
 	"\rwitness_query\x18\x0f \x01(\v2\x1b.escrowdb.wire.WitnessQueryR\fwitnessQuery\x12C\n" +
-	"\x0ewitness_answer\x18\x10 \x01(\v2\x1c.escrowdb.wire.WitnessAnswerR\rwitnessAnswer\"\xf8\x02\n" +
+	"\x0ewitness_answer\x18\x10 \x01(\v2\x1c.escrowdb.wire.WitnessAnswerR\rwitnessAnswer\x123\n" +
+	"\x15configuration_version\x18\x14 \x01(\x04R\x14configurationVersion\x12$\n" +
+	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\"\xf8\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +

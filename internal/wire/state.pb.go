@@ -959,9 +959,12 @@ type NodeRecord struct {
 	// A hash of the region names and the shard count.
 	Layout uint64 `protobuf:"fixed64,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	// One position per start that was vouched for, oldest first. Each but the last is where that start ended.
-	Starts        []*DiskPosition `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Starts   []*DiskPosition  `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`
+	Replicas []*HostedReplica `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The newest configuration that replicas has followed.
+	ConfigurationVersion uint64 `protobuf:"varint,7,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -1029,6 +1032,73 @@ func (x *NodeRecord) GetStarts() []*DiskPosition {
 	return nil
 }
 
+func (x *NodeRecord) GetReplicas() []*HostedReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+// HostedReplica is a replica on a node's disk.
+type HostedReplica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	JoinVersion   uint64                 `protobuf:"varint,2,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostedReplica) Reset() {
+	*x = HostedReplica{}
+	mi := &file_internal_wire_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostedReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostedReplica) ProtoMessage() {}
+
+func (x *HostedReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
+func (*HostedReplica) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HostedReplica) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *HostedReplica) GetJoinVersion() uint64 {
+	if x != nil {
+		return x.JoinVersion
+	}
+	return 0
+}
+
 // WitnessTable holds a node's records of other nodes' disks.
 type WitnessTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1039,7 +1109,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1121,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1134,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -1084,7 +1154,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1166,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1179,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -1199,7 +1269,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fstart_number\x18\x02 \x01(\x04R\vstartNumber\x12\x19\n" +
 	"\bstart_id\x18\x03 \x01(\x06R\astartId\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xbc\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xab\x02\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1207,7 +1277,12 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1b\n" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12\x16\n" +
 	"\x06layout\x18\x04 \x01(\x06R\x06layout\x123\n" +
-	"\x06starts\x18\x05 \x03(\v2\x1b.escrowdb.wire.DiskPositionR\x06starts\"F\n" +
+	"\x06starts\x18\x05 \x03(\v2\x1b.escrowdb.wire.DiskPositionR\x06starts\x128\n" +
+	"\breplicas\x18\x06 \x03(\v2\x1c.escrowdb.wire.HostedReplicaR\breplicas\x123\n" +
+	"\x15configuration_version\x18\a \x01(\x04R\x14configurationVersion\"H\n" +
+	"\rHostedReplica\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
+	"\fjoin_version\x18\x02 \x01(\x04R\vjoinVersion\"F\n" +
 	"\fWitnessTable\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\arecords\"\\\n" +
 	"\rWitnessRecord\x12\x12\n" +
@@ -1226,7 +1301,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),            // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),               // 1: escrowdb.wire.Cut
@@ -1243,8 +1318,9 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*AccountImage)(nil),      // 12: escrowdb.wire.AccountImage
 	(*DiskPosition)(nil),      // 13: escrowdb.wire.DiskPosition
 	(*NodeRecord)(nil),        // 14: escrowdb.wire.NodeRecord
-	(*WitnessTable)(nil),      // 15: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),     // 16: escrowdb.wire.WitnessRecord
+	(*HostedReplica)(nil),     // 15: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),      // 16: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),     // 17: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	2,  // 0: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
@@ -1262,13 +1338,14 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	12, // 12: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
 	11, // 13: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
 	13, // 14: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	16, // 15: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	13, // 16: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 15: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	17, // 16: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	13, // 17: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1282,7 +1359,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

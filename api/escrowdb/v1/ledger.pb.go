@@ -1481,12 +1481,14 @@ type ReplicaStatus struct {
 	// leader, follower, candidate, learner or recovering.
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	// The leader's node name, or empty.
-	Leader        string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	AccountCount  uint64 `protobuf:"varint,6,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
-	CutNumber     uint64 `protobuf:"varint,7,opt,name=cut_number,json=cutNumber,proto3" json:"cut_number,omitempty"`
-	VoterCount    uint32 `protobuf:"varint,8,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	Leader       string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term         uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AccountCount uint64 `protobuf:"varint,6,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
+	CutNumber    uint64 `protobuf:"varint,7,opt,name=cut_number,json=cutNumber,proto3" json:"cut_number,omitempty"`
+	VoterCount   uint32 `protobuf:"varint,8,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	// The group's committed membership is exactly its placement in the configuration.
+	Placed        bool `protobuf:"varint,15,opt,name=placed,proto3" json:"placed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1577,6 +1579,13 @@ func (x *ReplicaStatus) GetVoterCount() uint32 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
+	}
+	return false
+}
+
 // Another region, as seen by the shards that a node leads.
 type PeerRegionStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1640,6 +1649,175 @@ func (x *PeerRegionStatus) GetLagSeconds() float64 {
 	return 0
 }
 
+type GetConfigurationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetConfigurationRequest) Reset() {
+	*x = GetConfigurationRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetConfigurationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetConfigurationRequest) ProtoMessage() {}
+
+func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
+func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+type Configuration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The content of cluster.json.
+	Content       string `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Configuration) Reset() {
+	*x = Configuration{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Configuration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Configuration) ProtoMessage() {}
+
+func (x *Configuration) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
+func (*Configuration) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Configuration) GetContent() string {
+	if x != nil {
+		return x.Content
+	}
+	return ""
+}
+
+type ApplyConfigurationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyConfigurationResponse) Reset() {
+	*x = ApplyConfigurationResponse{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyConfigurationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyConfigurationResponse) ProtoMessage() {}
+
+func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
+func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+type NodeAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	GrpcAddress   string                 `protobuf:"bytes,2,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeAddress) Reset() {
+	*x = NodeAddress{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeAddress) ProtoMessage() {}
+
+func (x *NodeAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
+func (*NodeAddress) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *NodeAddress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeAddress) GetGrpcAddress() string {
+	if x != nil {
+		return x.GrpcAddress
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1653,8 +1831,11 @@ type NodeStatus struct {
 	// A name that ends in _bytes, such as heap_bytes or resident_bytes, is a current size instead.
 	Counters map[string]uint64 `protobuf:"bytes,7,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// All regions of the cluster.
-	Regions    []string `protobuf:"bytes,8,rep,name=regions,proto3" json:"regions,omitempty"`
-	ShardCount uint32   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Regions              []string `protobuf:"bytes,8,rep,name=regions,proto3" json:"regions,omitempty"`
+	ShardCount           uint32   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ConfigurationVersion uint64   `protobuf:"varint,14,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	// The nodes of this region that serve the API.
+	Nodes []*NodeAddress `protobuf:"bytes,15,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// For each shard of the region, the name of its leader, or empty if this node knows none.
 	ShardLeaders  []string `protobuf:"bytes,10,rep,name=shard_leaders,json=shardLeaders,proto3" json:"shard_leaders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1663,7 +1844,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1856,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1869,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1754,6 +1935,20 @@ func (x *NodeStatus) GetShardCount() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetNodes() []*NodeAddress {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetShardLeaders() []string {
 	if x != nil {
 		return x.ShardLeaders
@@ -1780,7 +1975,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1987,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2000,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -1929,7 +2124,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2136,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2149,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -1989,7 +2184,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2196,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2209,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -2047,7 +2242,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2254,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2267,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -2162,7 +2357,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2369,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2382,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -2303,7 +2498,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\tR\x06digest\"\x12\n" +
-	"\x10GetStatusRequest\"\xef\x01\n" +
+	"\x10GetStatusRequest\"\x87\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -2314,12 +2509,20 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"cut_number\x18\a \x01(\x04R\tcutNumber\x12\x1f\n" +
 	"\vvoter_count\x18\b \x01(\rR\n" +
-	"voterCount\"_\n" +
+	"voterCount\x12\x16\n" +
+	"\x06placed\x18\x0f \x01(\bR\x06placed\"_\n" +
 	"\x10PeerRegionStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x1f\n" +
 	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
-	"lagSeconds\"\xb3\x03\n" +
+	"lagSeconds\"\x19\n" +
+	"\x17GetConfigurationRequest\")\n" +
+	"\rConfiguration\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\tR\acontent\"\x1c\n" +
+	"\x1aApplyConfigurationResponse\"D\n" +
+	"\vNodeAddress\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\x98\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2331,7 +2534,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bcounters\x18\a \x03(\v2%.escrowdb.v1.NodeStatus.CountersEntryR\bcounters\x12\x18\n" +
 	"\aregions\x18\b \x03(\tR\aregions\x12\x1f\n" +
 	"\vshard_count\x18\t \x01(\rR\n" +
-	"shardCount\x12#\n" +
+	"shardCount\x123\n" +
+	"\x15configuration_version\x18\x0e \x01(\x04R\x14configurationVersion\x12.\n" +
+	"\x05nodes\x18\x0f \x03(\v2\x18.escrowdb.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\n" +
 	" \x03(\tR\fshardLeaders\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
@@ -2392,8 +2597,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\adeposit\x10\x02\x12\x0e\n" +
 	"\n" +
 	"withdrawal\x10\x03\x12\f\n" +
-	"\btransfer\x10\x042\xa2\n" +
-	"\n" +
+	"\btransfer\x10\x042\x8c\f\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -2408,7 +2612,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10SetPlacementHint\x12\x1a.escrowdb.v1.PlacementHint\x1a\x1a.escrowdb.v1.PlacementHint\"4\x82\xd3\xe4\x93\x02.:\x01*\")/v1/accounts/{account_id}/placement-hints\x12O\n" +
 	"\bGetAudit\x12\x1c.escrowdb.v1.GetAuditRequest\x1a\x12.escrowdb.v1.Audit\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/audit\x12W\n" +
 	"\tGetStatus\x12\x1d.escrowdb.v1.GetStatusRequest\x1a\x17.escrowdb.v1.NodeStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
-	"/v1/status\x12D\n" +
+	"/v1/status\x12o\n" +
+	"\x10GetConfiguration\x12$.escrowdb.v1.GetConfigurationRequest\x1a\x1a.escrowdb.v1.Configuration\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/configuration\x12w\n" +
+	"\x12ApplyConfiguration\x12\x1a.escrowdb.v1.Configuration\x1a'.escrowdb.v1.ApplyConfigurationResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/configuration\x12D\n" +
 	"\aExecute\x12\x1b.escrowdb.v1.OperationBatch\x1a\x18.escrowdb.v1.ResultBatch(\x010\x01B7Z5woodhaven.example/escrowdb/api/escrowdb/v1;escrowdbv1b\x06proto3"
 
 var (
@@ -2424,103 +2630,112 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
-	(Status)(0),                      // 0: escrowdb.v1.Status
-	(Reason)(0),                      // 1: escrowdb.v1.Reason
-	(PaymentKind)(0),                 // 2: escrowdb.v1.PaymentKind
-	(*CreateAccountRequest)(nil),     // 3: escrowdb.v1.CreateAccountRequest
-	(*DepositRequest)(nil),           // 4: escrowdb.v1.DepositRequest
-	(*WithdrawRequest)(nil),          // 5: escrowdb.v1.WithdrawRequest
-	(*Payee)(nil),                    // 6: escrowdb.v1.Payee
-	(*TransferRequest)(nil),          // 7: escrowdb.v1.TransferRequest
-	(*WriteResponse)(nil),            // 8: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),        // 9: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                  // 10: escrowdb.v1.Account
-	(*BatchGetAccountsRequest)(nil),  // 11: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil), // 12: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),        // 13: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                  // 14: escrowdb.v1.Payment
-	(*ListEntriesRequest)(nil),       // 15: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                    // 16: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),      // 17: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),            // 18: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),          // 19: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),            // 20: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                    // 21: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),         // 22: escrowdb.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),            // 23: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),         // 24: escrowdb.v1.PeerRegionStatus
-	(*NodeStatus)(nil),               // 25: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                // 26: escrowdb.v1.Operation
-	(*OperationBatch)(nil),           // 27: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),           // 28: escrowdb.v1.OperationError
-	(*Result)(nil),                   // 29: escrowdb.v1.Result
-	(*ResultBatch)(nil),              // 30: escrowdb.v1.ResultBatch
-	nil,                              // 31: escrowdb.v1.Account.RightsEntry
-	nil,                              // 32: escrowdb.v1.NodeStatus.CountersEntry
-	(*timestamppb.Timestamp)(nil),    // 33: google.protobuf.Timestamp
+	(Status)(0),                        // 0: escrowdb.v1.Status
+	(Reason)(0),                        // 1: escrowdb.v1.Reason
+	(PaymentKind)(0),                   // 2: escrowdb.v1.PaymentKind
+	(*CreateAccountRequest)(nil),       // 3: escrowdb.v1.CreateAccountRequest
+	(*DepositRequest)(nil),             // 4: escrowdb.v1.DepositRequest
+	(*WithdrawRequest)(nil),            // 5: escrowdb.v1.WithdrawRequest
+	(*Payee)(nil),                      // 6: escrowdb.v1.Payee
+	(*TransferRequest)(nil),            // 7: escrowdb.v1.TransferRequest
+	(*WriteResponse)(nil),              // 8: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),          // 9: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                    // 10: escrowdb.v1.Account
+	(*BatchGetAccountsRequest)(nil),    // 11: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),   // 12: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),          // 13: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                    // 14: escrowdb.v1.Payment
+	(*ListEntriesRequest)(nil),         // 15: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 16: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),        // 17: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),              // 18: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),            // 19: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),              // 20: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                      // 21: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),           // 22: escrowdb.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),              // 23: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),           // 24: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),    // 25: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),              // 26: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil), // 27: escrowdb.v1.ApplyConfigurationResponse
+	(*NodeAddress)(nil),                // 28: escrowdb.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 29: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                  // 30: escrowdb.v1.Operation
+	(*OperationBatch)(nil),             // 31: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),             // 32: escrowdb.v1.OperationError
+	(*Result)(nil),                     // 33: escrowdb.v1.Result
+	(*ResultBatch)(nil),                // 34: escrowdb.v1.ResultBatch
+	nil,                                // 35: escrowdb.v1.Account.RightsEntry
+	nil,                                // 36: escrowdb.v1.NodeStatus.CountersEntry
+	(*timestamppb.Timestamp)(nil),      // 37: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
 	0,  // 1: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,  // 2: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	31, // 3: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	35, // 3: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
 	10, // 4: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,  // 5: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,  // 6: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,  // 7: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	6,  // 8: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	33, // 9: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	33, // 10: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	37, // 9: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	37, // 10: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,  // 11: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	6,  // 12: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
 	16, // 13: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
 	20, // 14: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
 	23, // 15: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
 	24, // 16: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	32, // 17: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	3,  // 18: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	4,  // 19: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	5,  // 20: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	7,  // 21: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	9,  // 22: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	13, // 23: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	26, // 24: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	8,  // 25: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	10, // 26: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	14, // 27: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	28, // 28: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	29, // 29: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	3,  // 30: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	9,  // 31: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	11, // 32: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	4,  // 33: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	5,  // 34: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	7,  // 35: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	13, // 36: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	15, // 37: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	18, // 38: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	19, // 39: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	22, // 40: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	27, // 41: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	8,  // 42: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	10, // 43: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	12, // 44: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	8,  // 45: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	8,  // 46: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	8,  // 47: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	14, // 48: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	17, // 49: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	18, // 50: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	21, // 51: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	25, // 52: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	30, // 53: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	42, // [42:54] is the sub-list for method output_type
-	30, // [30:42] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	36, // 17: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	28, // 18: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	3,  // 19: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	4,  // 20: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	5,  // 21: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	7,  // 22: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	9,  // 23: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	13, // 24: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	30, // 25: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	8,  // 26: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	10, // 27: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	14, // 28: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	32, // 29: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	33, // 30: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	3,  // 31: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	9,  // 32: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	11, // 33: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	4,  // 34: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	5,  // 35: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	7,  // 36: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	13, // 37: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	15, // 38: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	18, // 39: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	19, // 40: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	22, // 41: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	25, // 42: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	26, // 43: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	31, // 44: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	8,  // 45: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	10, // 46: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	12, // 47: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	8,  // 48: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	8,  // 49: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	8,  // 50: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	14, // 51: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	17, // 52: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	18, // 53: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	21, // 54: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	29, // 55: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	26, // 56: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	27, // 57: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	34, // 58: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	45, // [45:59] is the sub-list for method output_type
+	31, // [31:45] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -2528,7 +2743,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	if File_api_escrowdb_v1_ledger_proto != nil {
 		return
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -2536,7 +2751,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_GetAccount)(nil),
 		(*Operation_GetPayment)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -2548,7 +2763,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,18 +19,20 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_CreateAccount_FullMethodName    = "/escrowdb.v1.Ledger/CreateAccount"
-	Ledger_GetAccount_FullMethodName       = "/escrowdb.v1.Ledger/GetAccount"
-	Ledger_BatchGetAccounts_FullMethodName = "/escrowdb.v1.Ledger/BatchGetAccounts"
-	Ledger_Deposit_FullMethodName          = "/escrowdb.v1.Ledger/Deposit"
-	Ledger_Withdraw_FullMethodName         = "/escrowdb.v1.Ledger/Withdraw"
-	Ledger_Transfer_FullMethodName         = "/escrowdb.v1.Ledger/Transfer"
-	Ledger_GetPayment_FullMethodName       = "/escrowdb.v1.Ledger/GetPayment"
-	Ledger_ListEntries_FullMethodName      = "/escrowdb.v1.Ledger/ListEntries"
-	Ledger_SetPlacementHint_FullMethodName = "/escrowdb.v1.Ledger/SetPlacementHint"
-	Ledger_GetAudit_FullMethodName         = "/escrowdb.v1.Ledger/GetAudit"
-	Ledger_GetStatus_FullMethodName        = "/escrowdb.v1.Ledger/GetStatus"
-	Ledger_Execute_FullMethodName          = "/escrowdb.v1.Ledger/Execute"
+	Ledger_CreateAccount_FullMethodName      = "/escrowdb.v1.Ledger/CreateAccount"
+	Ledger_GetAccount_FullMethodName         = "/escrowdb.v1.Ledger/GetAccount"
+	Ledger_BatchGetAccounts_FullMethodName   = "/escrowdb.v1.Ledger/BatchGetAccounts"
+	Ledger_Deposit_FullMethodName            = "/escrowdb.v1.Ledger/Deposit"
+	Ledger_Withdraw_FullMethodName           = "/escrowdb.v1.Ledger/Withdraw"
+	Ledger_Transfer_FullMethodName           = "/escrowdb.v1.Ledger/Transfer"
+	Ledger_GetPayment_FullMethodName         = "/escrowdb.v1.Ledger/GetPayment"
+	Ledger_ListEntries_FullMethodName        = "/escrowdb.v1.Ledger/ListEntries"
+	Ledger_SetPlacementHint_FullMethodName   = "/escrowdb.v1.Ledger/SetPlacementHint"
+	Ledger_GetAudit_FullMethodName           = "/escrowdb.v1.Ledger/GetAudit"
+	Ledger_GetStatus_FullMethodName          = "/escrowdb.v1.Ledger/GetStatus"
+	Ledger_GetConfiguration_FullMethodName   = "/escrowdb.v1.Ledger/GetConfiguration"
+	Ledger_ApplyConfiguration_FullMethodName = "/escrowdb.v1.Ledger/ApplyConfiguration"
+	Ledger_Execute_FullMethodName            = "/escrowdb.v1.Ledger/Execute"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -64,6 +66,10 @@ type LedgerClient interface {
 	GetAudit(ctx context.Context, in *GetAuditRequest, opts ...grpc.CallOption) (*Audit, error)
 	// Describes the node that answers.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
+	// Returns the configuration that the answering node runs. Needs the admin scope.
+	GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error)
+	// Stores the next version of the configuration on the answering node, which spreads it. Needs the admin scope.
+	ApplyConfiguration(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*ApplyConfigurationResponse, error)
 	// Executes batches of operations. Results arrive as they complete, in any order and grouping.
 	Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[OperationBatch, ResultBatch], error)
 }
@@ -186,6 +192,26 @@ func (c *ledgerClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts
 	return out, nil
 }
 
+func (c *ledgerClient) GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Configuration)
+	err := c.cc.Invoke(ctx, Ledger_GetConfiguration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ApplyConfiguration(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*ApplyConfigurationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ApplyConfigurationResponse)
+	err := c.cc.Invoke(ctx, Ledger_ApplyConfiguration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[OperationBatch, ResultBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[0], Ledger_Execute_FullMethodName, cOpts...)
@@ -230,6 +256,10 @@ type LedgerServer interface {
 	GetAudit(context.Context, *GetAuditRequest) (*Audit, error)
 	// Describes the node that answers.
 	GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error)
+	// Returns the configuration that the answering node runs. Needs the admin scope.
+	GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error)
+	// Stores the next version of the configuration on the answering node, which spreads it. Needs the admin scope.
+	ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error)
 	// Executes batches of operations. Results arrive as they complete, in any order and grouping.
 	Execute(grpc.BidiStreamingServer[OperationBatch, ResultBatch]) error
 	mustEmbedUnimplementedLedgerServer()
@@ -274,6 +304,12 @@ func (UnimplementedLedgerServer) GetAudit(context.Context, *GetAuditRequest) (*A
 }
 func (UnimplementedLedgerServer) GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedLedgerServer) GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetConfiguration not implemented")
+}
+func (UnimplementedLedgerServer) ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApplyConfiguration not implemented")
 }
 func (UnimplementedLedgerServer) Execute(grpc.BidiStreamingServer[OperationBatch, ResultBatch]) error {
 	return status.Error(codes.Unimplemented, "method Execute not implemented")
@@ -497,6 +533,42 @@ func _Ledger_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_GetConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetConfigurationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetConfiguration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetConfiguration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetConfiguration(ctx, req.(*GetConfigurationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ApplyConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Configuration)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ApplyConfiguration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ApplyConfiguration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ApplyConfiguration(ctx, req.(*Configuration))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Execute_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(LedgerServer).Execute(&grpc.GenericServerStream[OperationBatch, ResultBatch]{ServerStream: stream})
 }
@@ -554,6 +626,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Ledger_GetStatus_Handler,
+		},
+		{
+			MethodName: "GetConfiguration",
+			Handler:    _Ledger_GetConfiguration_Handler,
+		},
+		{
+			MethodName: "ApplyConfiguration",
+			Handler:    _Ledger_ApplyConfiguration_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"slices"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// maxNodeCount bounds the nodes, removed ones included, that answers can make the client track.
+const maxNodeCount = 1 << 12
+
+// getNodes returns every node that the client has known. The list only grows, so a node's index stays valid.
+func (c *Client) getNodes() []*node { return *c.nodes.Load() }
+
+// addNode must not be called concurrently with itself.
+func (c *Client) addNode(name, address string) (*node, error) {
+	connection, err := newConnection(address, c.endpoints)
+	if err != nil {
+		return nil, err
+	}
+	nodes := c.getNodes()
+	added := newNode(c, len(nodes), name, connection)
+	added.address = address
+	c.nodes.Store(new(append(slices.Clip(nodes), added)))
+	return added, nil
+}
+
+// discoverNodes follows the list of the region's nodes in status, unless a newer one is known. It ignores a list that
+// contains none of the client's own addresses, since the client then reaches the region through a proxy or a tunnel.
+func (c *Client) discoverNodes(status *escrowdbv1.NodeStatus, nodesByName map[string]*node) {
+	listed := status.GetNodes()
+	isKnown := func(entry *escrowdbv1.NodeAddress) bool {
+		known := nodesByName[entry.GetName()]
+		return known != nil && known.address == entry.GetGrpcAddress()
+	}
+	c.discoveryMutex.Lock()
+	defer c.discoveryMutex.Unlock()
+	if c.lifetime.Err() != nil || status.GetConfigurationVersion() < c.configurationVersion || !slices.ContainsFunc(listed, isKnown) {
+		return
+	}
+	c.configurationVersion = status.GetConfigurationVersion()
+	isListed := map[string]bool{}
+	for _, entry := range listed {
+		if isListed[entry.GetName()] = true; nodesByName[entry.GetName()] == nil && len(nodesByName) < maxNodeCount {
+			if added, err := c.addNode(entry.GetName(), entry.GetGrpcAddress()); err == nil {
+				nodesByName[added.name] = added
+				c.goroutines.Go(added.maintainStream)
+			}
+		}
+	}
+	for _, known := range c.getNodes() {
+		if !isListed[known.name] && known.wasListed && !known.isResponsive() && !known.isRemoved.Swap(true) {
+			_ = known.connection.close() // It fails only if the channel is closed already.
+		}
+		known.wasListed = known.wasListed || isListed[known.name]
+	}
+}

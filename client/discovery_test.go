@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/client/clienttest"
+)
+
+func TestClientFollowsMembership(t *testing.T) {
+	var status atomic.Pointer[escrowdbv1.NodeStatus]
+	var nodes []*clienttest.Node
+	for _, name := range []string{"us-1", "us-2", "us-3"} {
+		nodes = append(nodes, &clienttest.Node{
+			Name: name, HandleOperation: clienttest.Confirm,
+			HandleUnary: func(context.Context, any) (any, error) { return status.Load(), nil },
+		})
+	}
+	endpoints := clienttest.StartNodes(t, "us", nodes...)
+	all := endpoints.Regions["us"].Nodes
+	var addresses []*escrowdbv1.NodeAddress
+	for _, node := range all {
+		addresses = append(addresses, &escrowdbv1.NodeAddress{Name: node.Name, GrpcAddress: node.GRPC})
+	}
+	status.Store(&escrowdbv1.NodeStatus{ConfigurationVersion: 1, Nodes: addresses})
+	endpoints.Regions["us"] = client.RegionEndpoints{Nodes: all[:2]}
+	ledger, err := client.New(endpoints, client.Options{})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, ledger.Close()) }()
+	waitForNodeCount := func(expected int) {
+		require.Eventually(t, func() bool { return len(ledger.GetStatus(t.Context())) == expected }, time.Minute, 10*time.Millisecond)
+	}
+	waitForNodeCount(3)
+
+	status.Store(&escrowdbv1.NodeStatus{ConfigurationVersion: 2, Nodes: addresses[2:]})
+	nodes[0].Stop()
+	nodes[1].Stop()
+	waitForNodeCount(1)
+	response, err := ledger.Deposit(t.Context(), "us.alice", 1)
+	require.NoError(t, err)
+	require.Equal(t, client.Confirmed, response.GetStatus())
+}

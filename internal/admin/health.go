@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+)
+
+// HealthCheck decides from successive statuses whether a region is healthy: every active node is ready, and every
+// group has exactly its target replicas as voters, each past an index that the leader reported during the check.
+// Any one node of a healthy region may stop.
+type HealthCheck struct {
+	Cluster *config.Cluster
+	Region  int
+	// AllowsDraining exempts the groups that have yet to leave a draining node.
+	AllowsDraining bool
+
+	targetIndexes map[int]uint64
+}
+
+// FindObstacle returns why the region is not healthy, or "". statuses lacks the nodes that did not answer.
+func (c *HealthCheck) FindObstacle(statuses map[string]*pb.NodeStatus) string {
+	region := &c.Cluster.Regions[c.Region]
+	for _, node := range region.Nodes {
+		switch status := statuses[node.Name]; {
+		case node.Witness || node.State != "":
+		case status == nil:
+			return node.Name + " does not answer"
+		case status.GetConfigurationVersion() < c.Cluster.Version || !status.GetReady():
+			return fmt.Sprintf("%s is not ready with configuration version %d; alarms: %q", node.Name, c.Cluster.Version, status.GetAlarms())
+		}
+	}
+	if c.targetIndexes == nil {
+		c.targetIndexes = map[int]uint64{}
+	}
+	var obstacles []string
+	for index, group := range c.Cluster.GetGroups(c.Region) {
+		if !c.AllowsDraining || !region.HasDrainingTarget(group) {
+			if obstacle := c.findGroupObstacle(index, group, statuses); obstacle != "" {
+				obstacles = append(obstacles, c.Cluster.GetGroupName(index)+" "+obstacle)
+			}
+		}
+	}
+	if len(obstacles) > 1 {
+		return fmt.Sprintf("%s (and %d more groups)", obstacles[0], len(obstacles)-1)
+	}
+	return append(obstacles, "")[0]
+}
+
+func (c *HealthCheck) findGroupObstacle(index int, group config.Group, statuses map[string]*pb.NodeStatus) string {
+	var leader *pb.ReplicaStatus
+	var replicas []*pb.ReplicaStatus
+	name := c.Cluster.GetGroupName(index)
+	for _, target := range group.Replicas {
+		hosted := statuses[target.Node].GetReplicas()
+		position := slices.IndexFunc(hosted, func(replica *pb.ReplicaStatus) bool { return replica.GetGroup() == name })
+		if position < 0 {
+			return "has no replica on " + target.Node
+		}
+		if replicas = append(replicas, hosted[position]); hosted[position].GetRole() == "leader" {
+			leader = hosted[position]
+		} else if role := hosted[position].GetRole(); role != "follower" {
+			return fmt.Sprintf("has the role %s on %s", role, target.Node)
+		}
+	}
+	if !leader.GetPlaced() {
+		return "has no leader that has committed the target membership"
+	}
+	if c.targetIndexes[index] == 0 {
+		c.targetIndexes[index] = leader.GetAppliedIndex()
+	}
+	for position, replica := range replicas {
+		if applied := replica.GetAppliedIndex(); applied < c.targetIndexes[index] {
+			return fmt.Sprintf("is at index %d of %d on %s", applied, c.targetIndexes[index], group.Replicas[position].Node)
+		}
+	}
+	return ""
+}
+
+// WaitUntilHealthy waits until any one node of the region may stop.
+func (o *Operator) WaitUntilHealthy(ctx context.Context, region int) error {
+	return o.waitForCheck(ctx, &HealthCheck{Cluster: o.Cluster, Region: region})
+}
+
+func (o *Operator) waitForCheck(ctx context.Context, check *HealthCheck) error {
+	return o.waitUntil(ctx, func() (string, error) { return check.FindObstacle(o.FetchStatuses(ctx, check.Region)), nil })
+}
+
+// FetchStatuses returns the statuses of the region's nodes that answer, by name.
+func (o *Operator) FetchStatuses(ctx context.Context, region int) map[string]*pb.NodeStatus {
+	statuses := map[string]*pb.NodeStatus{}
+	for name, answer := range callNodes(ctx, o, o.listServingNodes(region), func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
+		return node.GetStatus(ctx, &pb.GetStatusRequest{})
+	}) {
+		if answer.err == nil {
+			statuses[name] = answer.result
+		}
+	}
+	return statuses
+}
+
+func (o *Operator) listServingNodes(region int) (names []string) {
+	for _, node := range o.Cluster.Regions[region].Nodes {
+		if node.IsServing() {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

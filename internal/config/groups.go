@@ -1,0 +1,169 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// NodeState is a node's stage in a membership change. The zero value is an active node.
+type NodeState string
+
+const (
+	// NodeDraining marks a node whose replicas move to other nodes.
+	NodeDraining NodeState = "draining"
+	// NodeRemoved marks a tombstone, which keeps the node's index and name from being reused.
+	NodeRemoved NodeState = "removed"
+)
+
+// IsServing reports whether the node serves the API.
+func (n *Node) IsServing() bool { return !n.Witness && n.State != NodeRemoved }
+
+func (n *Node) acceptsReplicas() bool { return !n.Witness && n.State == "" }
+
+// Replica is one placement of a group on a node. Its text form is NODE or NODE@JOIN_VERSION.
+type Replica struct {
+	Node string
+	// JoinVersion is the Cluster.Version that placed the replica, or 0 in a new cluster. It is part of the Raft ID, so
+	// a group that returns to a node does not reuse the ID of the deleted replica.
+	JoinVersion uint64
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Replica) MarshalText() ([]byte, error) {
+	if r.JoinVersion == 0 {
+		return []byte(r.Node), nil
+	}
+	return fmt.Appendf(nil, "%s@%d", r.Node, r.JoinVersion), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Replica) UnmarshalText(text []byte) (err error) {
+	name, version, hasVersion := strings.Cut(string(text), "@")
+	if *r = (Replica{Node: name}); hasVersion {
+		if r.JoinVersion, err = strconv.ParseUint(version, 10, 64); err != nil {
+			return fmt.Errorf("replica is %q, expected NODE or NODE@VERSION", text)
+		}
+	}
+	return nil
+}
+
+// Group is the placement of one Raft group.
+type Group struct {
+	// Replicas is the target membership, the preferred leader first.
+	Replicas []Replica `json:"replicas"`
+	// Departing replicas keep running until the group has replaced them. A node deletes a replica that is in neither list.
+	Departing []Replica `json:"departing,omitempty"`
+}
+
+// ListMembers returns Replicas followed by Departing.
+func (g *Group) ListMembers() []Replica { return slices.Concat(g.Replicas, g.Departing) }
+
+// FindMember returns the target or departing replica on the named node.
+func (g *Group) FindMember(node string) (Replica, bool) {
+	members := g.ListMembers()
+	if index := indexReplica(members, node); index >= 0 {
+		return members[index], true
+	}
+	return Replica{}, false
+}
+
+func indexReplica(replicas []Replica, node string) int {
+	return slices.IndexFunc(replicas, func(replica Replica) bool { return replica.Node == node })
+}
+
+// GetGroups returns the placement of a region: the shards, then the coordinator. The caller must not modify it.
+func (c *Cluster) GetGroups(region int) []Group {
+	if stored := c.Regions[region].Groups; len(stored) > 0 {
+		return stored
+	}
+	groups := make([]Group, c.ShardCount+1)
+	for index, nodes := range c.placeInitialGroups(region) {
+		for _, id := range nodes {
+			groups[index].Replicas = append(groups[index].Replicas, Replica{Node: c.GetNode(id).Name})
+		}
+	}
+	return groups
+}
+
+// PlaceGroups returns the nodes of each group of GetGroups: ReplicaCount target replicas in different zones, the
+// preferred leader first, and then the departing ones.
+func (c *Cluster) PlaceGroups(region int) [][]NodeID {
+	indexes := c.Regions[region].indexNodesByName()
+	placement := make([][]NodeID, c.ShardCount+1)
+	for index, group := range c.GetGroups(region) {
+		for _, replica := range group.ListMembers() {
+			placement[index] = append(placement[index], NewNodeID(region, indexes[replica.Node]))
+		}
+	}
+	return placement
+}
+
+// GetGroupName returns the name of a group in statuses and logs.
+func (c *Cluster) GetGroupName(group int) string {
+	if group == c.ShardCount {
+		return "coordinator"
+	}
+	return fmt.Sprintf("shard-%d", group)
+}
+
+func (r *Region) indexNodesByName() map[string]int {
+	indexes := make(map[string]int, len(r.Nodes))
+	for index, node := range r.Nodes {
+		indexes[node.Name] = index
+	}
+	return indexes
+}
+
+func (c *Cluster) validateGroups(region *Region) error {
+	for _, node := range region.Nodes {
+		if node.State != "" && node.State != NodeDraining && node.State != NodeRemoved {
+			return fmt.Errorf("node %q: state is %q, expected none, %s or %s", node.Name, node.State, NodeDraining, NodeRemoved)
+		}
+	}
+	if count := len(region.Groups); count != 0 && count != c.ShardCount+1 {
+		return fmt.Errorf("groups has %d entries, expected none or shard_count + 1 = %d", count, c.ShardCount+1)
+	}
+	indexes := region.indexNodesByName()
+	for groupIndex, group := range region.Groups {
+		if len(group.Replicas) != ReplicaCount {
+			return fmt.Errorf("groups[%d].replicas has %d entries, expected %d", groupIndex, len(group.Replicas), ReplicaCount)
+		}
+		var zones []string
+		members := group.ListMembers()
+		for position, replica := range members {
+			index, found := indexes[replica.Node]
+			switch {
+			case !found || !region.Nodes[index].IsServing() || indexReplica(members, replica.Node) != position:
+				return fmt.Errorf("groups[%d] has node %q, expected distinct nodes of the region that are neither witnesses nor removed",
+					groupIndex, replica.Node)
+			case replica.JoinVersion > c.Version:
+				return fmt.Errorf("groups[%d] has join version %d, expected at most version %d", groupIndex, replica.JoinVersion, c.Version)
+			case position < ReplicaCount && slices.Contains(zones, region.Nodes[index].Zone):
+				return fmt.Errorf("groups[%d] has two replicas in zone %q", groupIndex, region.Nodes[index].Zone)
+			}
+			zones = append(zones, region.Nodes[index].Zone)
+		}
+	}
+	return nil
+}
+
+// checkGroupSuccessors rejects a placement that revives a deleted replica, or deletes one that was not departing.
+func (c *Cluster) checkGroupSuccessors(next *Cluster, region int) error {
+	nextGroups := next.GetGroups(region)
+	for index, group := range c.GetGroups(region) {
+		members, nextMembers := group.ListMembers(), nextGroups[index].ListMembers()
+		for _, replica := range nextMembers {
+			if replica.JoinVersion <= c.Version && !slices.Contains(members, replica) {
+				return fmt.Errorf("%s would move to %s; change nodes only with `escrowdb cluster`", c.GetGroupName(index), replica.Node)
+			}
+		}
+		for _, replica := range group.Replicas {
+			if next.Version == c.Version+1 && !slices.Contains(nextMembers, replica) {
+				return fmt.Errorf("%s would lose its replica on %s; change nodes only with `escrowdb cluster`", c.GetGroupName(index), replica.Node)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package config
+
+import "slices"
+
+// NewSuccessor returns a copy with the next version, in which every placement is stored, so that editing the nodes
+// moves no replica.
+func (c *Cluster) NewSuccessor() *Cluster {
+	next := c.Clone()
+	next.Version++
+	for region := range next.Regions {
+		next.Regions[region].Groups = next.GetGroups(region)
+	}
+	return next
+}
+
+// Move is the relocation of one replica.
+type Move struct {
+	Group    int
+	From, To string
+}
+
+// PlanMoves modifies a result of NewSuccessor: it starts at most limit moves, each in another group, and returns them.
+// It first empties draining nodes, and then evens out the shard replicas. A replica moves only for one of these
+// reasons, and the coordinator only for the first. A group that is still moving gets a move only to leave a draining
+// node, which redirects a move whose target has failed.
+func (c *Cluster) PlanMoves(regionIndex, limit int) (moves []Move) {
+	region := &c.Regions[regionIndex]
+	for len(moves) < limit {
+		move, found := region.findBestMove(c.ShardCount, moves)
+		if !found {
+			break
+		}
+		group := &region.Groups[move.Group]
+		target := Replica{Node: move.To, JoinVersion: c.Version}
+		if index := indexReplica(group.Departing, move.To); index >= 0 {
+			target = group.Departing[index]
+			group.Departing = slices.Delete(group.Departing, index, index+1)
+		}
+		index := indexReplica(group.Replicas, move.From)
+		group.Departing, group.Replicas[index] = append(group.Departing, group.Replicas[index]), target
+		moves = append(moves, move)
+	}
+	return moves
+}
+
+func (r *Region) findBestMove(shardCount int, planned []Move) (best Move, found bool) {
+	indexes, loads := r.indexNodesByName(), make([]int, len(r.Nodes))
+	for _, group := range r.Groups[:shardCount] {
+		for _, replica := range group.Replicas {
+			loads[indexes[replica.Node]]++
+		}
+	}
+	// The gain of a move is the difference in load, which must exceed 1 for the move to improve the balance.
+	bestGain, drainingBonus := 1, 2*len(r.Groups)
+	for groupIndex, group := range r.Groups {
+		if slices.ContainsFunc(planned, func(move Move) bool { return move.Group == groupIndex }) {
+			continue
+		}
+		for _, replica := range group.Replicas {
+			from := indexes[replica.Node]
+			load := loads[from]
+			if r.Nodes[from].State == NodeDraining {
+				load += drainingBonus
+			} else if groupIndex == shardCount || len(group.Departing) > 0 {
+				continue
+			}
+			for to, target := range r.Nodes {
+				sharesZone := func(other Replica) bool { return other != replica && r.Nodes[indexes[other.Node]].Zone == target.Zone }
+				if load-loads[to] > bestGain && target.acceptsReplicas() && !slices.ContainsFunc(group.Replicas, sharesZone) {
+					best, bestGain, found = Move{Group: groupIndex, From: replica.Node, To: target.Name}, load-loads[to], true
+				}
+			}
+		}
+	}
+	return best, found
+}
+
+// HasDrainingTarget reports whether a target replica of group is on a draining node. That node may have failed, so
+// the group may never reach its target.
+func (r *Region) HasDrainingTarget(group Group) bool {
+	return slices.ContainsFunc(r.Nodes, func(node Node) bool {
+		return node.State == NodeDraining && indexReplica(group.Replicas, node.Name) >= 0
+	})
+}
+
+// FinishMoves deletes the departing replicas of each group without a draining target, and reports whether there were
+// any. Those groups must have committed their target membership.
+func (r *Region) FinishMoves() (finished bool) {
+	for index, group := range r.Groups {
+		if len(group.Departing) > 0 && !r.HasDrainingTarget(group) {
+			r.Groups[index].Departing, finished = nil, true
+		}
+	}
+	return finished
+}
+
+// BalanceLeaders modifies a result of NewSuccessor: it changes the preferred leaders of a region's shards if that
+// spreads them more evenly, and reports whether it did.
+func (c *Cluster) BalanceLeaders(regionIndex int) bool {
+	region, placement := &c.Regions[regionIndex], c.PlaceGroups(regionIndex)[:c.ShardCount]
+	for index := range placement {
+		placement[index] = placement[index][:ReplicaCount]
+	}
+	sumSquaredLoads := func() (sum int) {
+		loads := make([]int, len(region.Nodes))
+		for _, nodes := range placement {
+			sum += 2*loads[nodes[0].Index()] + 1
+			loads[nodes[0].Index()]++
+		}
+		return sum
+	}
+	previousSum := sumSquaredLoads()
+	if chooseLeaders(placement, len(region.Nodes)); sumSquaredLoads() >= previousSum {
+		return false
+	}
+	for group, nodes := range placement {
+		replicas := region.Groups[group].Replicas
+		index := indexReplica(replicas, c.GetNode(nodes[0]).Name)
+		replicas[0], replicas[index] = replicas[index], replicas[0]
+	}
+	return true
+}

@@ -1,0 +1,93 @@
+package storage
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Scope is the FS and the Scheduler of a set of structures that can be discarded together while the node runs.
+type Scope struct {
+	FS
+	scheduler Scheduler
+	isStopped bool
+
+	mutex sync.Mutex // Files are opened and closed on the lanes too.
+	files map[*scopedFile]struct{}
+}
+
+// NewScope returns a Scope over fs and scheduler.
+func NewScope(fs FS, scheduler Scheduler) *Scope {
+	return &Scope{FS: fs, scheduler: scheduler, files: map[*scopedFile]struct{}{}}
+}
+
+// Schedule implements Scheduler.
+func (s *Scope) Schedule(lane Lane, work func() error, done func()) {
+	switch {
+	case s.isStopped:
+	case done == nil:
+		s.scheduler.Schedule(lane, work, nil)
+	default:
+		s.scheduler.Schedule(lane, work, func() {
+			if !s.isStopped {
+				done()
+			}
+		})
+	}
+}
+
+// Stop drops all later work and completions. It calls stopped once the scheduled work has ended and the files are closed.
+func (s *Scope) Stop(stopped func()) {
+	s.isStopped = true
+	s.scheduler.Schedule(LaneHistory, func() error { return nil }, func() { s.scheduler.Schedule(LaneBulk, s.closeFiles, stopped) })
+}
+
+func (s *Scope) closeFiles() (err error) {
+	s.mutex.Lock()
+	files := slices.Collect(maps.Keys(s.files))
+	s.mutex.Unlock()
+	for _, file := range files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// Create implements FS.
+func (s *Scope) Create(name string) (File, error) { return s.trackFile(s.FS.Create(name)) }
+
+// Open implements FS.
+func (s *Scope) Open(name string) (File, error) { return s.trackFile(s.FS.Open(name)) }
+
+// OpenDirect implements FS.
+func (s *Scope) OpenDirect(name string) (File, error) { return s.trackFile(s.FS.OpenDirect(name)) }
+
+func (s *Scope) trackFile(file File, err error) (File, error) {
+	if err != nil {
+		return nil, err
+	}
+	tracked := &scopedFile{File: file, scope: s}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files[tracked] = struct{}{}
+	return tracked, nil
+}
+
+type scopedFile struct {
+	File
+	scope *Scope
+}
+
+func (f *scopedFile) Close() error {
+	f.scope.mutex.Lock()
+	delete(f.scope.files, f)
+	f.scope.mutex.Unlock()
+	return f.File.Close()
+}
+
+func (f *scopedFile) mapPrefix(length int64) error {
+	if mapper, ok := f.File.(prefixMapper); ok {
+		return mapper.mapPrefix(length)
+	}
+	return nil
+}
