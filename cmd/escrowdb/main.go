@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 		newPaymentCommand(),
 		newAuditCommand(),
 		newStatusCommand(),
+		newClusterCommand(),
 		newDevCommand(),
 		newFaultCommand(),
 		newBenchCommand(),

@@ -49,6 +49,10 @@ type Cluster struct {
 	network       *wan.Network
 	processes     map[string]*process
 	controlServer *http.Server
+	executable    string
+	environment   []string
+	// peerPortCount and apiPortCount are the numbers of assigned ports.
+	peerPortCount, apiPortCount int
 
 	// faultMutex serializes faults with each other and with Stop.
 	faultMutex sync.Mutex
@@ -91,7 +95,11 @@ func (c *Cluster) launch(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	c.configuration = layout.newConfiguration()
+	if c.configuration = layout.newConfiguration(); layout.IsFormatted {
+		if c.configuration, err = config.Load(provision.GetConfigPath(c.directory)); err != nil {
+			return err
+		}
+	}
 	if c.ports, err = reservePorts(ctx, layout.BasePort, layout.LastBasePort, countNodes(c.configuration)); err != nil {
 		return err
 	}
@@ -102,7 +110,7 @@ func (c *Cluster) launch(ctx context.Context, options Options) error {
 	}
 	c.createProcesses(options.Executable)
 	if layout.IsFormatted {
-		err = c.updateConfigurationFile()
+		err = c.configuration.Save(provision.GetConfigPath(c.directory))
 	} else {
 		err = c.formatCluster(ctx, layout)
 	}
@@ -123,27 +131,33 @@ func (c *Cluster) launch(ctx context.Context, options Options) error {
 	return c.startControlServer()
 }
 
-// assignAddresses gives each node its ports, and one proxy for each other region.
 func (c *Cluster) assignAddresses() error {
-	peerCount, apiCount := 0, 0
 	for id, node := range c.configuration.IterateNodes() {
-		node.PeerAddress = c.ports.getAddress(peerPort, peerCount)
-		peerCount++
-		if !node.Witness {
-			node.HTTPAddress, node.GRPCAddress = c.ports.getAddress(httpPort, apiCount), c.ports.getAddress(grpcPort, apiCount)
-			apiCount++
+		if err := c.assignNodeAddresses(id.Region(), node); err != nil {
+			return err
 		}
-		node.PeerAddressFrom = map[string]string{}
-		for from, region := range c.configuration.Regions {
-			if from == id.Region() {
-				continue
-			}
-			address, err := c.network.AddProxy(from, id.Region(), node.PeerAddress)
-			if err != nil {
-				return err
-			}
-			node.PeerAddressFrom[region.Name] = address
+	}
+	return nil
+}
+
+// assignNodeAddresses gives a node its ports, and one proxy for each other region.
+func (c *Cluster) assignNodeAddresses(home int, node *config.Node) error {
+	node.PeerAddress = c.ports.getAddress(peerPort, c.peerPortCount)
+	c.peerPortCount++
+	if !node.Witness {
+		node.HTTPAddress, node.GRPCAddress = c.ports.getAddress(httpPort, c.apiPortCount), c.ports.getAddress(grpcPort, c.apiPortCount)
+		c.apiPortCount++
+	}
+	node.PeerAddressFrom = map[string]string{}
+	for from, region := range c.configuration.Regions {
+		if from == home {
+			continue
 		}
+		address, err := c.network.AddProxy(from, home, node.PeerAddress)
+		if err != nil {
+			return err
+		}
+		node.PeerAddressFrom[region.Name] = address
 	}
 	return nil
 }
@@ -160,16 +174,21 @@ func (c *Cluster) createProcesses(executable string) {
 		}
 		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(max(2, 2*runtime.GOMAXPROCS(0)/apiNodeCount)))
 	}
+	c.executable, c.environment = executable, environment
 	for _, node := range c.configuration.IterateNodes() {
-		c.processes[node.Name] = &process{
-			name:          node.Name,
-			executable:    executable,
-			configPath:    provision.GetConfigPath(c.directory),
-			dataDirectory: filepath.Join(c.directory, node.Name),
-			environment:   environment,
-			lockFile:      c.lockFile,
-			logger:        c.logger,
-		}
+		c.createProcess(node.Name)
+	}
+}
+
+func (c *Cluster) createProcess(name string) {
+	c.processes[name] = &process{
+		name:          name,
+		executable:    c.executable,
+		configPath:    provision.GetConfigPath(c.directory),
+		dataDirectory: filepath.Join(c.directory, name),
+		environment:   c.environment,
+		lockFile:      c.lockFile,
+		logger:        c.logger,
 	}
 }
 
@@ -209,18 +228,6 @@ func (c *Cluster) formatCluster(ctx context.Context, layout *layout) error {
 	return group.Wait()
 }
 
-// updateConfigurationFile writes this run's addresses into the stored configuration.
-func (c *Cluster) updateConfigurationFile() error {
-	configPath := provision.GetConfigPath(c.directory)
-	stored, err := config.Load(configPath)
-	if err != nil {
-		return err
-	}
-	stored.Regions = c.configuration.Regions
-	c.configuration = stored
-	return stored.Save(configPath)
-}
-
 // Stop stops every process, also paused ones, and releases the ports and the data directory. It is idempotent.
 func (c *Cluster) Stop() error {
 	c.faultMutex.Lock()
@@ -258,8 +265,8 @@ func (c *Cluster) removeRuntimeFiles() error {
 
 func countNodes(configuration *config.Cluster) int {
 	count := 0
-	for _, region := range configuration.Regions {
-		count += len(region.Nodes)
+	for range configuration.IterateNodes() {
+		count++
 	}
 	return count
 }

@@ -14,6 +14,7 @@ const FaultUsage = `  isolate REGION            block all traffic to and from RE
   loss PERCENT              lose PERCENT of the packets on every link between regions
   heal                      remove all of the faults above
   kill NODE                 kill the node with SIGKILL
+  stop NODE                 stop the node with SIGTERM
   start NODE                start the node again
   pause NODE                freeze the node with SIGSTOP
   resume NODE               continue a paused node`
@@ -32,9 +33,13 @@ var faultActions = map[string]faultAction{
 	"loss":      {argumentCount: 1, apply: (*Cluster).setLoss},
 	"heal":      {apply: (*Cluster).healLinks},
 	"kill":      newNodeAction((*process).kill),
+	"stop":      newNodeAction(func(target *process) error { target.terminate(); return nil }),
 	"start":     newNodeAction((*process).start),
 	"pause":     newNodeAction((*process).pause),
 	"resume":    newNodeAction((*process).resume),
+
+	ActionAddNode: {argumentCount: 3, apply: (*Cluster).addNode},
+	ActionReload:  {apply: (*Cluster).reloadConfiguration},
 }
 
 // ApplyFault executes one action of FaultUsage, given as its name and arguments. An invalid action changes nothing.

@@ -73,7 +73,7 @@ func (c *Cluster) buildEndpoints() (*client.Endpoints, error) {
 	for _, region := range c.configuration.Regions {
 		var nodes []client.NodeEndpoint
 		for _, node := range region.Nodes {
-			if !node.Witness {
+			if node.IsServing() {
 				nodes = append(nodes, client.NodeEndpoint{
 					Name:    node.Name,
 					HTTP:    "http://" + node.HTTPAddress,

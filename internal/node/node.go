@@ -126,6 +126,10 @@ func Run(ctx context.Context, options Options) error {
 	stop()
 	select {
 	case <-exited:
+		if errors.Is(failure, replica.ErrRemoved) {
+			options.Logger.Info("stopped", "cause", failure)
+			return nil
+		}
 		return failure
 	case <-time.After(closeTimeout):
 		return fmt.Errorf("storage did not close within %v; the next start recovers from the log", closeTimeout)
@@ -153,7 +157,8 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 	loop, stopAPI = newEventLoop(options, id, directory, inbox, network, reloader), func() {}
 	if !self.Witness {
 		api, err := server.Start(server.Options{
-			Cluster: options.Cluster, Node: id, Backend: loop.backend, TLS: identity.NewAPIConfig(), Logger: options.Logger,
+			Cluster: options.Cluster, Node: id, Backend: loop.backend, ApplyCluster: reloader.applyCluster,
+			TLS: identity.NewAPIConfig(), Logger: options.Logger,
 		}, listeners[1], listeners[2])
 		if err != nil {
 			network.Close()
@@ -187,11 +192,12 @@ func newEventLoop(options Options, id config.NodeID, directory *dataDirectory, i
 			counters["peer_messages_dropped"] = statistics.DroppedMessageCount + inbox.getDroppedFrameCount()
 		}},
 		openHost: func(fs storage.FS, scheduler storage.Scheduler) (host, error) {
-			return replica.NewHost(replica.Options{
+			opened, err := replica.NewHost(replica.Options{
 				Cluster: reloader.current.Load(), Node: id, FS: fs, Scheduler: scheduler, Network: network, Clock: clock,
 				Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-				Logger: options.Logger, SkipWitnessCheck: options.SkipWitnessCheck,
+				Logger: options.Logger, SkipWitnessCheck: options.SkipWitnessCheck, OnCluster: reloader.adoptCluster,
 			})
+			return reloadingHost{opened, reloader}, err
 		},
 		chooseRecovery: chooseRecovery,
 		flushNetwork:   network.Flush,
@@ -203,7 +209,7 @@ func newEventLoop(options Options, id config.NodeID, directory *dataDirectory, i
 
 func chooseRecovery(failure error) recovery {
 	switch {
-	case errors.Is(failure, replica.ErrWrongDisk):
+	case errors.Is(failure, replica.ErrWrongDisk), errors.Is(failure, replica.ErrRemoved):
 		return recoverByExiting
 	case errors.Is(failure, replica.ErrDiskUnusable), errors.Is(failure, storage.ErrCorrupt):
 		return recoverByQuarantine

@@ -40,4 +40,17 @@ func TestReloadAcceptsOnlyValidSuccessors(t *testing.T) {
 	require.Nil(t, reloader.alarm.Load())
 	require.Equal(t, second, reloader.current.Load())
 	require.Equal(t, []uint64{second.Version}, versions)
+
+	fromPeer := second.NewSuccessor()
+	reloader.adoptCluster(fromPeer)
+	reloader.reloadFile()
+	stored, err := config.Load(path)
+	require.NoError(t, err)
+	require.Equal(t, fromPeer, stored)
+	require.NoError(t, second.Save(path))
+	reloader.reloadFile()
+	require.Contains(t, *reloader.alarm.Load(), "version is 1")
+
+	require.NoError(t, reloader.applyCluster(fromPeer.NewSuccessor()))
+	require.ErrorContains(t, reloader.applyCluster(fromPeer.NewSuccessor()), "version is 3, expected 4")
 }

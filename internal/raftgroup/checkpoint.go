@@ -39,7 +39,9 @@ func (g *Group) StartCheckpoint() {
 			g.storeCheckpoint(snapshot, files)
 		}
 		g.Node.AfterSync(func() {
-			release()
+			if !g.stopped {
+				release()
+			}
 			g.checkpoints.running = false
 		})
 	})

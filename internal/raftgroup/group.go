@@ -46,6 +46,8 @@ type Node interface {
 	AfterSync(done func())
 	// GetIncarnation returns the newest known incarnation of a node, or 0.
 	GetIncarnation(node config.NodeID) uint64
+	// IsPlacementCurrent reports whether the node knows of no configuration newer than its own.
+	IsPlacementCurrent() bool
 	// IsStopping reports whether this node wants to give up leadership.
 	IsStopping() bool
 	// CanLead reports whether another node is healthy enough to take over leadership.
@@ -61,7 +63,11 @@ type Options struct {
 	Group uint32
 	Self  config.NodeID
 	// Placement lists the nodes that should hold the replicas, the preferred leader first.
-	Placement []config.NodeID
+	// JoinVersions holds the config.Replica.JoinVersion of each. Both may change while the group runs.
+	Placement    []config.NodeID
+	JoinVersions []uint64
+	// JoinVersion is that of this replica, which is not in Placement while it departs.
+	JoinVersion uint64
 	// CheckpointBytes is the volume of applied entries between checkpoints.
 	CheckpointBytes int
 	Node            Node
@@ -72,11 +78,12 @@ type Options struct {
 	OnLeadership func(leading bool)
 }
 
-// A Raft ID is a node's incarnation followed by its NodeID, so a node that lost its disk never reuses one.
+// A Raft ID is the sum of a node's incarnation and a replica's join version, followed by the NodeID. Both only rise, so
+// neither a node that lost its disk nor one that deleted its replica reuses an ID.
 const nodeIDBits = 16
 
-func newRaftID(node config.NodeID, incarnation uint64) uint64 {
-	return incarnation<<nodeIDBits | uint64(node)
+func newRaftID(node config.NodeID, incarnation, joinVersion uint64) uint64 {
+	return (incarnation+joinVersion)<<nodeIDBits | uint64(node)
 }
 
 func getNodeID(raftID uint64) config.NodeID { return config.NodeID(raftID) }
@@ -91,6 +98,7 @@ type Group struct {
 
 	state   raft.SoftState
 	leading bool
+	stopped bool
 	// applied is the index of the last entry that machine includes.
 	applied uint64
 	// pendingApplies wait for machine.CanApply.
@@ -110,7 +118,7 @@ type Group struct {
 func Start(options Options, stored *Stored, machine StateMachine, now time.Duration) (*Group, error) {
 	g := &Group{
 		Options: options, machine: machine, now: now, applied: stored.checkpoint.GetIndex(),
-		id: newRaftID(options.Self, options.Node.GetIncarnation(options.Self)),
+		id: newRaftID(options.Self, options.Node.GetIncarnation(options.Self), options.JoinVersion),
 	}
 	var err error
 	if g.log, err = newLogStore(g, stored); err != nil {
@@ -234,6 +242,9 @@ func (g *Group) persist(message *raftpb.Message) {
 }
 
 func (g *Group) sendResponses(message *raftpb.Message) {
+	if g.stopped {
+		return
+	}
 	for _, response := range message.Responses {
 		g.send(response)
 	}
@@ -291,11 +302,14 @@ type Status struct {
 	Term         uint64
 	AppliedIndex uint64
 	VoterCount   int
+	// IsPlaced means that the members are exactly the placement, as voters.
+	IsPlaced bool
 }
 
 // GetStatus describes the replica.
 func (g *Group) GetStatus() Status {
 	status := Status{Role: "candidate", Term: g.GetTerm(), AppliedIndex: g.applied, VoterCount: len(g.log.members.Voters)}
+	status.IsPlaced = g.hasPlacedVoters() && status.VoterCount == len(g.Placement) && len(g.log.members.Learners) == 0
 	switch {
 	case !g.machine.CanApply() || g.transfer.snapshot != nil:
 		status.Role = "recovering"

@@ -20,10 +20,10 @@ type Stored struct {
 }
 
 // NewBootstrapRecord returns the base record of a group of a new cluster, whose nodes all have the given incarnation.
-func NewBootstrapRecord(placement []config.NodeID, incarnation uint64) []byte {
+func NewBootstrapRecord(placement []config.NodeID, joinVersions []uint64, incarnation uint64) []byte {
 	checkpoint := &wire.RaftSnapshot{Index: 1, Term: 1}
-	for _, node := range placement {
-		checkpoint.Voters = append(checkpoint.Voters, newRaftID(node, incarnation))
+	for index, node := range placement {
+		checkpoint.Voters = append(checkpoint.Voters, newRaftID(node, incarnation, joinVersions[index]))
 	}
 	return wire.Marshal(&wire.GroupRecord{Term: 1, Commit: 1, Checkpoint: checkpoint})
 }

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
+
+	"woodhaven.example/escrowdb/internal/config"
 )
 
 const (
@@ -30,6 +32,22 @@ type membershipState struct {
 }
 
 func (g *Group) isVoter(id uint64) bool { return slices.Contains(g.log.members.Voters, id) }
+
+// getCurrentID returns the newest known Raft ID of this group on node.
+func (g *Group) getCurrentID(node config.NodeID) uint64 {
+	joinVersion := uint64(0)
+	if index := slices.Index(g.Placement, node); index >= 0 {
+		joinVersion = g.JoinVersions[index]
+	}
+	return newRaftID(node, g.Node.GetIncarnation(node), joinVersion)
+}
+
+func (g *Group) hasPlacedVoters() bool {
+	return !slices.ContainsFunc(g.Placement, func(node config.NodeID) bool { return !g.isVoter(g.getCurrentID(node)) })
+}
+
+// Stop makes the replica ignore the syncs that complete later. No other method may be called afterwards.
+func (g *Group) Stop() { g.stopped = true }
 
 // superviseFollowers runs on the leader at every heartbeat.
 func (g *Group) superviseFollowers() {
@@ -59,27 +77,40 @@ func (g *Group) superviseFollowers() {
 }
 
 // planMembershipChange returns the next single step toward a membership that holds, as voters, the current
-// incarnation of each node in the placement. A new replica is a learner until it has caught up.
+// incarnation of each node in the placement. A new replica is a learner until it has caught up, and a departing
+// voter is removed only after that, by a leader in the placement.
 func (g *Group) planMembershipChange(caughtUp []uint64) *raftpb.ConfChange {
 	newChange := func(kind raftpb.ConfChangeType, id uint64) *raftpb.ConfChange {
 		return &raftpb.ConfChange{Type: &kind, NodeId: &id}
 	}
 	members := slices.Concat(g.log.members.Voters, g.log.members.Learners)
 	for _, id := range members {
-		if node := getNodeID(id); newRaftID(node, g.Node.GetIncarnation(node)) > id {
+		if g.getCurrentID(getNodeID(id)) > id {
 			return newChange(raftpb.ConfChangeRemoveNode, id)
 		}
 	}
+	if !g.Node.IsPlacementCurrent() {
+		return nil
+	}
+	isDeparting := func(id uint64) bool { return !slices.Contains(g.Placement, getNodeID(id)) }
+	if index := slices.IndexFunc(g.log.members.Learners, isDeparting); index >= 0 {
+		return newChange(raftpb.ConfChangeRemoveNode, g.log.members.Learners[index])
+	}
 	for _, node := range g.Placement {
 		isMember := slices.ContainsFunc(members, func(id uint64) bool { return getNodeID(id) == node })
-		if incarnation := g.Node.GetIncarnation(node); !isMember && incarnation != 0 {
-			return newChange(raftpb.ConfChangeAddLearnerNode, newRaftID(node, incarnation))
+		if !isMember && g.Node.GetIncarnation(node) != 0 {
+			return newChange(raftpb.ConfChangeAddLearnerNode, g.getCurrentID(node))
 		}
 	}
 	for _, id := range g.log.members.Learners {
 		if slices.Contains(caughtUp, id) {
 			return newChange(raftpb.ConfChangeAddNode, id)
 		}
+	}
+	isLagging := func(node config.NodeID) bool { return !slices.Contains(caughtUp, g.getCurrentID(node)) }
+	index := slices.IndexFunc(g.log.members.Voters, isDeparting)
+	if index >= 0 && !isDeparting(g.id) && g.hasPlacedVoters() && !slices.ContainsFunc(g.Placement, isLagging) {
+		return newChange(raftpb.ConfChangeRemoveNode, g.log.members.Voters[index])
 	}
 	return nil
 }
@@ -95,8 +126,8 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
 	return nil
 }
 
-// balanceLeadership hands leadership to the first fit replica of the placement if this one is unfit, and otherwise
-// back to the preferred leader once that has been fit for a while.
+// balanceLeadership hands leadership to the first fit replica of the placement if this one is unfit or departs, and
+// otherwise back to the preferred leader once that has been fit for a while.
 func (g *Group) balanceLeadership(caughtUp []uint64) {
 	state := &g.membership
 	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) {
@@ -104,7 +135,7 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 	}
 	successor := raft.None
 	for _, node := range g.Placement {
-		id := newRaftID(node, g.Node.GetIncarnation(node))
+		id := g.getCurrentID(node)
 		if id != g.id && g.isVoter(id) && slices.Contains(caughtUp, id) && g.Node.CanLead(node) {
 			successor = id
 			break
@@ -113,7 +144,7 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 	if state.preferredFor += heartbeatInterval; successor == raft.None || getNodeID(successor) != g.Placement[0] {
 		state.preferredFor = 0
 	}
-	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping()
+	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
 	if successor != raft.None && (mustYield || state.preferredFor > preferredLeaderDelay) {
 		state.preferredFor, state.slowFor = 0, 0
 		g.Node.Count("leadership_handovers")

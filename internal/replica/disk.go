@@ -77,6 +77,9 @@ func (s *inlineScheduler) Schedule(_ storage.Lane, work func() error, done func(
 
 // Format prepares an empty disk as one of a new cluster. It must not be used for a node that has lost its disk.
 func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
+	if slices.ContainsFunc(cluster.Regions, func(region config.Region) bool { return len(region.Groups) > 0 }) {
+		return errors.New("the cluster is not new, since its membership has changed: start the node on an empty data directory instead")
+	}
 	scheduler := new(inlineScheduler)
 	if _, _, err := storage.OpenWAL(fs, scheduler, storage.WALOptions{}); !errors.Is(err, os.ErrNotExist) {
 		return errors.Join(ErrAlreadyFormatted, err)
@@ -93,7 +96,6 @@ func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
 	initial := &wire.DiskPosition{Incarnation: witness.FirstIncarnation}
 	record := newNodeRecord(cluster, node)
 	record.Starts = []*wire.DiskPosition{initial}
-	wal.Append(nodeRecordKey, true, wire.Marshal(record))
 
 	table := new(wire.WitnessTable)
 	for region := range cluster.Regions {
@@ -105,10 +107,12 @@ func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
 		}
 		for group, placement := range groups {
 			if slices.Contains(placement, node) {
-				wal.Append(uint32(group), true, raftgroup.NewBootstrapRecord(placement, witness.FirstIncarnation))
+				record.Replicas = append(record.Replicas, &wire.HostedReplica{Group: uint32(group)})
+				wal.Append(uint32(group), true, raftgroup.NewBootstrapRecord(placement, make([]uint64, len(placement)), witness.FirstIncarnation))
 			}
 		}
 	}
+	wal.Append(nodeRecordKey, true, wire.Marshal(record))
 	wal.Append(witnessTableKey, true, wire.Marshal(table))
 	wal.Flush()
 	for index := 0; index < len(scheduler.tasks) && err == nil; index++ {

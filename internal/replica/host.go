@@ -8,6 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/raftgroup"
+	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -22,12 +23,13 @@ type Host struct {
 	// placement lists, by region and group, the nodes that hold the replicas. The coordinator is the last group.
 	placement [][][]config.NodeID
 
-	disk     *disk
-	startup  startup
-	outbox   outbox
-	router   router
-	payees   payeeCache
-	wallTime wallClock
+	disk       *disk
+	startup    startup
+	membership membership
+	outbox     outbox
+	router     router
+	payees     payeeCache
+	wallTime   wallClock
 	// observedClock is the highest clock of another shard that this node's proposals must be past.
 	observedClock cut.Timestamp
 
@@ -68,12 +70,9 @@ func NewHost(options Options) (*Host, error) {
 	h := &Host{
 		Options: options, region: options.Node.Region(), regionCount: len(cluster.Regions),
 		shards: make([]*shardReplica, cluster.ShardCount), counters: map[string]uint64{}, alarms: map[string]time.Duration{},
-		fitUntil: make([]time.Duration, len(cluster.Regions[options.Node.Region()].Nodes)),
-		outbox:   outbox{lanes: map[destination]*outboxLane{}},
-		now:      options.Clock.Elapsed(),
-	}
-	for region := range cluster.Regions {
-		h.placement = append(h.placement, cluster.PlaceGroups(region))
+		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
+		outbox:     outbox{lanes: map[destination]*outboxLane{}},
+		now:        options.Clock.Elapsed(),
 	}
 	h.router = newRouter(h)
 	h.wallTime = newWallClock(h)
@@ -117,6 +116,9 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 		return
 	}
 	h.now = h.Clock.Elapsed()
+	if !h.exchangeConfiguration(from, envelope) {
+		return
+	}
 	h.wallTime.observe(from, envelope.WallTime)
 	h.disk.witnessTable.Observe(from, envelope.Disk)
 	h.receiveWitnessMessages(from, envelope)
@@ -221,6 +223,9 @@ func (h *Host) Tick() {
 	if !h.startup.running {
 		return
 	}
+	if h.reconcileReplicas(); h.err != nil {
+		return
+	}
 	for _, replica := range h.replicas {
 		replica.getGroup().Tick(h.now)
 		replica.tick()
@@ -233,6 +238,8 @@ func (h *Host) Tick() {
 			h.disk.storeNodeRecord()
 		case key == witnessTableKey:
 			h.disk.storeWitnessTable(h.now)
+		default:
+			h.disk.append(key, true, nil) // The tombstone of a deleted replica.
 		}
 	}
 }

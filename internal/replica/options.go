@@ -23,6 +23,8 @@ var (
 	ErrDiskUnusable = errors.New("disk is unusable")
 	// ErrWrongDisk means that the disk belongs to another node, cluster or layout.
 	ErrWrongDisk = errors.New("wrong data directory")
+	// ErrRemoved means that the configuration has removed the node.
+	ErrRemoved = errors.New("the node has been removed from the cluster")
 	// ErrAlreadyFormatted is Format's error for a disk that is not empty.
 	ErrAlreadyFormatted = errors.New("data directory is already formatted")
 )
@@ -52,6 +54,8 @@ type Options struct {
 	Random    *rand.Rand
 	Logger    *slog.Logger
 	Tuning    Tuning
+	// OnCluster, if set, is called with each configuration that the Host switches to, which may come from a peer.
+	OnCluster func(cluster *config.Cluster)
 	// SkipWitnessCheck is the operator's word that the disk is current, for a node that can reach no witness.
 	SkipWitnessCheck bool
 }

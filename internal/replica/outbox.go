@@ -103,6 +103,7 @@ func (h *Host) sendEnvelopes() {
 			position, wallTime, canLead = h.getDiskPosition(), h.Clock.WallTime(), h.canLead()
 		}
 		envelope.Disk, envelope.WallTime, envelope.CanLead = position, wallTime, canLead
+		envelope.ConfigurationVersion = h.Cluster.Version
 		h.Network.Send(lane.node, lane.bulk, wire.Marshal(envelope))
 		h.counters["messages_sent"]++
 		lane.envelope, lane.isPending, lane.sendTime = wire.Envelope{}, false, h.now+remoteSpacing

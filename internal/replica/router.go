@@ -164,7 +164,7 @@ func (h *Host) announceLeadership(group int, term uint64, noticeTime *time.Durat
 	*noticeTime = h.now + noticeInterval
 	notice := &wire.LeaderNotice{Group: uint32(group), Term: term}
 	for index, node := range h.Cluster.Regions[h.region].Nodes {
-		if !node.Witness {
+		if node.IsServing() {
 			envelope := h.getEnvelope(config.NewNodeID(h.region, index), false)
 			envelope.LeaderNotices = append(envelope.LeaderNotices, notice)
 		}

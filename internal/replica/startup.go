@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
@@ -38,62 +37,46 @@ type startup struct {
 }
 
 func (h *Host) beginStartup(records map[uint32][][]byte) error {
-	h.startup = startup{
-		witnesses: witness.ListWitnesses(h.Cluster, h.placement[h.region], h.Node),
-		stored:    map[int]*raftgroup.Stored{},
+	if err := h.adoptCluster(); err != nil {
+		return err
 	}
-	var hosted [][]config.NodeID
-	for group, placement := range h.placement[h.region] {
-		if !slices.Contains(placement, h.Node) {
-			continue
-		}
-		hosted = append(hosted, placement)
-		stored, err := raftgroup.DecodeRecords(records[uint32(group)])
+	h.membership.newestVersion, h.startup.stored = h.disk.record.ConfigurationVersion, map[int]*raftgroup.Stored{}
+	for _, hosted := range h.disk.record.Replicas {
+		stored, err := raftgroup.DecodeRecords(records[hosted.Group])
 		if err != nil {
-			return fmt.Errorf("group %d: %w", group, err)
+			return fmt.Errorf("group %d: %w", hosted.Group, err)
 		}
-		h.startup.stored[group] = stored
-	}
-	for node := range h.Cluster.IterateNodes() {
-		if slices.Contains(witness.ListWitnesses(h.Cluster, h.placement[node.Region()], node), h.Node) {
-			h.disk.witnessTable.Register(node)
-		}
-	}
-	// A disk without a node record must not get history files before it has one.
-	if len(h.disk.record.Starts) > 0 {
-		if err := h.openStateMachines(); err != nil {
+		h.startup.stored[int(hosted.Group)] = stored
+		if err := h.openStateMachine(int(hosted.Group)); err != nil {
 			return err
 		}
 	}
 	h.now = h.Clock.Elapsed()
 	h.startup.beginTime, h.startup.firstSequence = h.now, h.disk.wal.Sequence()
-	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, hosted, h.disk.record.Starts, h.disk.wal.Sequence(), h.Random, h.now)
+	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts, h.disk.wal.Sequence(), h.Random, h.now)
 	return nil
 }
 
-func (h *Host) openStateMachines() error {
-	for group := range h.placement[h.region] {
-		stored := h.startup.stored[group]
-		if stored == nil {
-			continue
-		}
-		state, files := stored.GetCheckpoint()
-		if group == h.getCoordinatorGroup() {
-			h.coordinator = &coordinatorReplica{host: h, Log: new(cut.Log)}
-			h.replicas = append(h.replicas, h.coordinator)
-			return h.coordinator.RestoreState(state)
-		}
-		opened, err := ledger.Open(ledger.Options{
-			Region: h.region, RegionCount: h.regionCount, Shard: group, ShardCount: len(h.shards),
-			FS: h.FS, Scheduler: h.Scheduler, ImageArrivals: h.Tuning.ImageArrivals,
-			Index: storage.IndexOptions{MemtableEntries: h.Tuning.MemtableEntries},
-		}, state, files)
-		if err != nil {
-			return fmt.Errorf("open shard %d: %w", group, err)
-		}
-		h.shards[group] = &shardReplica{host: h, shard: group, Ledger: opened}
-		h.replicas = append(h.replicas, h.shards[group])
+// openStateMachine appends a replica that has not started to h.replicas.
+func (h *Host) openStateMachine(group int) error {
+	state, files := h.startup.stored[group].GetCheckpoint()
+	if group == h.getCoordinatorGroup() {
+		h.coordinator = &coordinatorReplica{host: h, Log: new(cut.Log)}
+		h.replicas = append(h.replicas, h.coordinator)
+		return h.coordinator.RestoreState(state)
 	}
+	scope := storage.NewScope(h.FS, h.Scheduler)
+	h.membership.scopes[group] = scope
+	opened, err := ledger.Open(ledger.Options{
+		Region: h.region, RegionCount: h.regionCount, Shard: group, ShardCount: len(h.shards),
+		FS: scope, Scheduler: scope, ImageArrivals: h.Tuning.ImageArrivals,
+		Index: storage.IndexOptions{MemtableEntries: h.Tuning.MemtableEntries},
+	}, state, files)
+	if err != nil {
+		return fmt.Errorf("open shard %d: %w", group, err)
+	}
+	h.shards[group] = &shardReplica{host: h, shard: group, Ledger: opened}
+	h.replicas = append(h.replicas, h.shards[group])
 	return nil
 }
 
@@ -125,23 +108,25 @@ func (h *Host) tickStartup() {
 }
 
 func (h *Host) startReplicas() (err error) {
-	if len(h.replicas) == 0 {
-		err = h.openStateMachines()
-	}
+	// A crash may have interrupted the deletion of a replica.
+	h.removeShardFiles(func(shard int) bool { return h.findHosted(shard) == nil })
 	for _, replica := range h.replicas {
 		if err == nil {
 			err = replica.start()
 		}
 	}
-	h.startup.running, h.startup.stored, h.startup.sendTime = err == nil, nil, 0
+	h.startup.running, h.startup.sendTime = err == nil, 0
+	clear(h.startup.stored)
 	h.Logger.Info("disk is vouched for", "incarnation", h.disk.record.Starts[0].Incarnation)
 	return err
 }
 
 func (h *Host) startGroup(group int, machine raftgroup.StateMachine, onLeadership func(leading bool)) (*raftgroup.Group, error) {
+	placement, joinVersions := h.getTargetPlacement(group)
 	return raftgroup.Start(raftgroup.Options{
-		Group: uint32(group), Self: h.Node, Placement: h.placement[h.region][group], CheckpointBytes: h.Tuning.CheckpointBytes,
-		Node: groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.getGroupName(group)), OnLeadership: onLeadership,
+		Group: uint32(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
+		CheckpointBytes: h.Tuning.CheckpointBytes,
+		Node:            groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)), OnLeadership: onLeadership,
 	}, h.startup.stored[group], machine, h.now)
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -22,18 +21,12 @@ func (h *Host) raiseAlarm(message string) {
 // GetCounters returns a copy of the event counts since the Host was created.
 func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.counters) }
 
-func (h *Host) getGroupName(group int) string {
-	if group == h.getCoordinatorGroup() {
-		return "coordinator"
-	}
-	return fmt.Sprintf("shard-%d", group)
-}
-
 func (h *Host) getStatus() *escrowdbv1.NodeStatus {
 	status := &escrowdbv1.NodeStatus{
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.region].Name,
 		Ready:    h.startup.running && h.err == nil && !h.disk.stalled && !h.stopping,
 		Counters: h.GetCounters(), ShardCount: uint32(len(h.shards)),
+		ConfigurationVersion: h.Cluster.Version, Nodes: h.listServingNodes(),
 	}
 	status.Counters["syncs"] = h.disk.wal.Sequence() - h.startup.firstSequence
 	for group, placement := range h.placement[h.region] {
@@ -68,14 +61,14 @@ func (h *Host) getLeaderName(group int) string {
 }
 
 func (h *Host) getReplicaStatus(group int) *escrowdbv1.ReplicaStatus {
-	status := &escrowdbv1.ReplicaStatus{Group: h.getGroupName(group), Role: "recovering", Leader: h.getLeaderName(group)}
+	status := &escrowdbv1.ReplicaStatus{Group: h.Cluster.GetGroupName(group), Role: "recovering", Leader: h.getLeaderName(group)}
 	running := h.findGroup(uint32(group))
 	if running == nil {
 		return status
 	}
 	raftStatus := running.GetStatus()
 	status.Role, status.Term, status.AppliedIndex = raftStatus.Role, raftStatus.Term, raftStatus.AppliedIndex
-	status.VoterCount = uint32(raftStatus.VoterCount)
+	status.VoterCount, status.Placed = uint32(raftStatus.VoterCount), raftStatus.IsPlaced
 	if group == h.getCoordinatorGroup() {
 		status.CutNumber = h.coordinator.GetLatest().Number
 	} else {

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -51,6 +52,11 @@ func NewCheck(self config.NodeID, witnesses []config.NodeID, groups [][]config.N
 		self: self, witnesses: witnesses, groups: groups, random: random, starts: starts, isNewDisk: len(starts) == 0,
 		nonce: random.Uint64(), startTime: now, vouches: map[config.NodeID]bool{},
 	}
+}
+
+// SetWitnesses follows a change of the configuration. Former witnesses keep their records, so their answers still count.
+func (c *Check) SetWitnesses(witnesses []config.NodeID, groups [][]config.NodeID) {
+	c.witnesses, c.groups = witnesses, groups
 }
 
 // VisitQueries calls send with a query for each witness that has not answered.
@@ -110,7 +116,8 @@ func (c *Check) IsVouched(now time.Duration) bool {
 			return false
 		}
 	}
-	return true
+	// A node without replicas may receive some later, or may have lost them in a rollback.
+	return slices.Contains(slices.Collect(maps.Values(c.vouches)), true)
 }
 
 // pickIncarnation starts the second round for an empty disk, in which the witnesses record its incarnation. Without
@@ -126,8 +133,8 @@ func (c *Check) pickIncarnation(now time.Duration) {
 // enough, since the node may have formed a majority with the other.
 func (c *Check) isVouchedForGroup(placement []config.NodeID) bool {
 	peerCount := 0
-	for _, witness := range c.witnesses {
-		if c.vouches[witness] {
+	for witness, hasVouched := range c.vouches {
+		if hasVouched {
 			if !slices.Contains(placement, witness) {
 				return true
 			}

@@ -31,18 +31,29 @@ func ListWitnesses(cluster *config.Cluster, groups [][]config.NodeID, node confi
 			witnesses = append(witnesses, placement...)
 		}
 	}
-	nodes := cluster.Regions[node.Region()].Nodes
-	for index := range nodes {
-		if distance := (index - node.Index() + len(nodes)) % len(nodes); nodes[index].Witness || distance <= localWitnessCount {
-			witnesses = append(witnesses, config.NewNodeID(node.Region(), index))
+	nodes := listNodes(cluster, node.Region())
+	position, _ := slices.BinarySearch(nodes, node)
+	for index, other := range nodes {
+		if distance := (index - position + len(nodes)) % len(nodes); cluster.GetNode(other).Witness || distance <= localWitnessCount {
+			witnesses = append(witnesses, other)
 		}
 	}
 	for distance := 1; distance <= min(remoteWitnessCount, len(cluster.Regions)-1); distance++ {
-		region := (node.Region() + distance) % len(cluster.Regions)
-		witnesses = append(witnesses, config.NewNodeID(region, node.Index()%len(cluster.Regions[region].Nodes)))
+		remote := listNodes(cluster, (node.Region()+distance)%len(cluster.Regions))
+		witnesses = append(witnesses, remote[node.Index()%len(remote)])
 	}
 	slices.Sort(witnesses)
 	return slices.DeleteFunc(slices.Compact(witnesses), func(witness config.NodeID) bool { return witness == node })
+}
+
+// listNodes returns the nodes of a region that have not been removed.
+func listNodes(cluster *config.Cluster, region int) (nodes []config.NodeID) {
+	for index := range cluster.Regions[region].Nodes {
+		if id := config.NewNodeID(region, index); cluster.GetNode(id).State != config.NodeRemoved {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
 }
 
 func comparePositions(a, b *wire.DiskPosition) int {

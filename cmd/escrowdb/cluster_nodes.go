@@ -1,0 +1,162 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/devcluster"
+)
+
+// newNodeFlags describes a node to add.
+type newNodeFlags struct {
+	node       config.Node
+	configPath string
+}
+
+func (f *newNodeFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.node.Zone, "zone", "", "the new node's `zone`")
+	flags.StringVar(&f.node.PeerAddress, "peer-address", "", "the new node's `host:port` for other nodes")
+	flags.StringVar(&f.node.HTTPAddress, "http-address", "", "the new node's `host:port` for the JSON API")
+	flags.StringVar(&f.node.GRPCAddress, "grpc-address", "", "the new node's `host:port` for the gRPC API")
+	flags.StringVar(&f.configPath, "config", "", "the `cluster.json` that init wrote, beside the authority's key; it is brought up to date")
+}
+
+// addNode does nothing if the region has the node already, so that an interrupted command can be repeated.
+func (f *newNodeFlags) addNode(ctx context.Context, s *adminSession, region int) error {
+	node := f.node
+	if id, found := s.Cluster.FindNode(node.Name); found && id.Region() == region && s.Cluster.GetNode(id).Zone == node.Zone {
+		s.logger.Printf("%s is in the configuration already.", node.Name)
+		return nil
+	}
+	if s.dataDirectory != "" {
+		if node.Witness || node.PeerAddress+node.HTTPAddress+node.GRPCAddress+f.configPath != "" {
+			return errors.New("a dev cluster takes no --witness, --config or addresses")
+		}
+		err := devcluster.SendFault(ctx, s.dataDirectory, devcluster.ActionAddNode, node.Name, s.Cluster.Regions[region].Name, node.Zone)
+		if err != nil {
+			return err
+		}
+		s.logger.Printf("Started %s.", node.Name)
+		return s.Refresh(ctx, s.Cluster.Version+1)
+	}
+	if f.configPath == "" {
+		return errors.New("--config is missing, expected the cluster.json beside the credentials that init wrote")
+	}
+	local, err := config.Load(f.configPath)
+	if err != nil {
+		return err
+	}
+	if local.ID != s.Cluster.ID {
+		return fmt.Errorf("%s has id %q, expected the running cluster's %q", f.configPath, local.ID, s.Cluster.ID)
+	}
+	next := s.Cluster.NewSuccessor()
+	next.Regions[region].Nodes = append(next.Regions[region].Nodes, node)
+	if err := next.Validate(); err != nil {
+		return err
+	}
+	certificatePath, err := credentials.Issue(credentials.GetDirectory(f.configPath), &node)
+	if err != nil {
+		return err
+	}
+	if err := s.Apply(ctx, next); err != nil {
+		return err
+	}
+	s.logger.Printf("Added %s. Copy %s, credentials/ca.pem and %s to its host, and start it on an empty data directory, without --format.",
+		node.Name, f.configPath, certificatePath)
+	return next.Save(f.configPath)
+}
+
+func newAddCommand() *cobra.Command {
+	var added newNodeFlags
+	var skipRebalance bool
+	command := newAdminCommand(&cobra.Command{
+		Use: "add NAME --region REGION --zone ZONE", Short: "Add a node, wait for it to start, and move replicas to it",
+		Args: requireArgumentCount(1), Annotations: movingAnnotations,
+	}, func(ctx context.Context, s *adminSession, arguments []string) error {
+		region, err := s.FindRegion(s.region)
+		if err != nil {
+			return err
+		}
+		added.node.Name = arguments[0]
+		if err := added.addNode(ctx, s, region); err != nil || skipRebalance {
+			return err
+		}
+		return s.reportHealthy(region, s.Rebalance(ctx, region, s.moveLimit))
+	})
+	added.register(command)
+	command.Flags().BoolVar(&added.node.Witness, "witness", false, "add a witness, which has no replicas and no API")
+	command.Flags().BoolVar(&skipRebalance, "no-rebalance", false, "only change the configuration, such as before adding more nodes")
+	return command
+}
+
+func newReplaceCommand() *cobra.Command {
+	var added newNodeFlags
+	command := newAdminCommand(&cobra.Command{
+		Use: "replace OLD NEW", Short: "Add node NEW, by default in the zone of OLD, and remove OLD, which may be down",
+		Args: requireArgumentCount(2), Annotations: movingAnnotations,
+	}, func(ctx context.Context, s *adminSession, arguments []string) error {
+		id, err := s.FindNode(arguments[0])
+		if err != nil {
+			return err
+		}
+		if arguments[0] == arguments[1] {
+			return fmt.Errorf("OLD and NEW are both %q; to replace only the disk, start the node on an empty data directory", arguments[0])
+		}
+		old := s.Cluster.GetNode(id)
+		added.node.Name, added.node.Zone, added.node.Witness = arguments[1], cmp.Or(added.node.Zone, old.Zone), old.Witness
+		if err := added.addNode(ctx, s, id.Region()); err != nil {
+			return err
+		}
+		return removeNode(ctx, s, arguments)
+	})
+	added.register(command)
+	return command
+}
+
+func newDrainCommand() *cobra.Command {
+	var undo bool
+	command := newAdminCommand(&cobra.Command{
+		Use: "drain NAME", Short: "Move all replicas off a node, which may be down", Args: requireArgumentCount(1), Annotations: movingAnnotations,
+	}, func(ctx context.Context, s *adminSession, arguments []string) error {
+		id, err := s.FindNode(arguments[0])
+		if err != nil {
+			return err
+		}
+		if !undo {
+			return s.reportHealthy(id.Region(), s.DrainNode(ctx, id, s.moveLimit))
+		}
+		if err := s.SetNodeState(ctx, id, ""); err != nil {
+			return err
+		}
+		return s.reportHealthy(id.Region(), s.Rebalance(ctx, id.Region(), s.moveLimit))
+	})
+	command.Flags().BoolVar(&undo, "undo", false, "make a drained node active again, and move replicas back to it")
+	return command
+}
+
+func newRemoveCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use: "remove NAME", Short: "Drain a node and remove it permanently", Args: requireArgumentCount(1), Annotations: movingAnnotations,
+	}, removeNode)
+}
+
+func removeNode(ctx context.Context, s *adminSession, arguments []string) error {
+	id, err := s.FindNode(arguments[0])
+	if err == nil {
+		err = s.RemoveNode(ctx, id, s.moveLimit)
+	}
+	if err == nil && s.dataDirectory != "" {
+		err = devcluster.SendFault(ctx, s.dataDirectory, devcluster.ActionReload)
+	}
+	if err == nil {
+		s.logger.Printf("Removed %s. Its process and its data directory are no longer needed.", arguments[0])
+	}
+	return s.reportHealthy(id.Region(), err)
+}
