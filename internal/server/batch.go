@@ -1,7 +1,9 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -13,17 +15,31 @@ import (
 // MaxBatchOperations is the limit on operations in one OperationBatch.
 const MaxBatchOperations = 8192
 
-// operationsFieldNumber is the number of OperationBatch.operations.
-const operationsFieldNumber = 1
+// Field numbers of OperationBatch.operations and Operation.transfer.
+const (
+	operationsFieldNumber = 1
+	transferFieldNumber   = 5
+)
 
 // boundedBatch decodes an OperationBatch only if it has at most MaxBatchOperations.
+//
+// A batch of transfers takes one allocation: a copy of the message, into which all strings point. The operations
+// themselves are overwritten by the next message.
 type boundedBatch struct {
 	batch          pb.OperationBatch
 	operationCount int
+	slots          []operationSlot
+}
+
+type operationSlot struct {
+	operation pb.Operation
+	variant   pb.Operation_Transfer
+	transfer  pb.TransferRequest
 }
 
 // UnmarshalVT is called by Codec.
 func (b *boundedBatch) UnmarshalVT(data []byte) error {
+	b.batch, b.operationCount = pb.OperationBatch{Operations: b.batch.Operations[:0]}, 0
 	for remaining := data; len(remaining) > 0; {
 		number, _, size := protowire.ConsumeField(remaining)
 		if size < 0 {
@@ -37,8 +53,41 @@ func (b *boundedBatch) UnmarshalVT(data []byte) error {
 	if b.operationCount > MaxBatchOperations {
 		return nil
 	}
-	b.batch.Operations = make([]*pb.Operation, 0, b.operationCount)
-	return b.batch.UnmarshalVT(data)
+	clear(b.slots)
+	b.slots = slices.Grow(b.slots[:0], b.operationCount)[:b.operationCount]
+	for remaining := bytes.Clone(data); len(remaining) > 0; {
+		number, wireType, size := protowire.ConsumeField(remaining)
+		var err error
+		if number == operationsFieldNumber && wireType == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(remaining)
+			body, _ := protowire.ConsumeBytes(remaining[tagSize:])
+			err = b.appendOperation(body)
+		} else {
+			err = b.batch.UnmarshalVTUnsafe(remaining[:size])
+		}
+		if err != nil {
+			return err
+		}
+		remaining = remaining[size:]
+	}
+	return nil
+}
+
+func (b *boundedBatch) appendOperation(body []byte) error {
+	slot := &b.slots[len(b.batch.Operations)]
+	b.batch.Operations = append(b.batch.Operations, &slot.operation)
+	for remaining := body; len(remaining) > 0; {
+		number, _, size := protowire.ConsumeField(remaining)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		if number == transferFieldNumber { // The decoder fills a variant that is already set.
+			slot.variant.Transfer, slot.operation.Request = &slot.transfer, &slot.variant
+			break
+		}
+		remaining = remaining[size:]
+	}
+	return slot.operation.UnmarshalVTUnsafe(body)
 }
 
 // convertBatch returns the valid operations of batch as requests with their tags, and the others as rejections.

@@ -18,10 +18,14 @@ const (
 	MaxTimeout     = 60 * time.Second
 )
 
+// MaxBatchInterval is the limit on the Batch-Interval of an Execute stream.
+const MaxBatchInterval = 20 * time.Millisecond
+
 const (
 	authorizationHeader = "Authorization"
 	tokenHeader         = "Consistency-Token"
 	timeoutHeader       = "Request-Timeout"
+	batchIntervalHeader = "Batch-Interval"
 )
 
 // callOptions holds the parsed HTTP headers or gRPC metadata of a call.
@@ -33,6 +37,8 @@ type callOptions struct {
 	token   []uint64
 	// timeout is 0 if the header is absent.
 	timeout time.Duration
+	// batchInterval is the minimum time between the result messages of an Execute stream.
+	batchInterval time.Duration
 }
 
 type callOptionsKey struct{}
@@ -54,6 +60,12 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 		if err != nil || options.timeout <= 0 || options.timeout > MaxTimeout {
 			return ctx, newFieldError(timeoutHeader, text,
 				"expected a positive duration such as 500ms, at most %.0fs", MaxTimeout.Seconds())
+		}
+	}
+	for _, text := range getValues(batchIntervalHeader) {
+		options.batchInterval, err = time.ParseDuration(text)
+		if err != nil || options.batchInterval < 0 || options.batchInterval > MaxBatchInterval {
+			return ctx, newFieldError(batchIntervalHeader, text, "expected a duration from 0s to %v", MaxBatchInterval)
 		}
 	}
 	return context.WithValue(ctx, callOptionsKey{}, &options), nil

@@ -35,9 +35,10 @@ type completion struct {
 // executeStream serves one Execute call with two goroutines.
 //
 // The receiver validates a batch and submits it in one call. The backend's callback only appends to completions. The
-// sender takes all completions at once, so results coalesce while it is busy and no timer is needed. An operation
-// counts as in flight until its result is sent. At the limit the receiver stops reading, and HTTP/2 flow control blocks
-// the client, which also bounds the memory held for a client that does not read its results.
+// sender takes all completions at once, so results coalesce while it is busy. With a Batch-Interval it also
+// waits that long after a message, unless every operation is complete: results then take no more messages than the
+// requests did. An operation counts as in flight until its result is sent. At the limit the receiver stops reading, and
+// HTTP/2 flow control blocks the client, which also bounds the memory held for a client that does not read its results.
 type executeStream struct {
 	service *service
 	stream  pb.Ledger_ExecuteServer
@@ -51,6 +52,8 @@ type executeStream struct {
 	isProbePending bool
 	// closeReason is set once the stream takes no more batches; io.EOF if the client has finished.
 	closeReason error
+	// intervalTimer wakes the sender at the end of the batch interval.
+	intervalTimer *time.Timer
 }
 
 func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
@@ -84,8 +87,8 @@ func (e *executeStream) closeInput(reason error) {
 
 func (e *executeStream) receiveBatches() error {
 	options := getCallOptions(e.stream.Context())
+	var message boundedBatch
 	for {
-		var message boundedBatch
 		if err := e.stream.RecvMsg(&message); err != nil {
 			return err
 		}
@@ -129,8 +132,9 @@ func (e *executeStream) appendCompletions(completions ...completion) {
 	e.mutex.Lock()
 	wasEmpty := len(e.completions) == 0
 	e.completions = append(e.completions, completions...)
+	isLast := len(e.completions) == e.inFlightCount
 	e.mutex.Unlock()
-	if wasEmpty {
+	if wasEmpty || isLast {
 		e.senderReady.Signal()
 	}
 }
@@ -142,9 +146,10 @@ func (e *executeStream) scheduleProbeAnswer() {
 	e.senderReady.Signal()
 }
 
-// exchangeCompletions releases the capacity of the sent completions and reuses their slice. It blocks until there are
-// new completions or a probe, or returns the close reason when none can follow or the call is canceled.
-func (e *executeStream) exchangeCompletions(sent []completion) ([]completion, error) {
+// exchangeCompletions releases the capacity of the sent completions and reuses their slice. It blocks until there is
+// a probe, or new completions and either nextSendTime has come or no others can follow. It returns the close reason
+// when the stream is finished or the call is canceled.
+func (e *executeStream) exchangeCompletions(sent []completion, nextSendTime time.Time) ([]completion, error) {
 	clear(sent)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -156,22 +161,47 @@ func (e *executeStream) exchangeCompletions(sent []completion) ([]completion, er
 		}
 		e.senderReady.Wait()
 	}
+	for len(e.completions) < e.inFlightCount && !e.isProbePending {
+		delay := time.Until(nextSendTime)
+		if delay <= 0 {
+			break
+		}
+		e.waitForSignal(delay)
+	}
 	completions := e.completions
 	e.completions, e.isProbePending = sent[:0], false
 	return completions, nil
+}
+
+// waitForSignal is senderReady.Wait with a timeout.
+func (e *executeStream) waitForSignal(timeout time.Duration) {
+	if e.intervalTimer == nil {
+		e.intervalTimer = time.AfterFunc(timeout, func() {
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.senderReady.Signal()
+		})
+	} else {
+		e.intervalTimer.Reset(timeout)
+	}
+	e.senderReady.Wait()
+	e.intervalTimer.Stop()
 }
 
 func (e *executeStream) sendResults() error {
 	ctx := e.stream.Context()
 	defer context.AfterFunc(ctx, func() { e.closeInput(status.FromContextError(ctx.Err()).Err()) })()
 	renderer := resultRenderer{converter: e.service.converter}
+	interval := getCallOptions(ctx).batchInterval
 	var completions []completion
+	var nextSendTime time.Time
 	for {
 		var err error
-		if completions, err = e.exchangeCompletions(completions); err != nil {
+		if completions, err = e.exchangeCompletions(completions, nextSendTime); err != nil {
 			return err
 		}
 		e.service.metrics.observeCompletions(completions, e.service.getUptime())
+		nextSendTime = time.Now().Add(interval)
 		// Any message answers a probe.
 		if len(completions) == 0 {
 			if err := e.stream.Send(&pb.ResultBatch{}); err != nil {
