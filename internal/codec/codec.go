@@ -71,7 +71,13 @@ func (r *Reader) ReadUvarint(limit uint64) uint64 {
 
 // ReadBytes reads what AppendBytes wrote.
 func (r *Reader) ReadBytes() []byte {
-	length := int(r.ReadUvarint(uint64(len(r.data))))
+	var length int
+	if r.HasMore() && r.data[r.offset] < 0x80 {
+		length = int(r.data[r.offset])
+		r.offset++
+	} else {
+		length = int(r.ReadUvarint(uint64(len(r.data))))
+	}
 	if length > len(r.data)-r.offset {
 		r.Fail()
 		return nil

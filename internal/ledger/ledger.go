@@ -65,6 +65,7 @@ type Ledger struct {
 	candidates    []uint64
 	covered       []stagedPosting
 	stagedChunks  [][]byte
+	recordBatch   [applyBatchSize]Record
 	payloadBuffer []byte
 	recordBuffer  []byte
 	derivedBuffer []byte

@@ -1,11 +1,11 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
+	"runtime"
 
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -74,7 +74,6 @@ type stagedPosting struct {
 	offset    uint64
 	// The record starts at Ledger.stagedChunks[chunk][start].
 	chunk, start int32
-	origin       int32
 }
 
 // applyCut applies the remote postings that next newly covers, and appends next to this region's stream.
@@ -83,6 +82,7 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 		return nil
 	}
 	l.covered = l.covered[:0]
+	var ends [config.MaxRegions]int
 	for origin := range l.origins {
 		l.clock = max(l.clock, next.Vector[origin])
 		if origin != l.options.Region && next.Vector[origin] > l.cut.Vector[origin] {
@@ -90,23 +90,10 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 				return err
 			}
 		}
+		ends[origin] = len(l.covered)
 	}
-	// Timestamp order is causal order: an opening precedes its account's postings, and funding precedes spending.
-	slices.SortFunc(l.covered, func(a, b stagedPosting) int {
-		if a.timestamp != b.timestamp {
-			return cmp.Compare(a.timestamp, b.timestamp)
-		}
-		return cmp.Or(cmp.Compare(a.origin, b.origin), cmp.Compare(a.offset, b.offset))
-	})
-	var record Record
-	for _, staged := range l.covered {
-		if err := record.decodeStreamRecord(l.stagedChunks[staged.chunk][staged.start:]); err != nil {
-			return err
-		}
-		record.origin, record.offset = int(staged.origin), staged.offset
-		if err := l.applyRecord(&record); err != nil {
-			return err
-		}
+	if err := l.applyCovered(ends[:len(l.origins)]); err != nil {
+		return err
 	}
 	clear(l.stagedChunks)
 	l.stagedChunks = l.stagedChunks[:0]
@@ -116,6 +103,54 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 	l.payloadBuffer = appendMarker(l.payloadBuffer[:0], next, l.options.Region, len(l.origins))
 	l.appendOwnRecord(l.payloadBuffer)
 	return nil
+}
+
+// applyBatchSize is the number of postings whose accounts are fetched from memory together.
+const applyBatchSize = 32
+
+// applyCovered applies l.covered, in which the postings of origin end at ends[origin].
+//
+// It keeps each stream's order, and takes the earliest of the streams' next postings. That is a causal order: a
+// posting depends on another origin's only through an opening or a grant, and everything before one of those in its
+// stream has a lower timestamp.
+func (l *Ledger) applyCovered(ends []int) error {
+	var heads [config.MaxRegions]int
+	copy(heads[1:], ends)
+	for remaining := len(l.covered); remaining > 0; remaining -= applyBatchSize {
+		batch := l.recordBatch[:min(remaining, applyBatchSize)]
+		for index := range batch {
+			earliest := -1
+			for origin, end := range ends {
+				if heads[origin] < end && (earliest < 0 || l.covered[heads[origin]].timestamp < l.covered[heads[earliest]].timestamp) {
+					earliest = origin
+				}
+			}
+			staged := &l.covered[heads[earliest]]
+			heads[earliest]++
+			if err := batch[index].decodeStreamRecord(l.stagedChunks[staged.chunk][staged.start:]); err != nil {
+				return err
+			}
+			batch[index].origin, batch[index].offset = earliest, staged.offset
+		}
+		l.prefetchAccounts(batch)
+		for index := range batch {
+			if err := l.applyRecord(&batch[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// prefetchAccounts loads the rows of records with independent reads, whose cache misses overlap.
+func (l *Ledger) prefetchAccounts(records []Record) {
+	var touched uint64
+	for index := range records {
+		if key := records[index].Account; l.accounts.contains(key) {
+			touched |= l.accounts.getRow(key)[0]
+		}
+	}
+	runtime.KeepAlive(touched)
 }
 
 const stagedChunkSize = 32 << 10
@@ -137,7 +172,7 @@ func (l *Ledger) collectCovered(origin int, limit cut.Timestamp) error {
 				return nil
 			}
 			if !isMarker(payload) && timestamp > l.cut.Vector[origin] && timestamp <= limit {
-				l.covered = append(l.covered, stagedPosting{timestamp, offset, int32(len(l.stagedChunks) - 1), int32(start), int32(origin)})
+				l.covered = append(l.covered, stagedPosting{timestamp, offset, int32(len(l.stagedChunks) - 1), int32(start)})
 			}
 			if timestamp <= limit && offset == log.stagedOffset {
 				log.stagedOffset += uint64(size)

@@ -11,9 +11,9 @@ import (
 const (
 	// Account state is pointer-free, so a collection is cheap however large the heap is. A low percentage therefore
 	// saves memory at little CPU cost.
-	gcPercent = 50
+	gcPercent = 10
 	// ballastSize keeps a small heap from being collected constantly. The ballast's pages are never resident.
-	ballastSize = 128 << 20
+	ballastSize = 768 << 20
 	// rusageBlockSize is the unit of Rusage.Oublock on Linux.
 	rusageBlockSize = 512
 )

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"math/bits"
+	"runtime"
 	"slices"
 )
 
@@ -49,14 +50,28 @@ type memtable struct {
 	entries []indexEntry
 	slots   []uint32 // a power of two, at most half full; 0 is empty
 	orders  orderRange
+	// slotCount is the number of entries that have a slot. The rest get theirs together, so their cache misses overlap.
+	slotCount int
 }
+
+// maxEntriesWithoutSlot bounds the work that inserts leave to a lookup.
+const maxEntriesWithoutSlot = 256
 
 // reserve makes room for entryCount entries.
 func (m *memtable) reserve(entryCount int) {
 	m.slots = make([]uint32, 2<<bits.Len(uint(entryCount-1)))
 	m.entries = slices.Grow(m.entries, len(m.slots)/2-len(m.entries))
-	for index, entry := range m.entries {
-		m.fillSlot(entry.hash, index)
+	m.slotCount = 0
+}
+
+func (m *memtable) fillSlots() {
+	mask, touched := uint32(len(m.slots)-1), uint32(0)
+	for _, entry := range m.entries[m.slotCount:] {
+		touched |= m.slots[uint32(entry.hash)&mask]
+	}
+	runtime.KeepAlive(touched) // The loads above are independent, so they act as a prefetch.
+	for ; m.slotCount < len(m.entries); m.slotCount++ {
+		m.fillSlot(m.entries[m.slotCount].hash, m.slotCount)
 	}
 }
 
@@ -64,9 +79,11 @@ func (m *memtable) insert(key IndexKey, value uint64) {
 	if 2*len(m.entries) >= len(m.slots) {
 		m.reserve(max(2*len(m.entries), 16))
 	}
-	m.fillSlot(key.Hash, len(m.entries))
 	m.entries = append(m.entries, indexEntry{key.Hash, value})
 	m.orders.add(key.Order)
+	if len(m.entries)-m.slotCount >= maxEntriesWithoutSlot {
+		m.fillSlots()
+	}
 }
 
 func (m *memtable) fillSlot(hash uint64, entryIndex int) {
@@ -82,6 +99,7 @@ func (m *memtable) findValues(key IndexKey, values []uint64) []uint64 {
 	if !m.orders.contains(key.Order) {
 		return values
 	}
+	m.fillSlots()
 	mask := uint32(len(m.slots) - 1)
 	tag := uint32(key.Hash>>32) &^ mask
 	for slotIndex := uint32(key.Hash) & mask; m.slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask {
