@@ -48,6 +48,7 @@ type node struct {
 
 	mutex    sync.Mutex
 	attempts attemptTable
+	expiry   expiryBound
 	// unsent is the subset of attempts that the sender has yet to take.
 	unsent []attempt
 	// unansweredCount is the number of operations sent on the stream without a result, abandoned ones included.
@@ -88,6 +89,7 @@ func (n *node) enqueue(operations []*operation, now time.Time) bool {
 	}
 	for _, pending := range operations {
 		pending.dueTime = dueTime
+		n.expiry.add(pending)
 		n.unsent = append(n.unsent, n.attempts.add(pending))
 	}
 	return true
@@ -205,8 +207,19 @@ func (n *node) abandonWork(failure *attemptError) {
 
 // expireOperations ends the attempts that are overdue, or whose call has expired.
 func (n *node) expireOperations(now time.Time) {
+	n.mutex.Lock()
+	if !n.expiry.isReached(now) {
+		n.mutex.Unlock()
+		return
+	}
+	n.expiry = expiryBound{}
+	n.mutex.Unlock()
 	expired := n.removeOperations(func(pending *operation) bool {
-		return now.After(pending.dueTime) || pending.call.checkExpiry(now) != nil
+		isExpired := now.After(pending.dueTime) || pending.call.checkExpiry(now) != nil
+		if !isExpired {
+			n.expiry.add(pending)
+		}
+		return isExpired
 	})
 	for index, pending := range expired {
 		if cause := pending.call.checkExpiry(now); cause != nil {
@@ -217,6 +230,7 @@ func (n *node) expireOperations(now time.Time) {
 	}
 }
 
+// removeOperations calls matches under the mutex.
 func (n *node) removeOperations(matches func(*operation) bool) []*operation {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"time"
 
@@ -45,6 +46,7 @@ func newBenchCommand() *cobra.Command {
 				}
 			}
 			options.Progress = command.ErrOrStderr()
+			defer runtime.KeepAlive(bench.ConfigureGC())
 			report, err := bench.Run(command.Context(), options)
 			if err != nil || report == nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -179,7 +180,7 @@ func (r *run) acceptAssignment(assigned assignment) (err error) {
 
 func (r *run) newChecker() *checker.Checker {
 	return checker.New(checker.Options{
-		Regions: r.regions, DeadlineSlack: deadlineSlack, Exclusive: r.Exclusive, AllAccountsOpen: true,
+		Regions: r.regions, DeadlineSlack: deadlineSlack, Exclusive: r.Exclusive, AllAccountsOpen: true, WorkerCount: runtime.GOMAXPROCS(0),
 		GetAccountID: func(index checker.AccountIndex) string { return r.workload.GetAccountID(int(index)) },
 	})
 }

@@ -132,7 +132,7 @@ func newTestDispatcher(t *testing.T, sender sender) *dispatcher {
 
 func executeOperation(t *testing.T, dispatch *dispatcher, operation workload.Operation) {
 	t.Helper()
-	dispatch.startRequest(dispatch.buildRequest(dispatch.checker, operation, 0))
+	dispatch.startRequest(dispatch.buildRequest(operation, 0))
 	require.NoError(t, dispatch.processEvents(t.Context(), 0))
 }
 

@@ -41,14 +41,20 @@ type sender interface {
 
 // request is an opening, a payment, a duplicate or a read. The write's Kind is unspecified for a read.
 type request struct {
-	schedule  workload.Operation
-	write     checker.Write
-	operation *pb.Operation
+	schedule workload.Operation
+	write    checker.Write
 
 	writeIndex checker.WriteIndex
 	record     recordIndex
 	attempt    checker.Attempt
 	result     *pb.Result
+}
+
+// answer is an attempt's result in the inbox. Receiving it does not touch the request, which another core has cached.
+type answer struct {
+	item       *request
+	result     *pb.Result
+	answeredAt time.Duration
 }
 
 func (r *request) isOpening() bool { return r.write.Kind == pb.PaymentKind_opening }
@@ -72,11 +78,11 @@ type dispatcher struct {
 	metrics *loadMetrics
 
 	inboxMutex sync.Mutex
-	answers    []*request
+	answers    []answer
 	tasks      []func()
 	inboxReady chan struct{}
 	// backlog holds the answers that were taken from the inbox, of which handledCount are handled.
-	backlog      []*request
+	backlog      []answer
 	handledCount int
 	timer        *time.Timer
 
@@ -126,7 +132,7 @@ func (d *dispatcher) startRequest(item *request) {
 		original := d.originals[item.schedule.Sequence]
 		delete(d.originals, item.schedule.Sequence)
 		item.write, item.writeIndex, item.record = original.write, original.writeIndex, original.record
-		item.schedule.At, item.operation = original.schedule.At, d.checker.BuildOperation(original.write)
+		item.schedule.At = original.schedule.At
 	default:
 		item.writeIndex = d.checker.RecordWrite(item.write, now)
 		item.record = d.metrics.addPayment(item.schedule, item.writeIndex, now)
@@ -157,26 +163,38 @@ func (d *dispatcher) flushAttempts() {
 }
 
 func (d *dispatcher) sendBatch(region int, items []*request, consistencyToken string) {
-	operations := make([]*pb.Operation, len(items))
-	for index, item := range items {
-		operations[index] = item.operation
-	}
 	done := func(index int, result *pb.Result) {
-		item := items[index]
-		item.result, item.attempt.AnsweredAt = result, d.Now()
+		answeredAt := d.Now()
 		d.inboxMutex.Lock()
-		d.answers = append(d.answers, item)
+		d.answers = append(d.answers, answer{items[index], result, answeredAt})
 		isFirst := len(d.answers) == 1
 		d.inboxMutex.Unlock()
 		if isFirst {
 			d.signalInbox()
 		}
 	}
-	if len(items) < minOffloadedBatchSize {
+	// Messages are built on the goroutine that encodes them, and are garbage right after.
+	send := func() {
+		operations := make([]*pb.Operation, len(items))
+		for index, item := range items {
+			operations[index] = d.buildOperation(item)
+		}
 		d.sender.sendOperations(region, operations, consistencyToken, done)
-	} else {
-		go d.sender.sendOperations(region, operations, consistencyToken, done)
 	}
+	if len(items) < minOffloadedBatchSize {
+		send()
+	} else {
+		go send()
+	}
+}
+
+// buildOperation is safe for concurrent use, since it reads only the checker's options.
+func (r *run) buildOperation(item *request) *pb.Operation {
+	if item.schedule.Kind != workload.Read {
+		return r.checker.BuildOperation(item.write)
+	}
+	read := &pb.GetAccountRequest{Id: r.workload.GetAccountID(item.schedule.Account)}
+	return &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: read}}
 }
 
 // postTask makes the dispatcher's goroutine call task. It is safe for concurrent use.
@@ -213,8 +231,10 @@ func (d *dispatcher) processEvents(ctx context.Context, timeout time.Duration) e
 	d.tasks = nil
 	d.inboxMutex.Unlock()
 	for end := min(d.handledCount+maxAnswersPerStep, len(d.backlog)); d.handledCount < end; d.handledCount++ {
-		d.handleAnswer(d.backlog[d.handledCount])
-		d.backlog[d.handledCount] = nil
+		next := d.backlog[d.handledCount]
+		d.backlog[d.handledCount] = answer{}
+		next.item.result, next.item.attempt.AnsweredAt = next.result, next.answeredAt
+		d.handleAnswer(next.item)
 	}
 	for _, task := range tasks {
 		task()

@@ -126,7 +126,7 @@ func (r *run) openAccounts(ctx context.Context) error {
 		}
 	}
 	r.progress.startPhase("opening accounts", int64(accountCount))
-	builder, nextIndex := r.newChecker(), 0
+	nextIndex := 0
 	pipeline := startPipeline(ctx, func() *request {
 		for nextIndex < totalCount && !r.workload.HasAccount(r.part, nextIndex) {
 			nextIndex++
@@ -140,7 +140,7 @@ func (r *run) openAccounts(ctx context.Context) error {
 			Amount: account.OpeningBalance, Currency: r.Spec.Currency,
 		}
 		nextIndex++
-		return &request{schedule: workload.Operation{Region: account.Home}, write: write, operation: builder.BuildOperation(write)}
+		return &request{schedule: workload.Operation{Region: account.Home}, write: write}
 	})
 	dispatch := r.newDispatcher(r.cluster)
 	for dispatch.openedCount < accountCount {
@@ -213,13 +213,13 @@ func (r *run) applyLoad(ctx context.Context, dispatch *dispatcher) error {
 	}
 	pipelineCtx, stopPipeline := context.WithCancel(ctx)
 	defer stopPipeline()
-	metrics, builder := dispatch.metrics, r.newChecker()
+	metrics := dispatch.metrics
 	pipeline := startPipeline(pipelineCtx, func() *request {
 		operation := generator.GenerateOperation()
 		if !r.Spec.ClosedLoop && operation.At >= r.Duration {
 			return nil
 		}
-		return r.buildRequest(builder, operation, metrics.start)
+		return r.buildRequest(operation, metrics.start)
 	})
 
 	startRequests := dispatch.startScheduledRequests
@@ -279,14 +279,10 @@ func (d *dispatcher) refillClosedLoop(pipeline *requestPipeline, elapsed time.Du
 	return 0
 }
 
-// buildRequest converts an operation. builder is a Checker of the calling goroutine.
-func (r *run) buildRequest(builder *checker.Checker, operation workload.Operation, start time.Duration) *request {
+// buildRequest converts an operation.
+func (r *run) buildRequest(operation workload.Operation, start time.Duration) *request {
 	item := &request{schedule: operation, write: checker.Write{Account: checker.AccountIndex(operation.Account)}}
-	switch {
-	case operation.Kind == workload.Read:
-		read := &pb.GetAccountRequest{Id: r.workload.GetAccountID(operation.Account)}
-		item.operation = &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: read}}
-	case !operation.IsRetry:
+	if operation.Kind != workload.Read && !operation.IsRetry {
 		// The ID's time is that of sending, as with an ID that the SDK mints.
 		sendTime := r.epoch.Add(start + operation.At)
 		if r.Spec.ClosedLoop {
@@ -295,7 +291,6 @@ func (r *run) buildRequest(builder *checker.Checker, operation workload.Operatio
 		item.write.ID = ids.MintOrdered(r.regions[operation.Owner], sendTime, rand.Uint64)
 		item.write.Kind, item.write.Amount = paymentKinds[operation.Kind], operation.Amount
 		item.write.Payee = checker.AccountIndex(operation.Payee)
-		item.operation = builder.BuildOperation(item.write)
 	}
 	return item
 }

@@ -2,6 +2,8 @@ package bench
 
 import (
 	"cmp"
+	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -64,6 +66,18 @@ func (r *Report) addNodeUsage(monitor *statusMonitor) {
 		r.MaxFirstResidentBytes = max(r.MaxFirstResidentBytes, usage.FirstResidentBytes)
 		r.MaxLastResidentBytes = max(r.MaxLastResidentBytes, usage.LastResidentBytes)
 	}
+}
+
+// ConfigureGC paces the process's garbage collector unless GOGC or GOMEMLIMIT is set. The record is pointer-free and
+// can fill most of the memory, so the heap may grow only a little beyond it. The returned ballast, which the caller
+// keeps alive and which is never resident, keeps a small heap from being collected constantly.
+func ConfigureGC() (ballast []byte) {
+	const gcPercent, ballastSize = 25, 1 << 30
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	debug.SetGCPercent(gcPercent)
+	return make([]byte, ballastSize)
 }
 
 // getProcessCPUTime returns 0 if the system call fails.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -13,24 +14,28 @@ import (
 func (c *Checker) Check() Report {
 	pass := checkPass{Checker: c, found: violationList{c.violations.count, slices.Clone(c.violations.examples)}}
 	slices.SortFunc(c.repeats, func(a, b repeatRecord) int { return cmp.Compare(a.write, b.write) })
+	for index := range c.writes.length {
+		c.writes.get(index).flags &^= flagFalseRefusal
+	}
 	pass.writesByAccount = groupByAccount(len(c.openings), func(add func(AccountIndex, int)) {
 		for index := range c.writes.length {
 			c.visitPostings(c.writes.get(index), func(account AccountIndex, _ int64) { add(account, index+1) })
 		}
 	})
-	for index := range c.writes.length {
-		pass.checkParties(WriteIndex(index + 1))
-	}
-	pass.checkAccounts()
+	pass.readsByAccount = groupByAccount(len(c.openings), func(add func(AccountIndex, int)) {
+		for index := range c.reads.length {
+			add(c.reads.get(index).account, index)
+		}
+	})
+	pass.runSteps(c.writes.length, func(worker *checkPass, index int) { worker.checkParties(WriteIndex(index + 1)) })
+	pass.runSteps(len(c.openings), func(worker *checkPass, index int) { worker.checkAccount(AccountIndex(index)) })
 	for index := range c.accountSets {
 		pass.checkAccountSet(&c.accountSets[index])
 	}
 	for index := range c.listings {
 		pass.checkListing(&c.listings[index])
 	}
-	for region := range c.options.Regions {
-		pass.checkAuditCounts(region)
-	}
+	pass.runSteps(len(c.options.Regions), (*checkPass).checkAuditCounts)
 
 	var counts [ClassFalseRefusal + 1]int
 	for index := range c.writes.length {
@@ -48,9 +53,37 @@ func (c *Checker) Check() Report {
 // checkPass is the state of one call of Check.
 type checkPass struct {
 	*Checker
-	found           violationList
-	writesByAccount accountGroups
-	timeline        timeline
+	found                           violationList
+	writesByAccount, readsByAccount accountGroups
+	timeline                        timeline
+	// falseRefusals holds the writes to flag once no worker reads the record.
+	falseRefusals []WriteIndex
+}
+
+// runSteps calls step for each index below stepCount. Each worker takes every nth index, since busy accounts are
+// adjacent. A step may change only its worker, whose findings are merged in a fixed order.
+func (p *checkPass) runSteps(stepCount int, step func(worker *checkPass, index int)) {
+	workers := make([]*checkPass, max(p.options.WorkerCount, 1))
+	for index := range workers {
+		workers[index] = &checkPass{Checker: p.Checker, writesByAccount: p.writesByAccount, readsByAccount: p.readsByAccount}
+	}
+	runWorker := func(first int) {
+		for index := first; index < stepCount; index += len(workers) {
+			step(workers[first], index)
+		}
+	}
+	var group sync.WaitGroup
+	for index := 1; index < len(workers); index++ {
+		group.Go(func() { runWorker(index) })
+	}
+	runWorker(0)
+	group.Wait()
+	for _, worker := range workers {
+		p.found.merge(worker.found)
+		for _, index := range worker.falseRefusals {
+			p.getWrite(index).flags |= flagFalseRefusal
+		}
+	}
 }
 
 // accountGroups lists record indexes per account, in ascending order.
@@ -105,7 +138,7 @@ func (p *checkPass) checkParties(index WriteIndex) {
 }
 
 func (p *checkPass) reportFalseRefusal(index WriteIndex, evidence string) {
-	p.getWrite(index).flags |= flagFalseRefusal
+	p.falseRefusals = append(p.falseRefusals, index)
 	p.found.addf(RuleFalseRefusal, "%s: %s", p.describeWrite(index), evidence)
 }
 

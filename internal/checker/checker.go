@@ -1,6 +1,6 @@
 // Package checker verifies EscrowDB's promises from what clients sent and received.
 //
-// It knows only the public API, and has no goroutine, clock or socket. A caller records its traffic with the Record
+// It knows only the public API, and has no clock or socket. A caller records its traffic with the Record
 // methods, calls Verify once the load has stopped and the faults are healed, and then calls Check for the report.
 //
 // All times are offsets on one monotonic clock. A send time must be taken before the request leaves and an answer
@@ -35,6 +35,9 @@ type Options struct {
 	// Exclusive states that the cluster holds only this run's accounts, so that the final audit's counts
 	// are known exactly.
 	Exclusive bool
+	// WorkerCount is the number of goroutines among which Check divides the accounts. With 0 or 1 it starts none.
+	// Above 1, GetAccountID must be safe for concurrent use.
+	WorkerCount int
 	// AllAccountsOpen states that every account is open before the first read, even if another Checker has its opening.
 	AllAccountsOpen bool
 }
@@ -49,7 +52,7 @@ type Checker struct {
 	writes     chunkedList[writeRecord]
 	legs       []Leg
 	repeats    []repeatRecord
-	pendingIDs map[WriteIndex]string
+	pendingIDs pendingIDs
 	// openings is indexed by AccountIndex.
 	openings []WriteIndex
 
@@ -70,7 +73,7 @@ func New(options Options) *Checker {
 	if len(options.Regions) == 0 || len(options.Regions) > maxRegionCount {
 		panic(fmt.Sprintf("checker: Regions has %d entries, expected 1 to %d", len(options.Regions), maxRegionCount))
 	}
-	return &Checker{options: options, pendingIDs: map[WriteIndex]string{}}
+	return &Checker{options: options, pendingIDs: pendingIDs{}}
 }
 
 // RecordHealthyPeriod states that all links and shards worked from start to end. A false rights_unavailable for a

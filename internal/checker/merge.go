@@ -38,7 +38,10 @@ type Repeat struct {
 func (c *Checker) ExportHeader() RecordHeader {
 	header := RecordHeader{
 		AccountCount: len(c.openings), WriteCount: c.writes.length, ReadCount: c.reads.length, Legs: c.legs,
-		PendingIDs: c.pendingIDs, ViolationCount: c.violations.count, Violations: c.violations.examples,
+		PendingIDs: map[WriteIndex]string{}, ViolationCount: c.violations.count, Violations: c.violations.examples,
+	}
+	for _, index := range c.pendingIDs.listIndexes() {
+		header.PendingIDs[index] = c.pendingIDs.get(index)
 	}
 	for _, repeat := range c.repeats {
 		header.Repeats = append(header.Repeats, Repeat{repeat.answeredAt, repeat.write, repeat.region})
@@ -116,7 +119,7 @@ func (c *Checker) StartImport(header RecordHeader, offset ClockOffset) (*Importe
 		c.repeats = append(c.repeats, repeatRecord{repeat.AnsweredAt + offset.Max, i.TranslateIndex(repeat.Write), repeat.Region})
 	}
 	for index, id := range header.PendingIDs {
-		c.pendingIDs[i.TranslateIndex(index)] = id
+		c.pendingIDs.add(i.TranslateIndex(index), id)
 	}
 	c.violations.merge(violationList{header.ViolationCount, header.Violations})
 	return i, nil

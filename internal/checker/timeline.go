@@ -101,29 +101,22 @@ func (p *checkPass) addPosting(index WriteIndex, amount int64) {
 	}
 }
 
-func (p *checkPass) checkAccounts() {
-	readsByAccount := groupByAccount(len(p.openings), func(add func(AccountIndex, int)) {
-		for index := range p.reads.length {
-			add(p.reads.get(index).account, index)
+func (p *checkPass) checkAccount(account AccountIndex) {
+	p.timeline.reset(len(p.writesByAccount.get(account)), len(p.readsByAccount.get(account)))
+	for _, rawIndex := range p.writesByAccount.get(account) {
+		index := WriteIndex(rawIndex)
+		write := p.getWrite(index)
+		amount := p.getAmount(write, account)
+		p.addPosting(index, amount)
+		if amount < 0 && (write.outcome == InsufficientFunds || write.outcome == RightsUnavailable) {
+			p.timeline.addQuery(query{refusal: index}, write.sentAt, write.answeredAt)
 		}
-	})
-	for account := range AccountIndex(len(p.openings)) {
-		p.timeline.reset(len(p.writesByAccount.get(account)), len(readsByAccount.get(account)))
-		for _, rawIndex := range p.writesByAccount.get(account) {
-			index := WriteIndex(rawIndex)
-			write := p.getWrite(index)
-			amount := p.getAmount(write, account)
-			p.addPosting(index, amount)
-			if amount < 0 && (write.outcome == InsufficientFunds || write.outcome == RightsUnavailable) {
-				p.timeline.addQuery(query{refusal: index}, write.sentAt, write.answeredAt)
-			}
-		}
-		for _, index := range readsByAccount.get(account) {
-			read := p.reads.get(int(index))
-			p.timeline.addQuery(query{read: read}, read.sentAt, read.answeredAt)
-		}
-		p.sweepTimeline(RuleReadBounds, func() string { return p.options.GetAccountID(account) })
 	}
+	for _, index := range p.readsByAccount.get(account) {
+		read := p.reads.get(int(index))
+		p.timeline.addQuery(query{read: read}, read.sentAt, read.answeredAt)
+	}
+	p.sweepTimeline(RuleReadBounds, func() string { return p.options.GetAccountID(account) })
 }
 
 func (p *checkPass) checkAccountSet(set *accountSet) {
@@ -222,11 +215,10 @@ func (t *timeline) getTokenAmount(read *readRecord) int64 {
 
 func (p *checkPass) classifyRefusal(index WriteIndex, minimumBalance int64) {
 	write := p.getWrite(index)
-	write.flags &^= flagFalseRefusal
 	if minimumBalance < write.amount {
 		return
 	}
-	write.flags |= flagFalseRefusal
+	p.falseRefusals = append(p.falseRefusals, index)
 	healthy := slices.ContainsFunc(p.healthyPeriods, func(healthy period) bool {
 		return healthy.start <= write.sentAt && write.answeredAt <= healthy.end
 	})

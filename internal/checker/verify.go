@@ -158,7 +158,7 @@ func executeAll[T any](v *verifier, region int, items []T, build func(T) *pb.Ope
 // resolvePendingWrites retries every write without a final answer in its owner region.
 func (v *verifier) resolvePendingWrites() bool {
 	byOwner := make([][]WriteIndex, len(v.options.Regions))
-	for _, index := range slices.Sorted(maps.Keys(v.pendingIDs)) {
+	for _, index := range v.pendingIDs.listIndexes() {
 		owner := v.getWrite(index).owner
 		byOwner[owner] = append(byOwner[owner], index)
 	}

@@ -196,7 +196,7 @@ func (c *Checker) RecordWrite(write Write, sentAt time.Duration) WriteIndex {
 		c.reserveAccount(write.Payee)
 	}
 	c.writes.append(record)
-	c.pendingIDs[index] = write.ID
+	c.pendingIDs.add(index, write.ID)
 	return index
 }
 
@@ -229,7 +229,7 @@ func (c *Checker) RecordAnswer(index WriteIndex, attempt Attempt, outcome Outcom
 		c.violations.addf(RuleValidAnswer, "%s: %s in %s", c.describeWrite(index), outcome, c.options.Regions[attempt.Region])
 	case write.outcome == Unknown:
 		write.outcome, write.answeredAt, write.region = outcome, attempt.AnsweredAt, uint8(attempt.Region)
-		delete(c.pendingIDs, index)
+		c.pendingIDs.remove(index)
 	case write.outcome != outcome:
 		c.violations.addf(RuleSingleOutcome, "%s: later %s in %s at %v",
 			c.describeWrite(index), outcome, c.options.Regions[attempt.Region], attempt.AnsweredAt)
@@ -322,7 +322,7 @@ func (c *Checker) describeWrite(index WriteIndex) string {
 func (c *Checker) getPendingWrite(index WriteIndex) Write {
 	record := c.getWrite(index)
 	write := Write{
-		Kind: record.getKind(), ID: c.pendingIDs[index], Account: record.account, Amount: record.amount,
+		Kind: record.getKind(), ID: c.pendingIDs.get(index), Account: record.account, Amount: record.amount,
 		LocalOnly: record.flags&flagLocalOnly != 0,
 	}
 	switch {
