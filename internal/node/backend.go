@@ -21,6 +21,7 @@ type backend struct {
 	// addCounters adds the process's counters to those of a STATUS response.
 	addCounters func(counters map[string]uint64)
 	reloader    *reloader
+	auditor     auditor
 	// unavailableReason is non-nil while there is no host.
 	unavailableReason atomic.Pointer[string]
 
@@ -86,6 +87,7 @@ func (s *submission) answer(index int, response *wire.Response) {
 			status.Counters = map[string]uint64{}
 		}
 		s.backend.addCounters(status.Counters)
+		s.backend.auditor.describeAudits(status)
 		status.Counters["configuration_version"] = s.backend.reloader.current.Load().Version
 		if alarm := s.backend.reloader.alarm.Load(); alarm != nil {
 			status.Alarms = append(status.Alarms, *alarm)

@@ -159,6 +159,7 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 		api, err := server.Start(server.Options{
 			Cluster: options.Cluster, Node: id, Backend: loop.backend, ApplyCluster: reloader.applyCluster,
 			TLS: identity.NewAPIConfig(), Logger: options.Logger,
+			NodeTLS: identity.NewAPIClientConfig(),
 		}, listeners[1], listeners[2])
 		if err != nil {
 			network.Close()
@@ -167,6 +168,7 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 		}
 		reloader.subscribers = append(reloader.subscribers, api.SetCluster)
 		go loop.backend.expireRequests(ctx)
+		go loop.backend.auditor.auditContinuously(ctx, loop.backend, options.Logger)
 		stopAPI = func() {
 			ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 			defer cancel()

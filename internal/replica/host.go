@@ -142,6 +142,7 @@ func (h *Host) dispatch(from config.NodeID, envelope *wire.Envelope) {
 		return
 	}
 	h.dispatchRaft(from, envelope)
+	h.receiveFingerprints(from, envelope.Fingerprints)
 	for _, notice := range envelope.LeaderNotices {
 		h.router.observeLeader(from, notice)
 	}

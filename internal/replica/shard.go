@@ -15,7 +15,8 @@ type shardReplica struct {
 	shard int
 	group *raftgroup.Group
 	// leader is nil unless this replica leads.
-	leader *shardLeader
+	leader     *shardLeader
+	comparison comparison
 }
 
 func (s *shardReplica) getGroup() *raftgroup.Group { return s.group }
@@ -36,7 +37,11 @@ func (s *shardReplica) CanApply() bool { return s.IsCurrent() && !s.IsBacklogged
 
 // Apply implements raftgroup.StateMachine.
 func (s *shardReplica) Apply(entry []byte) error {
+	round := s.getComparisonRound()
 	err := s.Ledger.Apply(entry)
+	if err == nil && s.getComparisonRound() != round {
+		s.publishFingerprint()
+	}
 	if err == nil && s.leader != nil {
 		s.leader.afterApply()
 	}

@@ -28,6 +28,7 @@ func (h *Host) getStatus() *escrowdbv1.NodeStatus {
 		Counters: h.GetCounters(), ShardCount: uint32(len(h.shards)),
 		ConfigurationVersion: h.Cluster.Version, Nodes: h.listServingNodes(),
 	}
+	status.Counters["replica_mismatches"] = h.countMismatches()
 	status.Counters["syncs"] = h.disk.wal.Sequence() - h.startup.firstSequence
 	for group, placement := range h.placement[h.region] {
 		status.Ready = status.Ready && h.router.hasLeader(group)

@@ -42,6 +42,7 @@ type Envelope struct {
 	LogChunks            []*LogChunk      `protobuf:"bytes,14,rep,name=log_chunks,json=logChunks,proto3" json:"log_chunks,omitempty"`
 	WitnessQuery         *WitnessQuery    `protobuf:"bytes,15,opt,name=witness_query,json=witnessQuery,proto3" json:"witness_query,omitempty"`
 	WitnessAnswer        *WitnessAnswer   `protobuf:"bytes,16,opt,name=witness_answer,json=witnessAnswer,proto3" json:"witness_answer,omitempty"`
+	Fingerprints         []*Fingerprint   `protobuf:"bytes,30,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	ConfigurationVersion uint64           `protobuf:"varint,20,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// The sender's cluster file, for a receiver with an older one.
 	Configuration []byte `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
@@ -191,6 +192,13 @@ func (x *Envelope) GetWitnessAnswer() *WitnessAnswer {
 	return nil
 }
 
+func (x *Envelope) GetFingerprints() []*Fingerprint {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
 func (x *Envelope) GetConfigurationVersion() uint64 {
 	if x != nil {
 		return x.ConfigurationVersion
@@ -203,6 +211,76 @@ func (x *Envelope) GetConfiguration() []byte {
 		return x.Configuration
 	}
 	return nil
+}
+
+// Fingerprint summarises the sender's replica of a shard right after it applied an entry.
+type Fingerprint struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The part of the account table that hash covers.
+	Window        uint32 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
+	Hash          uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fingerprint) Reset() {
+	*x = Fingerprint{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fingerprint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fingerprint) ProtoMessage() {}
+
+func (x *Fingerprint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
+func (*Fingerprint) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Fingerprint) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
 }
 
 // RaftMessage mirrors raftpb.Message.
@@ -227,7 +305,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +317,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +330,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -359,7 +437,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +449,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +462,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -428,7 +506,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +518,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +531,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Call) GetId() uint64 {
@@ -494,7 +572,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +584,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +597,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -547,7 +625,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +637,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +650,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -601,7 +679,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +691,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +704,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -669,7 +747,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +759,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +772,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -735,7 +813,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +825,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +838,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -815,7 +893,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +905,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +918,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -881,7 +959,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +971,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +984,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -1015,7 +1093,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1105,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1118,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -1110,7 +1188,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1200,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1213,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -1170,7 +1248,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1260,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1273,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -1224,7 +1302,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1314,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1327,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -1285,7 +1363,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1375,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1388,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -1338,7 +1416,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1428,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1441,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -1384,7 +1462,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xe9\a\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xa9\b\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x12\x19\n" +
@@ -1405,9 +1483,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"log_chunks\x18\x0e \x03(\v2\x17.escrowdb.wire.LogChunkR\tlogChunks\x12@\n" +
 	"\rwitness_query\x18\x0f \x01(\v2\x1b.escrowdb.wire.WitnessQueryR\fwitnessQuery\x12C\n" +
-	"\x0ewitness_answer\x18\x10 \x01(\v2\x1c.escrowdb.wire.WitnessAnswerR\rwitnessAnswer\x123\n" +
+	"\x0ewitness_answer\x18\x10 \x01(\v2\x1c.escrowdb.wire.WitnessAnswerR\rwitnessAnswer\x12>\n" +
+	"\ffingerprints\x18\x1e \x03(\v2\x1a.escrowdb.wire.FingerprintR\ffingerprints\x123\n" +
 	"\x15configuration_version\x18\x14 \x01(\x04R\x14configurationVersion\x12$\n" +
-	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\"\xf8\x02\n" +
+	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\"t\n" +
+	"\vFingerprint\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x16\n" +
+	"\x06window\x18\x03 \x01(\rR\x06window\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\x06R\x04hash\"\xf8\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1519,72 +1603,74 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),      // 0: escrowdb.wire.Envelope
-	(*RaftMessage)(nil),   // 1: escrowdb.wire.RaftMessage
-	(*LogChunk)(nil),      // 2: escrowdb.wire.LogChunk
-	(*Call)(nil),          // 3: escrowdb.wire.Call
-	(*Reply)(nil),         // 4: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),  // 5: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),   // 6: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),     // 7: escrowdb.wire.CreditAck
-	(*ShardReport)(nil),   // 8: escrowdb.wire.ShardReport
-	(*CutBatch)(nil),      // 9: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil), // 10: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),    // 11: escrowdb.wire.LinkStatus
-	(*StreamBatch)(nil),   // 12: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil), // 13: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil), // 14: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),  // 15: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil), // 16: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),  // 17: escrowdb.wire.DiskPosition
-	(*RaftEntry)(nil),     // 18: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),  // 19: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),       // 20: escrowdb.wire.Request
-	(*Response)(nil),      // 21: escrowdb.wire.Response
-	(*Cursor)(nil),        // 22: escrowdb.wire.Cursor
-	(*Cut)(nil),           // 23: escrowdb.wire.Cut
-	(*Hint)(nil),          // 24: escrowdb.wire.Hint
+	(*Fingerprint)(nil),   // 1: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),   // 2: escrowdb.wire.RaftMessage
+	(*LogChunk)(nil),      // 3: escrowdb.wire.LogChunk
+	(*Call)(nil),          // 4: escrowdb.wire.Call
+	(*Reply)(nil),         // 5: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),  // 6: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),   // 7: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),     // 8: escrowdb.wire.CreditAck
+	(*ShardReport)(nil),   // 9: escrowdb.wire.ShardReport
+	(*CutBatch)(nil),      // 10: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil), // 11: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),    // 12: escrowdb.wire.LinkStatus
+	(*StreamBatch)(nil),   // 13: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil), // 14: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil), // 15: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),  // 16: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil), // 17: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),  // 18: escrowdb.wire.DiskPosition
+	(*RaftEntry)(nil),     // 19: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),  // 20: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),       // 21: escrowdb.wire.Request
+	(*Response)(nil),      // 22: escrowdb.wire.Response
+	(*Cursor)(nil),        // 23: escrowdb.wire.Cursor
+	(*Cut)(nil),           // 24: escrowdb.wire.Cut
+	(*Hint)(nil),          // 25: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	17, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	1,  // 1: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	3,  // 2: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	4,  // 3: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	5,  // 4: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	6,  // 5: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	7,  // 6: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	8,  // 7: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	9,  // 8: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	10, // 9: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	2,  // 10: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	2,  // 11: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	15, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	16, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	18, // 14: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	19, // 15: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	20, // 16: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	21, // 17: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	22, // 18: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	22, // 19: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	23, // 20: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	23, // 21: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	11, // 22: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	12, // 23: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	13, // 24: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	14, // 25: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	3,  // 26: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	4,  // 27: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	24, // 28: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	22, // 29: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	22, // 30: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	17, // 31: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	2,  // 1: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	4,  // 2: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	5,  // 3: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	6,  // 4: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	7,  // 5: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	8,  // 6: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	9,  // 7: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	10, // 8: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	11, // 9: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	3,  // 10: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	3,  // 11: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	16, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	17, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	1,  // 14: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	19, // 15: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	20, // 16: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	21, // 17: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	22, // 18: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	23, // 19: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	23, // 20: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	24, // 21: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	24, // 22: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	12, // 23: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	13, // 24: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	14, // 25: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	15, // 26: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	4,  // 27: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	5,  // 28: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	25, // 29: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	23, // 30: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	23, // 31: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	18, // 32: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -1600,7 +1686,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

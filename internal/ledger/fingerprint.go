@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// fingerprintWindowSize is the number of each owner's accounts in one fingerprint.
+const fingerprintWindowSize = 512
+
+// ComputeFingerprint hashes the replicated state, which includes a running hash of all history, and one window of the
+// account table. Consecutive rounds take consecutive windows, so that all accounts are covered at a bounded cost per
+// call. Replicas that have applied the same entries return the same values.
+func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
+	window = uint32(round % uint64(slices.Max(l.accounts.counts[:])/fingerprintWindowSize+1))
+	digest, buffer := xxhash.New(), l.EncodeState()
+	_, _ = digest.Write(buffer)
+	start := int(window) * fingerprintWindowSize
+	for owner, count := range l.accounts.counts {
+		for counter := start; counter < min(count, start+fingerprintWindowSize); counter++ {
+			key := newAccountKey(owner, counter)
+			account := l.GetAccount(key)
+			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.accounts.getID(l.accounts.getRow(key))...), uint16(account.Currency))
+			for _, share := range account.Shares[:len(l.origins)] {
+				buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(share.High)), share.Low)
+			}
+			_, _ = digest.Write(buffer)
+		}
+	}
+	return window, digest.Sum64()
+}

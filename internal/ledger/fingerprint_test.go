@@ -1,0 +1,44 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+func newFingerprintLedger(accountCount int) *Ledger {
+	const regionCount = 5
+	l := &Ledger{origins: make([]originLog, regionCount), accounts: newAccountTable(regionCount)}
+	for index := range accountCount {
+		l.accounts.add(index%regionCount, fmt.Appendf(nil, "us.account-%d", index), 1)
+	}
+	return l
+}
+
+func TestFingerprintsCoverEveryAccount(t *testing.T) {
+	const windowCount = 3
+	l := newFingerprintLedger(5 * (windowCount*fingerprintWindowSize - 1))
+	var healthy [windowCount]uint64
+	for round := range healthy {
+		_, healthy[round] = l.ComputeFingerprint(uint64(round))
+	}
+	for _, counter := range []int{0, fingerprintWindowSize - 1, fingerprintWindowSize, windowCount*fingerprintWindowSize - 2} {
+		key := newAccountKey(4, counter)
+		l.accounts.setShare(key, l.accounts.getRow(key), 3, money.NewSum(1))
+		for round := range uint64(2 * windowCount) {
+			window, hash := l.ComputeFingerprint(round)
+			require.Equal(t, int(window) == counter/fingerprintWindowSize, hash != healthy[window], "counter %d, round %d", counter, round)
+		}
+		l.accounts.setShare(key, l.accounts.getRow(key), 3, money.Sum{})
+	}
+}
+
+func BenchmarkComputeFingerprint(b *testing.B) {
+	l := newFingerprintLedger(1_000_000)
+	for round := uint64(0); b.Loop(); round++ {
+		l.ComputeFingerprint(round)
+	}
+}

@@ -1,0 +1,116 @@
+package replica_test
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/config/configtest"
+	"woodhaven.example/escrowdb/internal/replica"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// lockstepRegion runs three hosts, and delivers every message in the next tick.
+type lockstepRegion struct {
+	t         *testing.T
+	hosts     []*replica.Host
+	scheduler memfs.Scheduler
+	now       time.Duration
+	inFlight  []func()
+	// corrupt, if set, rewrites the messages to a node.
+	corrupt func(to config.NodeID, payload []byte) []byte
+}
+
+type lockstepPort struct {
+	region *lockstepRegion
+	node   config.NodeID
+}
+
+func (p lockstepPort) Send(to config.NodeID, _ bool, payload []byte) {
+	r := p.region
+	if r.corrupt != nil {
+		payload = r.corrupt(to, payload)
+	}
+	r.inFlight = append(r.inFlight, func() { r.hosts[to].Receive(p.node, payload) })
+}
+
+func (r *lockstepRegion) Elapsed() time.Duration { return r.now }
+func (r *lockstepRegion) WallTime() int64        { return int64(500_000*time.Hour + r.now) }
+
+func startLockstepRegion(t *testing.T) *lockstepRegion {
+	r, cluster := &lockstepRegion{t: t}, configtest.NewCluster(1, 3, 3, "us")
+	for node := range cluster.IterateNodes() {
+		fs := memfs.New()
+		require.NoError(t, replica.Format(fs, cluster, node))
+		host, err := replica.NewHost(replica.Options{
+			Cluster: cluster, Node: node, FS: fs, Scheduler: &r.scheduler, Network: lockstepPort{r, node}, Clock: r,
+			Random: rand.New(rand.NewPCG(1, uint64(node))), Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		r.hosts = append(r.hosts, host)
+	}
+	r.runFor(3 * time.Second)
+	return r
+}
+
+func (r *lockstepRegion) runFor(duration time.Duration) {
+	for end := r.now + duration; r.now < end; r.now += replica.TickInterval {
+		deliveries := r.inFlight
+		r.inFlight = nil
+		for _, deliver := range deliveries {
+			deliver()
+		}
+		require.NoError(r.t, r.scheduler.RunAll())
+		for _, host := range r.hosts {
+			host.Tick()
+			require.NoError(r.t, host.Flush())
+		}
+	}
+}
+
+func (r *lockstepRegion) getStatus(node config.NodeID) (status *escrowdbv1.NodeStatus) {
+	r.hosts[node].Submit(&wire.Request{Operation: wire.Operation_STATUS}, 0, func(_ int, response *wire.Response) { status = response.Status })
+	return status
+}
+
+func (r *lockstepRegion) openAccount(accountID string) {
+	var response *wire.Response
+	r.hosts[0].Submit(&wire.Request{Operation: wire.Operation_OPEN, Account: accountID, Currency: "USD", Amount: 5, TimeoutMs: 1000},
+		0, func(_ int, received *wire.Response) { response = received })
+	r.runFor(time.Second)
+	require.NotNil(r.t, response)
+	require.Equal(r.t, wire.Code_OK, response.Code)
+}
+
+func TestDifferingReplicaRaisesAnAlarm(t *testing.T) {
+	region := startLockstepRegion(t)
+	region.openAccount("us.first")
+	region.runFor(3 * time.Second)
+	for node := range config.NodeID(3) {
+		require.Empty(t, region.getStatus(node).Alarms)
+		require.Positive(t, region.getStatus(node).Counters["replica_comparisons"])
+	}
+
+	const damaged config.NodeID = 2
+	require.Equal(t, "follower", region.getStatus(damaged).Replicas[0].Role)
+	region.corrupt = func(to config.NodeID, payload []byte) []byte {
+		if to != damaged {
+			return payload
+		}
+		return bytes.ReplaceAll(payload, []byte("us.alice"), []byte("us.alicf"))
+	}
+	region.openAccount("us.alice")
+	region.runFor(time.Minute)
+	for node := range damaged {
+		require.Equal(t, []string{"shard 0: this replica differs from the one on node us-3"}, region.getStatus(node).Alarms)
+	}
+	require.Len(t, region.getStatus(damaged).Alarms, 2)
+	require.EqualValues(t, 2, region.getStatus(damaged).Counters["replica_mismatches"])
+}
