@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/devcluster"
@@ -76,12 +77,22 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 	endpoints, err := cluster.WaitUntilReady(ctx)
 	if err == nil {
 		printDevEndpoints(command.OutOrStdout(), endpoints, options.DataDirectory)
+		printConsoleURL(command.OutOrStdout(), cluster)
 		<-ctx.Done()
 	}
 	if ctx.Err() != nil {
 		err = nil
 	}
 	return errors.Join(err, cluster.Stop())
+}
+
+// printConsoleURL shows the console's secret only on a terminal, since any other output may be a log.
+func printConsoleURL(output io.Writer, cluster *devcluster.Cluster) {
+	address := cluster.GetConsoleFileURL()
+	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+		address = cluster.GetConsoleURL()
+	}
+	fmt.Fprintln(output, "Web console:", address)
 }
 
 func printDevEndpoints(output io.Writer, endpoints *client.Endpoints, directory string) {

@@ -48,9 +48,12 @@ type Cluster struct {
 	ports         *portRange
 	network       *wan.Network
 	processes     map[string]*process
+	control       controlFile
 	controlServer *http.Server
-	executable    string
-	environment   []string
+	// consoleTransport carries the web console's requests to the nodes.
+	consoleTransport *http.Transport
+	executable       string
+	environment      []string
 	// peerPortCount and apiPortCount are the numbers of assigned ports.
 	peerPortCount, apiPortCount int
 
@@ -239,6 +242,7 @@ func (c *Cluster) Stop() error {
 	err := c.removeRuntimeFiles()
 	if c.controlServer != nil {
 		err = errors.Join(err, c.controlServer.Close())
+		c.consoleTransport.CloseIdleConnections()
 	}
 	var stopping sync.WaitGroup
 	for _, process := range c.processes {
@@ -255,7 +259,9 @@ func (c *Cluster) Stop() error {
 }
 
 func (c *Cluster) removeRuntimeFiles() error {
-	for _, path := range []string{GetEndpointsPath(c.directory), filepath.Join(c.directory, controlFileName)} {
+	for _, path := range []string{
+		GetEndpointsPath(c.directory), filepath.Join(c.directory, controlFileName), filepath.Join(c.directory, consoleFileName),
+	} {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -44,29 +44,40 @@ func (c *Cluster) startControlServer() error {
 	if err != nil {
 		return fmt.Errorf("listen for the control server: %w", err)
 	}
-	control := controlFile{Address: listener.Addr().String(), Secret: rand.Text()}
+	c.control = controlFile{Address: listener.Addr().String(), Secret: rand.Text()}
+	c.consoleTransport = &http.Transport{IdleConnTimeout: controlTimeout}
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST /faults", func(writer http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+control.Secret)) != 1 {
-			http.Error(writer, "the secret does not match "+controlFileName, http.StatusUnauthorized)
-			return
-		}
-		var fault faultRequest
-		err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxControlBodySize)).Decode(&fault)
-		if err == nil {
-			err = c.ApplyFault(fault.Action, fault.Arguments...)
-		}
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-		}
-	})
+	mux.HandleFunc("POST /dev/faults", c.requireSecret(c.serveFault))
+	c.registerConsole(mux)
 	c.controlServer = &http.Server{Handler: mux, ReadTimeout: controlTimeout}
 	go func() { _ = c.controlServer.Serve(listener) }()
-	content, err := json.Marshal(control)
+	content, err := json.Marshal(c.control)
 	if err != nil {
 		return err
 	}
-	return config.WriteFile(filepath.Join(c.directory, controlFileName), content)
+	return errors.Join(config.WriteFile(filepath.Join(c.directory, controlFileName), content), c.writeConsoleFile())
+}
+
+func (c *Cluster) requireSecret(next http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+c.control.Secret)) != 1 {
+			http.Error(writer, "the secret does not match "+controlFileName+"; open the console's URL that `escrowdb dev` printed",
+				http.StatusUnauthorized)
+			return
+		}
+		next(writer, request)
+	}
+}
+
+func (c *Cluster) serveFault(writer http.ResponseWriter, request *http.Request) {
+	var fault faultRequest
+	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxControlBodySize)).Decode(&fault)
+	if err == nil {
+		err = c.ApplyFault(fault.Action, fault.Arguments...)
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	}
 }
 
 // SendFault calls ApplyFault on the cluster that another process runs in directory.
@@ -95,7 +106,7 @@ func postFault(ctx context.Context, directory string, fault faultRequest) error 
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+control.Address+"/faults", bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+control.Address+"/dev/faults", bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

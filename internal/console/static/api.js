@@ -1,0 +1,58 @@
+// @ts-check
+
+// Session storage belongs to one tab and one origin. Unlike a cookie, it is not shared with other ports of the host.
+const tokenKey = 'escrowdb-token';
+const requestTimeoutMs = 8000;
+
+/** An answer other than a result or a refusal. */
+export class ApiError extends Error {
+  /**
+   * @param {number} status the HTTP status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @type {() => boolean} */
+export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
+
+/** @type {(token: string | null) => void} */
+export function setToken(token) {
+  if (token === null) sessionStorage.removeItem(tokenKey);
+  else sessionStorage.setItem(tokenKey, token);
+}
+
+/** Moves a token out of the URL's fragment, which browsers do not send to any server. */
+export function takeTokenFromUrl() {
+  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  if (token === null) return;
+  setToken(token);
+  history.replaceState(null, '', location.pathname);
+}
+
+/**
+ * Sends a GET, or a POST if there is a body.
+ * @param {string} path
+ * @param {object} [body]
+ * @returns {Promise<any>} the decoded answer
+ */
+export async function callApi(path, body) {
+  const response = await fetch(path, {
+    method: body ? 'POST' : 'GET',
+    body: body && JSON.stringify(body),
+    headers: {Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`},
+    redirect: 'error',
+    cache: 'no-store',
+    signal: AbortSignal.timeout(requestTimeoutMs),
+  });
+  const text = await response.text();
+  const answer = response.headers.get('Content-Type') === 'application/json' ? JSON.parse(text) : {message: text};
+  if (response.ok || response.status === 402) return answer;
+  throw new ApiError(response.status, answer.message || `HTTP ${response.status}`);
+}
+
+/** @type {(error: unknown) => string} */
+export const describeError = (error) => (error instanceof Error ? error.message : String(error));

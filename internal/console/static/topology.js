@@ -1,0 +1,63 @@
+// @ts-check
+import {createShape, getElement, getRegionColor, updateChildren} from './dom.js';
+import {formatDuration} from './format.js';
+import {listNodes, listRegions} from './samples.js';
+
+/** @typedef {import('./samples.js').ClusterReport} ClusterReport */
+/** @typedef {{name: string, x: number, y: number}} Vertex */
+
+/** From best to worst. */
+const linkStates = ['unknown', 'direct', 'relayed', 'unreachable'];
+/** With more regions, a link's lag is only in its tooltip. */
+const maxLabeledRegions = 6;
+
+/**
+ * @type {(report: ClusterReport, first: string, second: string) => {state: string, lag: number}}
+ * The worst that any node at either end reports.
+ */
+function getLink(report, first, second) {
+  const peers = [[first, second], [second, first]].flatMap(([from, to]) =>
+    listNodes(report, from).flatMap((node) => node.report?.status.peers ?? []).filter((peer) => peer.region === to));
+  return {
+    state: linkStates[Math.max(0, ...peers.map((peer) => linkStates.indexOf(peer.link)))],
+    lag: Math.max(...peers.map((peer) => peer.lag_seconds)),
+  };
+}
+
+/** @type {(report: ClusterReport, first: Vertex, second: Vertex, isLabeled: boolean) => SVGElement} */
+function createLink(report, first, second, isLabeled) {
+  const {state, lag} = getLink(report, first.name, second.name);
+  const ends = {x1: first.x, y1: first.y, x2: second.x, y2: second.y};
+  const [x, y] = [(first.x + second.x) / 2, (first.y + second.y) / 2];
+  const label = [createShape('rect', {x: x - 26, y: y - 9, width: 52, height: 18, rx: 9}), createShape('text', {x, y}, formatDuration(lag))];
+  return createShape('g', {class: state, 'data-link': `${first.name} ${second.name}`},
+    createShape('title', {}, `${first.name} – ${second.name}: ${state}, lag ${formatDuration(lag)}`),
+    createShape('line', ends), createShape('line', {...ends, class: 'target'}), ...(isLabeled ? label : []));
+}
+
+/** @type {(report: ClusterReport, vertex: Vertex, index: number, radius: number) => SVGElement} */
+function createRegion(report, {name, x, y}, index, radius) {
+  const nodes = listNodes(report, name);
+  const readyCount = nodes.filter((node) => node.report?.status.ready).length;
+  const descriptions = nodes.map((node) => `${node.name}: ${node.error ?? (node.report?.status.ready ? 'ready' : 'not ready')}`);
+  return createShape('g', {color: getRegionColor(index), 'data-region': name},
+    createShape('title', {}, descriptions.join('\n')),
+    createShape('circle', {cx: x, cy: y, r: radius}),
+    createShape('text', {class: 'name', x, y: y - 8}, name),
+    createShape('text', {class: readyCount < nodes.length ? 'degraded' : '', x, y: y + 11}, `${readyCount}/${nodes.length} up`));
+}
+
+/** @type {(report: ClusterReport) => void} */
+export function renderTopology(report) {
+  const regions = listRegions(report);
+  const vertices = regions.map((name, index) => {
+    const angle = (2 * Math.PI * index) / regions.length;
+    const scale = regions.length === 1 ? 0 : 1;
+    return {name, x: 240 + scale * 200 * Math.sin(angle), y: 206 - scale * 158 * Math.cos(angle)};
+  });
+  const isSmall = regions.length <= maxLabeledRegions;
+  updateChildren(getElement('topology'), [
+    ...vertices.flatMap((first, index) => vertices.slice(index + 1).map((second) => createLink(report, first, second, isSmall))),
+    ...vertices.map((vertex, index) => createRegion(report, vertex, index, isSmall ? 35 : 28)),
+  ]);
+}
