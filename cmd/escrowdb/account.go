@@ -22,7 +22,7 @@ func newAccountCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newAccountCreateCommand(), newAccountGetCommand(), newAccountEntriesCommand())
+	command.AddCommand(newAccountCreateCommand(), newAccountGetCommand(), newAccountEntriesCommand(), newAccountHintCommand())
 	return command
 }
 

@@ -26,6 +26,8 @@ type Cluster struct {
 	ShardCount int      `json:"shard_count"`
 	Regions    []Region `json:"regions"`
 	Tokens     []Token  `json:"tokens"`
+	// RightsPolicy may change at any time. A shard adopts it with its next leader.
+	RightsPolicy RightsPolicy `json:"rights_policy,omitempty"`
 	// RevokedCertificates lists the serial numbers of node certificates that no node accepts.
 	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
 }

@@ -29,6 +29,9 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("regions has %d entries, expected 1 to %d", len(c.Regions), MaxRegions)
 	}
 	names := map[string]bool{}
+	if err := c.RightsPolicy.Validate(); err != nil {
+		return err
+	}
 	for index := range c.Regions {
 		for _, node := range c.Regions[index].Nodes {
 			if names[node.Name] {

@@ -77,6 +77,8 @@ type Tuning struct {
 	MemtableEntries int
 	// SegmentSize is the size of a write-ahead log file.
 	SegmentSize int64
+	// RightsPolicy overrides the policy of the cluster file.
+	RightsPolicy config.RightsPolicy
 }
 
 func (t Tuning) applyDefaults() Tuning {

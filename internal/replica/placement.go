@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -34,7 +35,8 @@ type repeatedHint struct {
 
 func newPlacer(leader *shardLeader) *placer {
 	p, host := &placer{shardLeader: leader}, leader.host
-	p.policy = rights.New("", rights.Options{Shard: p, Region: host.region, RegionCount: host.regionCount})
+	name := cmp.Or(host.Tuning.RightsPolicy, host.Cluster.RightsPolicy)
+	p.policy = rights.New(name, rights.Options{Shard: p, Region: host.region, RegionCount: host.regionCount})
 	p.flush()
 	leader.ledger.SetObserver(p.policy)
 	return p

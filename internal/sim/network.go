@@ -15,6 +15,8 @@ type network struct {
 	links      [][]link
 	replayPool []message
 	sentCount  int
+	// observe, if set, is called with every message that is sent.
+	observe func(message)
 }
 
 // linkFaults holds the number of active faults of each kind, so that faults can overlap.
@@ -56,6 +58,9 @@ func (n *network) sendMessage(sent message, bulk bool) {
 	_, _ = s.trace.Write(header[:])
 	_, _ = s.trace.Write(sent.payload)
 	n.sampleForReplay(sent)
+	if n.observe != nil {
+		n.observe(sent)
+	}
 	if path.blocked > 0 || path.lossy > 0 && s.random.drawChance(path.probability) {
 		return
 	}

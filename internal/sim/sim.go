@@ -74,13 +74,18 @@ type runFailure struct{ error }
 
 func failRun(format string, arguments ...any) { panic(runFailure{fmt.Errorf(format, arguments...)}) }
 
-// Run executes one run. Runs share no state, so they may execute concurrently.
-func Run(options Options) Result {
+func newSimulation(options Options) *simulation {
 	s := &simulation{
 		options: options, random: source{rand.New(rand.NewPCG(options.Seed, 0))},
 		counters: map[string]uint64{}, trace: xxhash.New(),
 	}
 	s.logger = s.newLogger()
+	return s
+}
+
+// Run executes one run. Runs share no state, so they may execute concurrently.
+func Run(options Options) Result {
+	s := newSimulation(options)
 	result := Result{Err: s.runPhases(), Counters: s.counters}
 	result.TraceHash = s.trace.Sum64()
 	s.counters["sim_milliseconds"] = uint64(s.now.Milliseconds())

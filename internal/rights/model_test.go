@@ -1,0 +1,137 @@
+package rights
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+const regionCount = 5
+
+// model runs one Policy per region on one shard whose postings reach every region at once. It measures placement
+// alone, a thousand times faster than the simulator.
+type model struct {
+	policies [regionCount]Policy
+	shares   map[ledger.AccountKey]*Amounts
+	now      time.Duration
+
+	paymentCount, borrowCount, grantCount int
+}
+
+type modelShard struct {
+	*model
+	region int
+}
+
+func newModel(name config.RightsPolicy) *model {
+	m := &model{shares: map[ledger.AccountKey]*Amounts{}}
+	for region := range m.policies {
+		m.policies[region] = New(name, Options{Shard: modelShard{m, region}, Region: region, RegionCount: regionCount})
+	}
+	return m
+}
+
+func (m *model) GetView(account ledger.AccountKey) View {
+	return View{Shares: *m.shares[account], Reachable: [config.MaxRegions]bool{true, true, true, true, true}}
+}
+
+func (m *model) GetShare(account ledger.AccountKey, region int) int64 {
+	return m.shares[account][region]
+}
+func (m *model) GetCurrency(ledger.AccountKey) money.Currency { return 0 }
+func (m *model) GetProgress(int) cut.Timestamp                { return cut.Timestamp(m.now) }
+
+func (s modelShard) Grant(account ledger.AccountKey, amounts *Amounts, reserve int64) {
+	s.grantCount++
+	shares := s.shares[account]
+	for region, amount := range amounts {
+		amount = min(amount, max(0, shares[s.region]-reserve))
+		shares[s.region] -= amount
+		shares[region] += amount
+	}
+}
+
+func (s modelShard) Prefetch(account ledger.AccountKey, donor int, amount int64) {
+	var amounts Amounts
+	amounts[s.region] = amount
+	modelShard{s.model, donor}.Grant(account, &amounts, 0)
+}
+
+func (m *model) openAccount(home int, balance int64) ledger.AccountKey {
+	account := ledger.AccountKey(len(m.shares)*config.MaxRegions + home)
+	m.shares[account] = new(m.policies[home].SplitOpening(0, balance))
+	return account
+}
+
+func (m *model) advanceTo(now time.Duration) {
+	const tickInterval = 5 * time.Millisecond
+	for m.now+tickInterval <= now {
+		m.now += tickInterval
+		for _, policy := range m.policies {
+			policy.Rebalance(m.now)
+		}
+	}
+}
+
+// post applies a credit, or a debit after any borrowing, and reports whether the balance covered it.
+func (m *model) post(account ledger.AccountKey, region int, change int64) bool {
+	shares, balance := m.shares[account], int64(0)
+	for _, share := range shares {
+		balance += share
+	}
+	isRefused := balance+change < 0
+	if shortfall := -change - shares[region]; shortfall > 0 && !isRefused {
+		m.borrowCount++
+		for donor, amount := range m.policies[region].PlanBorrow(account, new(m.GetView(account)), shortfall) {
+			if amount > 0 {
+				modelShard{m, region}.Prefetch(account, donor, amount)
+			}
+		}
+	}
+	for _, policy := range m.policies {
+		policy.ObserveActivity(ledger.Activity{Account: account, Origin: region, Change: change, IsRefused: isRefused})
+	}
+	if !isRefused {
+		shares[region] += change
+	}
+	return !isRefused
+}
+
+// runWorkload returns the share of funded payments that did not borrow.
+func (m *model) runWorkload(t *testing.T, name string, options workload.Options, duration time.Duration) float64 {
+	spec, err := workload.Load(name)
+	require.NoError(t, err)
+	options.Regions = []string{"us", "eu", "sa", "ap", "af"}
+	source, err := workload.New(spec, options)
+	require.NoError(t, err)
+	accounts := make([]ledger.AccountKey, source.GetOptions().AccountCount)
+	for index := range accounts {
+		accounts[index] = m.openAccount(source.GetHome(index), source.GetAccount(index).OpeningBalance)
+	}
+	generator, err := source.NewGenerator(workload.Part{})
+	require.NoError(t, err)
+	for next := generator.GenerateOperation(); next.At < duration; next = generator.GenerateOperation() {
+		if m.advanceTo(next.At); next.IsRetry || !next.Kind.IsPayment() {
+			continue
+		}
+		change := -next.Amount
+		if next.Kind == workload.Deposit {
+			change = next.Amount
+		}
+		if m.post(accounts[next.Account], next.Region, change) {
+			if m.paymentCount++; next.Kind == workload.Transfer {
+				m.post(accounts[next.Payee], next.Region, next.Amount)
+			}
+		}
+	}
+	require.Empty(t, slices.DeleteFunc(accounts, func(account ledger.AccountKey) bool { return slices.Min(m.shares[account][:]) >= 0 }))
+	return 1 - float64(m.borrowCount)/float64(m.paymentCount)
+}
