@@ -22,10 +22,10 @@ func ReadCursor(source Source, offset uint64) (Cursor, error) {
 	if offset == start.Offset {
 		return start, nil
 	}
-	if offset < start.Offset+hashSize {
+	if offset < start.Offset+HashSize {
 		return Cursor{}, ErrFork
 	}
-	hash, err := source.Read(offset-hashSize, hashSize)
+	hash, err := source.Read(offset-HashSize, HashSize)
 	if err != nil {
 		return Cursor{}, err
 	}
@@ -79,7 +79,7 @@ func (b *Backlog) Append(payload []byte) { b.Records = b.End().AppendRecord(b.Re
 
 // Trim drops the records before offset, if that lies within the backlog.
 func (b *Backlog) Trim(offset uint64) {
-	if offset < b.Batch.Start.Offset+hashSize || offset > b.End().Offset {
+	if offset < b.Batch.Start.Offset+HashSize || offset > b.End().Offset {
 		return
 	}
 	size := offset - b.Batch.Start.Offset

@@ -19,7 +19,8 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const hashSize = 4
+// HashSize is the size of the running hash that ends a record.
+const HashSize = 4
 
 var hashTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -52,7 +53,7 @@ func (c Cursor) Advance(records []byte) Cursor {
 
 // GetHash returns the running hash at the end of one or more records.
 func GetHash(records []byte) uint32 {
-	return binary.LittleEndian.Uint32(records[len(records)-hashSize:])
+	return binary.LittleEndian.Uint32(records[len(records)-HashSize:])
 }
 
 // AppendRecord appends to buffer the record that holds payload and starts at c.
@@ -66,17 +67,17 @@ func GetRecordSize(data []byte) int {
 	if lengthSize <= 0 || length > 1<<30 {
 		return 0
 	}
-	return lengthSize + int(length) + hashSize
+	return lengthSize + int(length) + HashSize
 }
 
 // SplitRecord returns the payload and the size of the first record of data. The size is 0 if it is incomplete.
 func SplitRecord(data []byte) (payload []byte, size int) {
 	length, lengthSize := binary.Uvarint(data)
-	if lengthSize <= 0 || length > uint64(len(data)) || lengthSize+int(length)+hashSize > len(data) {
+	if lengthSize <= 0 || length > uint64(len(data)) || lengthSize+int(length)+HashSize > len(data) {
 		return nil, 0
 	}
 	end := lengthSize + int(length)
-	return data[lengthSize:end], end + hashSize
+	return data[lengthSize:end], end + HashSize
 }
 
 // VisitRecords calls visit with each payload, and fails unless records is a whole number of records.
@@ -109,7 +110,7 @@ func (c Cursor) Accept(batch Batch) ([]byte, error) {
 	if overlap > uint64(len(batch.Records)) {
 		return nil, nil
 	}
-	if (overlap > 0 && overlap < hashSize) || batch.Start.Advance(batch.Records[:overlap]) != c {
+	if (overlap > 0 && overlap < HashSize) || batch.Start.Advance(batch.Records[:overlap]) != c {
 		return nil, ErrFork
 	}
 	return batch.Records[overlap:], nil
