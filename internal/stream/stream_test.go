@@ -1,0 +1,109 @@
+package stream
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+var testLimits = Limits{BatchSize: 32, WindowSize: 96, ResendTimeout: time.Second}
+
+func newBacklog(payloads ...string) *Backlog {
+	backlog := new(Backlog)
+	for _, payload := range payloads {
+		backlog.Append([]byte(payload))
+	}
+	return backlog
+}
+
+func TestDeliveryIsExactlyOnceOverAFaultyLink(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		source, received := new(Backlog), new(Backlog)
+		var sender Sender
+		var batches []Batch
+		var acknowledgements []Cursor
+		var now time.Duration
+		send := func() {
+			batch, err := sender.NextBatch(source, testLimits, now)
+			require.NoError(t, err)
+			if len(batch.Records) > 0 {
+				require.Less(t, batch.Start.Offset, sender.GetAcknowledged()+uint64(testLimits.WindowSize))
+				batches = append(batches, batch)
+			}
+		}
+		deliver := func(batch Batch) {
+			records, err := received.End().Accept(batch)
+			require.NotErrorIs(t, err, ErrFork)
+			received.Records = append(received.Records, records...)
+			acknowledgements = append(acknowledgements, received.End())
+		}
+		source.Append(nil)
+		send()
+		deliver(batches[0])
+		// Any earlier message may arrive, any number of times.
+		t.Repeat(map[string]func(*rapid.T){
+			"append":  func(t *rapid.T) { source.Append(rapid.SliceOfN(rapid.Byte(), 0, 200).Draw(t, "payload")) },
+			"send":    func(*rapid.T) { send() },
+			"deliver": func(t *rapid.T) { deliver(rapid.SampledFrom(batches).Draw(t, "batch")) },
+			"acknowledge": func(t *rapid.T) {
+				require.NoError(t, sender.Acknowledge(source, rapid.SampledFrom(acknowledgements).Draw(t, "cursor"), now))
+			},
+			"report a gap": func(*rapid.T) { sender.ReportGap(testLimits, now) },
+			"advance time": func(*rapid.T) { now += testLimits.ResendTimeout / 2 },
+			"new leader":   func(*rapid.T) { sender = Sender{} },
+			"":             func(t *rapid.T) { require.True(t, bytes.HasPrefix(source.Records, received.Records)) },
+		})
+		for range len(source.Records) {
+			now += testLimits.ResendTimeout
+			require.NoError(t, sender.Acknowledge(source, received.End(), now))
+			send()
+			deliver(batches[len(batches)-1])
+		}
+		require.Equal(t, source.Records, received.Records)
+	})
+}
+
+func TestRolledBackSenderIsAFork(t *testing.T) {
+	received, rolledBack := newBacklog("a", "b"), newBacklog("a", "c", "d")
+	_, err := received.End().Accept(rolledBack.Batch)
+	require.ErrorIs(t, err, ErrFork)
+	require.ErrorIs(t, new(Sender).Acknowledge(rolledBack, received.End(), 0), ErrFork)
+}
+
+func TestBatchPastTheCursorIsAGap(t *testing.T) {
+	source := newBacklog("a", "b")
+	source.Trim(newBacklog("a").End().Offset)
+	require.Equal(t, newBacklog("a").End(), source.Start())
+	require.Equal(t, newBacklog("a", "b").End(), source.End())
+	_, err := Cursor{}.Accept(source.Batch)
+	require.ErrorIs(t, err, ErrGap)
+}
+
+func TestResendWaitsForTheTimeout(t *testing.T) {
+	source, sender := newBacklog("a"), Sender{}
+	for _, step := range []struct {
+		now   time.Duration
+		isDue bool
+	}{{0, true}, {testLimits.ResendTimeout - 1, false}, {testLimits.ResendTimeout, true}} {
+		batch, err := sender.NextBatch(source, testLimits, step.now)
+		require.NoError(t, err)
+		require.Equal(t, step.isDue, len(batch.Records) > 0, "at %v", step.now)
+	}
+}
+
+func FuzzRecords(f *testing.F) {
+	f.Add(newBacklog("a", "", "long payload").Records, uint8(7))
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x0f, 0}, uint8(3))
+	f.Fuzz(func(t *testing.T, data []byte, offset uint8) {
+		if records, err := (Cursor{Offset: uint64(offset)}).Accept(Batch{Records: data}); err == nil {
+			require.True(t, bytes.HasSuffix(data, records))
+		}
+		minimumSize := 0
+		if VisitRecords(data, func(payload []byte) error { minimumSize += 1 + len(payload) + HashSize; return nil }) == nil {
+			require.LessOrEqual(t, minimumSize, len(data))
+		}
+	})
+}
