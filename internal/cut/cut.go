@@ -43,14 +43,16 @@ type Cut struct {
 	Vector Vector
 	// Clock is the highest clock that any shard had reported. Applying the cut brings slow clocks up to it.
 	Clock Timestamp
+	// NetEpoch never decreases. A cut that raises it discards the staged net changes that it does not cover.
+	NetEpoch uint64
 }
 
 // Decode converts from the wire format; nil is the cut before the first.
 func Decode(encoded *wire.Cut) Cut {
-	return Cut{Number: encoded.GetNumber(), Vector: NewVector(encoded.GetComponents()), Clock: encoded.GetClock()}
+	return Cut{Number: encoded.GetNumber(), Vector: NewVector(encoded.GetComponents()), Clock: encoded.GetClock(), NetEpoch: encoded.GetNetEpoch()}
 }
 
 // Encode converts to the wire format.
 func (c Cut) Encode(regionCount int) *wire.Cut {
-	return &wire.Cut{Number: c.Number, Components: c.Vector[:regionCount], Clock: c.Clock}
+	return &wire.Cut{Number: c.Number, Components: c.Vector[:regionCount], Clock: c.Clock, NetEpoch: c.NetEpoch}
 }

@@ -16,9 +16,13 @@ type progress struct {
 	reported   bool
 	closed     Timestamp
 	appliedCut uint64
-	// markerNumbers is, by origin, the number of the last marker that the shard has committed.
-	markerNumbers []uint64
-	markers       []*wire.Cut
+	// markers is, by origin, the last marker that the shard has committed.
+	markers []*wire.Cut
+
+	// stagedNets, by origin, and requestsDiscard are facts only until a cut raises the epoch past netEpoch.
+	netEpoch        uint64
+	stagedNets      []*wire.StagedNetReport
+	requestsDiscard bool
 }
 
 // Planner computes a region's next cut from its shards' reports. It is the volatile state of the coordinator's leader.
@@ -30,13 +34,15 @@ type Planner struct {
 	latest Vector
 	// candidates are, by origin, received cuts that are not adopted yet, oldest first.
 	candidates [][]Cut
+	// netEpoch is the epoch in which the candidates were received.
+	netEpoch uint64
 }
 
 // NewPlanner returns a Planner for region that has seen no report.
 func NewPlanner(region, regionCount, shardCount int) *Planner {
 	planner := &Planner{region: region, shards: make([]progress, shardCount), candidates: make([][]Cut, regionCount)}
 	for shard := range planner.shards {
-		planner.shards[shard].markerNumbers = make([]uint64, regionCount)
+		planner.shards[shard].stagedNets = make([]*wire.StagedNetReport, regionCount)
 		planner.shards[shard].markers = make([]*wire.Cut, regionCount)
 	}
 	return planner
@@ -52,10 +58,34 @@ func (p *Planner) Observe(report *wire.ShardReport) {
 	latest := NewVector(report.Latest)
 	p.latest.Merge(&latest)
 	for origin, marker := range report.Markers[:min(len(report.Markers), len(shard.markers))] {
-		if marker.GetNumber() > shard.markerNumbers[origin] {
-			shard.markerNumbers[origin], shard.markers[origin] = marker.Number, marker
+		if marker.GetNumber() > shard.markers[origin].GetNumber() {
+			shard.markers[origin] = marker
 		}
 	}
+	if shard.raiseNetEpoch(report.NetEpoch); report.NetEpoch < shard.netEpoch {
+		return
+	}
+	shard.requestsDiscard = shard.requestsDiscard || report.RequestsDiscard
+	for _, net := range report.StagedNets {
+		if int(net.Origin) < len(shard.stagedNets) && net.Marker.GetNumber() > shard.stagedNets[net.Origin].GetMarker().GetNumber() {
+			shard.stagedNets[net.Origin] = net
+		}
+	}
+}
+
+func (s *progress) raiseNetEpoch(epoch uint64) {
+	if epoch > s.netEpoch {
+		s.netEpoch, s.requestsDiscard = epoch, false
+		clear(s.stagedNets)
+	}
+}
+
+// getMarker returns the last marker of origin that the shard can apply, with a staged net change if it has one.
+func (s *progress) getMarker(origin int) *wire.Cut {
+	if marker := s.stagedNets[origin].GetMarker(); marker.GetNumber() > s.markers[origin].GetNumber() {
+		return marker
+	}
+	return s.markers[origin]
 }
 
 // GetAppliedCut returns the number of the last cut that shard is known to have applied.
@@ -66,16 +96,24 @@ func (p *Planner) GetAppliedCut(shard int) (number uint64, reported bool) {
 // PlanCut returns the cut to follow previous. It returns false while a shard is too far behind, and, unless force is
 // set, when no posting is waiting for a cut.
 func (p *Planner) PlanCut(previous Cut, force bool) (Cut, bool) {
-	closed := Timestamp(math.MaxUint64)
+	closed, discards := Timestamp(math.MaxUint64), false
 	for index := range p.shards {
 		shard := &p.shards[index]
 		if !shard.reported || shard.appliedCut+RetainedCuts <= previous.Number {
 			return Cut{}, false
 		}
-		closed = min(closed, shard.closed)
+		shard.raiseNetEpoch(previous.NetEpoch)
+		closed, discards = min(closed, shard.closed), discards || shard.requestsDiscard
 	}
-	next := Cut{Number: previous.Number + 1, Vector: previous.Vector, Clock: max(previous.Clock, p.clock)}
-	p.adoptReceivedCuts(&next.Vector)
+	if p.netEpoch != previous.NetEpoch {
+		p.netEpoch = previous.NetEpoch
+		clear(p.candidates)
+	}
+	next := Cut{Number: previous.Number + 1, Clock: max(previous.Clock, p.clock), NetEpoch: previous.NetEpoch}
+	if next.Vector = p.adoptReceivedCuts(&previous.Vector); discards {
+		force = true
+		next.NetEpoch++
+	}
 	next.Vector[p.region] = max(previous.Vector[p.region], closed)
 
 	for origin := range p.candidates {
@@ -86,43 +124,79 @@ func (p *Planner) PlanCut(previous Cut, force bool) (Cut, bool) {
 	return next, force
 }
 
-// adoptReceivedCuts merges into vector each origin's newest received cut whose other components are received too.
-func (p *Planner) adoptReceivedCuts(vector *Vector) {
-	var received Vector
+// adoptReceivedCuts returns previous merged with each origin's newest received cut whose other components are received
+// too. If that would split a staged net change, it goes on as if the net change had not arrived.
+func (p *Planner) adoptReceivedCuts(previous *Vector) Vector {
+	received := *previous
 	for origin := range p.candidates {
 		if origin == p.region {
 			received[origin] = math.MaxUint64
 			continue
 		}
 		newest := p.getReceivedCut(origin)
-		received[origin] = newest.Vector[origin]
-		candidates := p.candidates[origin]
-		if len(candidates) == maxCandidates {
-			candidates = candidates[:maxCandidates-1]
-		}
-		if len(candidates) == 0 || candidates[len(candidates)-1].Number < newest.Number {
-			candidates = append(candidates, newest)
-		}
-		p.candidates[origin] = candidates
+		received[origin] = max(received[origin], newest.Vector[origin])
+		p.candidates[origin] = addCandidate(p.candidates[origin], &newest)
 	}
-	for origin, candidates := range p.candidates {
-		for index := len(candidates) - 1; index >= 0; index-- {
-			if received.Covers(&candidates[index].Vector) {
-				vector.Merge(&candidates[index].Vector)
-				p.candidates[origin] = slices.Delete(candidates, 0, index)
-				break
+	var chosen [len(received)]int
+	for {
+		adopted := *previous
+		for origin, candidates := range p.candidates {
+			index := len(candidates) - 1
+			for index >= 0 && !received.Covers(&candidates[index].Vector) {
+				index--
 			}
+			if chosen[origin] = max(index, 0); index >= 0 {
+				adopted.Merge(&candidates[index].Vector)
+			}
+		}
+		if !p.excludeSplitNets(previous, &adopted, &received) {
+			for origin, candidates := range p.candidates {
+				p.candidates[origin] = slices.Delete(candidates, 0, chosen[origin])
+			}
+			return adopted
 		}
 	}
 }
 
-// getReceivedCut returns the newest cut of origin whose marker every shard has committed.
-func (p *Planner) getReceivedCut(origin int) Cut {
-	slowest := &p.shards[0]
+// addCandidate drops every second cut of a full list. A cut can be adopted only a while after it arrived, once its
+// dependencies have, and only if it is past the floor of the net changes, so the list needs cuts of every age.
+func addCandidate(candidates []Cut, newest *Cut) []Cut {
+	if len(candidates) > 0 && candidates[len(candidates)-1].Number >= newest.Number {
+		return candidates
+	}
+	if len(candidates) == maxCandidates {
+		for index := range maxCandidates / 2 {
+			candidates[index] = candidates[2*index]
+		}
+		candidates = candidates[:maxCandidates/2]
+	}
+	return append(candidates, *newest)
+}
+
+// excludeSplitNets lowers received to the start of each staged net change that adopted covers only in part, and
+// reports whether there was one.
+func (p *Planner) excludeSplitNets(previous, adopted, received *Vector) (isSplit bool) {
 	for index := range p.shards {
-		if p.shards[index].markerNumbers[origin] < slowest.markerNumbers[origin] {
-			slowest = &p.shards[index]
+		shard := &p.shards[index]
+		for origin, net := range shard.stagedNets {
+			if adopted[origin] >= net.GetFloor() {
+				continue
+			}
+			if start := max(previous[origin], Decode(shard.markers[origin]).Vector[origin]); adopted[origin] > start {
+				received[origin], isSplit = min(received[origin], start), true
+			}
 		}
 	}
-	return Decode(slowest.markers[origin])
+	return isSplit
+}
+
+// getReceivedCut returns the newest cut of origin whose marker every shard has committed.
+func (p *Planner) getReceivedCut(origin int) Cut {
+	slowest := p.shards[0].getMarker(origin)
+	for index := range p.shards {
+		if marker := p.shards[index].getMarker(origin); marker.GetNumber() < slowest.GetNumber() {
+			slowest = marker
+		}
+	}
+	return Decode(slowest)
 }

@@ -806,9 +806,13 @@ type ShardReport struct {
 	// By origin: the highest timestamp of a posting in its stream.
 	Latest []uint64 `protobuf:"fixed64,5,rep,packed,name=latest,proto3" json:"latest,omitempty"`
 	// By origin: the last marker in its stream.
-	Markers       []*Cut `protobuf:"bytes,6,rep,name=markers,proto3" json:"markers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Markers []*Cut `protobuf:"bytes,6,rep,name=markers,proto3" json:"markers,omitempty"`
+	// The epoch of the applied cut, to which staged_nets and requests_discard belong.
+	NetEpoch        uint64             `protobuf:"varint,7,opt,name=net_epoch,json=netEpoch,proto3" json:"net_epoch,omitempty"`
+	StagedNets      []*StagedNetReport `protobuf:"bytes,8,rep,name=staged_nets,json=stagedNets,proto3" json:"staged_nets,omitempty"`
+	RequestsDiscard bool               `protobuf:"varint,9,opt,name=requests_discard,json=requestsDiscard,proto3" json:"requests_discard,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -883,6 +887,88 @@ func (x *ShardReport) GetMarkers() []*Cut {
 	return nil
 }
 
+func (x *ShardReport) GetNetEpoch() uint64 {
+	if x != nil {
+		return x.NetEpoch
+	}
+	return 0
+}
+
+func (x *ShardReport) GetStagedNets() []*StagedNetReport {
+	if x != nil {
+		return x.StagedNets
+	}
+	return nil
+}
+
+func (x *ShardReport) GetRequestsDiscard() bool {
+	if x != nil {
+		return x.RequestsDiscard
+	}
+	return false
+}
+
+// StagedNetReport says that a shard can also apply any timestamp of origin from floor to that of marker.
+type StagedNetReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Floor         uint64                 `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Marker        *Cut                   `protobuf:"bytes,3,opt,name=marker,proto3" json:"marker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedNetReport) Reset() {
+	*x = StagedNetReport{}
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedNetReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedNetReport) ProtoMessage() {}
+
+func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
+func (*StagedNetReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StagedNetReport) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *StagedNetReport) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *StagedNetReport) GetMarker() *Cut {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
 type CutBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -893,7 +979,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +991,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1004,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -959,7 +1045,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1057,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1070,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -1086,14 +1172,16 @@ type LinkStatus struct {
 	// Origins whose stream arrived with a gap.
 	GapMask uint32 `protobuf:"varint,7,opt,name=gap_mask,json=gapMask,proto3" json:"gap_mask,omitempty"`
 	// Committed cursors, by origin.
-	Cursors       []*Cursor `protobuf:"bytes,8,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Cursors []*Cursor `protobuf:"bytes,8,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Only for the origins that the sender is catching up with.
+	CatchUps      []*CatchUpStatus `protobuf:"bytes,9,rep,name=catch_ups,json=catchUps,proto3" json:"catch_ups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1193,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1206,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -1177,18 +1265,141 @@ func (x *LinkStatus) GetCursors() []*Cursor {
 	return nil
 }
 
+func (x *LinkStatus) GetCatchUps() []*CatchUpStatus {
+	if x != nil {
+		return x.CatchUps
+	}
+	return nil
+}
+
+type CatchUpStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Origin uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Set while a net change is staged: the cursor from which the stream continues.
+	Tail *Cursor `protobuf:"bytes,2,opt,name=tail,proto3" json:"tail,omitempty"`
+	// Set while history is missing: its first range.
+	MissingStart       *Cursor `protobuf:"bytes,3,opt,name=missing_start,json=missingStart,proto3" json:"missing_start,omitempty"`
+	MissingEnd         *Cursor `protobuf:"bytes,4,opt,name=missing_end,json=missingEnd,proto3" json:"missing_end,omitempty"`
+	SubscribesBackfill bool    `protobuf:"varint,5,opt,name=subscribes_backfill,json=subscribesBackfill,proto3" json:"subscribes_backfill,omitempty"`
+	HasBackfillGap     bool    `protobuf:"varint,6,opt,name=has_backfill_gap,json=hasBackfillGap,proto3" json:"has_backfill_gap,omitempty"`
+	// The net change that is being received.
+	NetId         uint64  `protobuf:"fixed64,7,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
+	NetCursor     *Cursor `protobuf:"bytes,8,opt,name=net_cursor,json=netCursor,proto3" json:"net_cursor,omitempty"`
+	HasNetGap     bool    `protobuf:"varint,9,opt,name=has_net_gap,json=hasNetGap,proto3" json:"has_net_gap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUpStatus) Reset() {
+	*x = CatchUpStatus{}
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpStatus) ProtoMessage() {}
+
+func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
+func (*CatchUpStatus) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CatchUpStatus) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *CatchUpStatus) GetTail() *Cursor {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+func (x *CatchUpStatus) GetMissingStart() *Cursor {
+	if x != nil {
+		return x.MissingStart
+	}
+	return nil
+}
+
+func (x *CatchUpStatus) GetMissingEnd() *Cursor {
+	if x != nil {
+		return x.MissingEnd
+	}
+	return nil
+}
+
+func (x *CatchUpStatus) GetSubscribesBackfill() bool {
+	if x != nil {
+		return x.SubscribesBackfill
+	}
+	return false
+}
+
+func (x *CatchUpStatus) GetHasBackfillGap() bool {
+	if x != nil {
+		return x.HasBackfillGap
+	}
+	return false
+}
+
+func (x *CatchUpStatus) GetNetId() uint64 {
+	if x != nil {
+		return x.NetId
+	}
+	return 0
+}
+
+func (x *CatchUpStatus) GetNetCursor() *Cursor {
+	if x != nil {
+		return x.NetCursor
+	}
+	return nil
+}
+
+func (x *CatchUpStatus) GetHasNetGap() bool {
+	if x != nil {
+		return x.HasNetGap
+	}
+	return false
+}
+
 type StreamBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Origin        uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	Start         *Cursor                `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
-	Records       []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Origin     uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Start      *Cursor                `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	Records    []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	IsBackfill bool                   `protobuf:"varint,4,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
+	// Nonzero: the batch is part of that net change, not of the stream.
+	NetId uint64 `protobuf:"fixed64,5,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
+	// The size of the net change, once it is known.
+	NetSize       uint64 `protobuf:"varint,6,opt,name=net_size,json=netSize,proto3" json:"net_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1411,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1424,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -1237,6 +1448,27 @@ func (x *StreamBatch) GetRecords() []byte {
 	return nil
 }
 
+func (x *StreamBatch) GetIsBackfill() bool {
+	if x != nil {
+		return x.IsBackfill
+	}
+	return false
+}
+
+func (x *StreamBatch) GetNetId() uint64 {
+	if x != nil {
+		return x.NetId
+	}
+	return 0
+}
+
+func (x *StreamBatch) GetNetSize() uint64 {
+	if x != nil {
+		return x.NetSize
+	}
+	return 0
+}
+
 type BarrierAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1248,7 +1480,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1492,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1505,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -1302,7 +1534,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1546,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1559,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -1363,7 +1595,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1607,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1620,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -1416,7 +1648,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1660,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1673,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -1535,14 +1767,22 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12-\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\x06cursor\"\xc5\x01\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\x06cursor\"\xce\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x06R\x06closed\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12,\n" +
 	"\x12applied_cut_number\x18\x04 \x01(\x04R\x10appliedCutNumber\x12\x16\n" +
 	"\x06latest\x18\x05 \x03(\x06R\x06latest\x12,\n" +
-	"\amarkers\x18\x06 \x03(\v2\x12.escrowdb.wire.CutR\amarkers\"H\n" +
+	"\amarkers\x18\x06 \x03(\v2\x12.escrowdb.wire.CutR\amarkers\x12\x1b\n" +
+	"\tnet_epoch\x18\a \x01(\x04R\bnetEpoch\x12?\n" +
+	"\vstaged_nets\x18\b \x03(\v2\x1e.escrowdb.wire.StagedNetReportR\n" +
+	"stagedNets\x12)\n" +
+	"\x10requests_discard\x18\t \x01(\bR\x0frequestsDiscard\"k\n" +
+	"\x0fStagedNetReport\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12*\n" +
+	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xaa\x04\n" +
@@ -1560,7 +1800,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05calls\x18\n" +
 	" \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12)\n" +
-	"\x05hints\x18\x0f \x03(\v2\x13.escrowdb.wire.HintR\x05hints\"\x8d\x02\n" +
+	"\x05hints\x18\x0f \x03(\v2\x13.escrowdb.wire.HintR\x05hints\"\xc8\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -1572,11 +1812,28 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"directMask\x12+\n" +
 	"\x11subscription_mask\x18\x06 \x01(\rR\x10subscriptionMask\x12\x19\n" +
 	"\bgap_mask\x18\a \x01(\rR\agapMask\x12/\n" +
-	"\acursors\x18\b \x03(\v2\x15.escrowdb.wire.CursorR\acursors\"l\n" +
+	"\acursors\x18\b \x03(\v2\x15.escrowdb.wire.CursorR\acursors\x129\n" +
+	"\tcatch_ups\x18\t \x03(\v2\x1c.escrowdb.wire.CatchUpStatusR\bcatchUps\"\x8e\x03\n" +
+	"\rCatchUpStatus\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
+	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +
+	"\rmissing_start\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\fmissingStart\x126\n" +
+	"\vmissing_end\x18\x04 \x01(\v2\x15.escrowdb.wire.CursorR\n" +
+	"missingEnd\x12/\n" +
+	"\x13subscribes_backfill\x18\x05 \x01(\bR\x12subscribesBackfill\x12(\n" +
+	"\x10has_backfill_gap\x18\x06 \x01(\bR\x0ehasBackfillGap\x12\x15\n" +
+	"\x06net_id\x18\a \x01(\x06R\x05netId\x124\n" +
+	"\n" +
+	"net_cursor\x18\b \x01(\v2\x15.escrowdb.wire.CursorR\tnetCursor\x12\x1e\n" +
+	"\vhas_net_gap\x18\t \x01(\bR\thasNetGap\"\xbf\x01\n" +
 	"\vStreamBatch\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\fR\arecords\"C\n" +
+	"\arecords\x18\x03 \x01(\fR\arecords\x12\x1f\n" +
+	"\vis_backfill\x18\x04 \x01(\bR\n" +
+	"isBackfill\x12\x15\n" +
+	"\x06net_id\x18\x05 \x01(\x06R\x05netId\x12\x19\n" +
+	"\bnet_size\x18\x06 \x01(\x04R\anetSize\"C\n" +
 	"\rBarrierAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"]\n" +
@@ -1603,37 +1860,39 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_peer_proto_goTypes = []any{
-	(*Envelope)(nil),      // 0: escrowdb.wire.Envelope
-	(*Fingerprint)(nil),   // 1: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),   // 2: escrowdb.wire.RaftMessage
-	(*LogChunk)(nil),      // 3: escrowdb.wire.LogChunk
-	(*Call)(nil),          // 4: escrowdb.wire.Call
-	(*Reply)(nil),         // 5: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),  // 6: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),   // 7: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),     // 8: escrowdb.wire.CreditAck
-	(*ShardReport)(nil),   // 9: escrowdb.wire.ShardReport
-	(*CutBatch)(nil),      // 10: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil), // 11: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),    // 12: escrowdb.wire.LinkStatus
-	(*StreamBatch)(nil),   // 13: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil), // 14: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil), // 15: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),  // 16: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil), // 17: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),  // 18: escrowdb.wire.DiskPosition
-	(*RaftEntry)(nil),     // 19: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),  // 20: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),       // 21: escrowdb.wire.Request
-	(*Response)(nil),      // 22: escrowdb.wire.Response
-	(*Cursor)(nil),        // 23: escrowdb.wire.Cursor
-	(*Cut)(nil),           // 24: escrowdb.wire.Cut
-	(*Hint)(nil),          // 25: escrowdb.wire.Hint
+	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
+	(*Fingerprint)(nil),     // 1: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),     // 2: escrowdb.wire.RaftMessage
+	(*LogChunk)(nil),        // 3: escrowdb.wire.LogChunk
+	(*Call)(nil),            // 4: escrowdb.wire.Call
+	(*Reply)(nil),           // 5: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),    // 6: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),     // 7: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),       // 8: escrowdb.wire.CreditAck
+	(*ShardReport)(nil),     // 9: escrowdb.wire.ShardReport
+	(*StagedNetReport)(nil), // 10: escrowdb.wire.StagedNetReport
+	(*CutBatch)(nil),        // 11: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),   // 12: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),      // 13: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),   // 14: escrowdb.wire.CatchUpStatus
+	(*StreamBatch)(nil),     // 15: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 16: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 17: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 18: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 19: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 20: escrowdb.wire.DiskPosition
+	(*RaftEntry)(nil),       // 21: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 22: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),         // 23: escrowdb.wire.Request
+	(*Response)(nil),        // 24: escrowdb.wire.Response
+	(*Cursor)(nil),          // 25: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 26: escrowdb.wire.Cut
+	(*Hint)(nil),            // 27: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	18, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	20, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	2,  // 1: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
 	4,  // 2: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
 	5,  // 3: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
@@ -1641,36 +1900,43 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	7,  // 5: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
 	8,  // 6: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
 	9,  // 7: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	10, // 8: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	11, // 9: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	11, // 8: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	12, // 9: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	3,  // 10: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	3,  // 11: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	16, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	17, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	18, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	19, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	1,  // 14: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	19, // 15: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	20, // 16: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	21, // 17: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	22, // 18: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	23, // 19: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	23, // 20: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	24, // 21: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	24, // 22: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	12, // 23: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	13, // 24: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	14, // 25: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	15, // 26: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	4,  // 27: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	5,  // 28: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	25, // 29: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	23, // 30: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	23, // 31: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	18, // 32: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 15: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	22, // 16: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	23, // 17: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	24, // 18: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	25, // 19: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	25, // 20: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	26, // 21: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	10, // 22: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	26, // 23: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	26, // 24: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	13, // 25: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	15, // 26: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	16, // 27: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	17, // 28: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	4,  // 29: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	5,  // 30: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	27, // 31: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	25, // 32: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	14, // 33: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	25, // 34: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	25, // 35: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	25, // 36: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	25, // 37: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	25, // 38: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	20, // 39: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -1686,7 +1952,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

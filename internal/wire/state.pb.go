@@ -80,7 +80,9 @@ type Cut struct {
 	// By origin.
 	Components []uint64 `protobuf:"fixed64,2,rep,packed,name=components,proto3" json:"components,omitempty"`
 	// The highest clock that any shard reported.
-	Clock         uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	// A cut that raises it discards the staged net changes that it does not cover.
+	NetEpoch      uint64 `protobuf:"varint,4,opt,name=net_epoch,json=netEpoch,proto3" json:"net_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +134,13 @@ func (x *Cut) GetComponents() []uint64 {
 func (x *Cut) GetClock() uint64 {
 	if x != nil {
 		return x.Clock
+	}
+	return 0
+}
+
+func (x *Cut) GetNetEpoch() uint64 {
+	if x != nil {
+		return x.NetEpoch
 	}
 	return 0
 }
@@ -518,9 +527,18 @@ type OriginState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	End   *Cursor                `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
 	// The offset of the first posting that no applied cut covers.
-	StagedOffset  uint64 `protobuf:"varint,2,opt,name=staged_offset,json=stagedOffset,proto3" json:"staged_offset,omitempty"`
-	Latest        uint64 `protobuf:"fixed64,3,opt,name=latest,proto3" json:"latest,omitempty"`
-	Marker        *Cut   `protobuf:"bytes,4,opt,name=marker,proto3" json:"marker,omitempty"`
+	StagedOffset   uint64         `protobuf:"varint,2,opt,name=staged_offset,json=stagedOffset,proto3" json:"staged_offset,omitempty"`
+	Latest         uint64         `protobuf:"fixed64,3,opt,name=latest,proto3" json:"latest,omitempty"`
+	Marker         *Cut           `protobuf:"bytes,4,opt,name=marker,proto3" json:"marker,omitempty"`
+	NettedRanges   []*NettedRange `protobuf:"bytes,5,rep,name=netted_ranges,json=nettedRanges,proto3" json:"netted_ranges,omitempty"`
+	BackfillLength uint64         `protobuf:"varint,6,opt,name=backfill_length,json=backfillLength,proto3" json:"backfill_length,omitempty"`
+	BackfillHash   uint32         `protobuf:"fixed32,7,opt,name=backfill_hash,json=backfillHash,proto3" json:"backfill_hash,omitempty"`
+	// The timestamp of the last marker before the first missing record.
+	HistoryTimestamp uint64     `protobuf:"fixed64,8,opt,name=history_timestamp,json=historyTimestamp,proto3" json:"history_timestamp,omitempty"`
+	NetLogLength     uint64     `protobuf:"varint,9,opt,name=net_log_length,json=netLogLength,proto3" json:"net_log_length,omitempty"`
+	StagedNet        *StagedNet `protobuf:"bytes,10,opt,name=staged_net,json=stagedNet,proto3" json:"staged_net,omitempty"`
+	// An offset of this region's stream that the origin is known to have committed.
+	PeerOffset    uint64 `protobuf:"varint,11,opt,name=peer_offset,json=peerOffset,proto3" json:"peer_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +601,218 @@ func (x *OriginState) GetMarker() *Cut {
 	return nil
 }
 
+func (x *OriginState) GetNettedRanges() []*NettedRange {
+	if x != nil {
+		return x.NettedRanges
+	}
+	return nil
+}
+
+func (x *OriginState) GetBackfillLength() uint64 {
+	if x != nil {
+		return x.BackfillLength
+	}
+	return 0
+}
+
+func (x *OriginState) GetBackfillHash() uint32 {
+	if x != nil {
+		return x.BackfillHash
+	}
+	return 0
+}
+
+func (x *OriginState) GetHistoryTimestamp() uint64 {
+	if x != nil {
+		return x.HistoryTimestamp
+	}
+	return 0
+}
+
+func (x *OriginState) GetNetLogLength() uint64 {
+	if x != nil {
+		return x.NetLogLength
+	}
+	return 0
+}
+
+func (x *OriginState) GetStagedNet() *StagedNet {
+	if x != nil {
+		return x.StagedNet
+	}
+	return nil
+}
+
+func (x *OriginState) GetPeerOffset() uint64 {
+	if x != nil {
+		return x.PeerOffset
+	}
+	return 0
+}
+
+// NettedRange is a part of a stream that was applied as a net change.
+type NettedRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start *Cursor                `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   *Cursor                `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Floor uint64                 `protobuf:"fixed64,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The position of the net change in the origin's net log.
+	NetOffset     uint64 `protobuf:"varint,4,opt,name=net_offset,json=netOffset,proto3" json:"net_offset,omitempty"`
+	NetSize       uint64 `protobuf:"varint,5,opt,name=net_size,json=netSize,proto3" json:"net_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NettedRange) Reset() {
+	*x = NettedRange{}
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NettedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NettedRange) ProtoMessage() {}
+
+func (x *NettedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
+func (*NettedRange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NettedRange) GetStart() *Cursor {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *NettedRange) GetEnd() *Cursor {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *NettedRange) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *NettedRange) GetNetOffset() uint64 {
+	if x != nil {
+		return x.NetOffset
+	}
+	return 0
+}
+
+func (x *NettedRange) GetNetSize() uint64 {
+	if x != nil {
+		return x.NetSize
+	}
+	return 0
+}
+
+// StagedNet is a net change that no cut covers yet. It and its tail are the end of the origin's net log.
+type StagedNet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	NetOffset     uint64                 `protobuf:"varint,2,opt,name=net_offset,json=netOffset,proto3" json:"net_offset,omitempty"`
+	NetSize       uint64                 `protobuf:"varint,3,opt,name=net_size,json=netSize,proto3" json:"net_size,omitempty"`
+	TailEnd       *Cursor                `protobuf:"bytes,4,opt,name=tail_end,json=tailEnd,proto3" json:"tail_end,omitempty"`
+	Latest        uint64                 `protobuf:"fixed64,5,opt,name=latest,proto3" json:"latest,omitempty"`
+	Marker        *Cut                   `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedNet) Reset() {
+	*x = StagedNet{}
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedNet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedNet) ProtoMessage() {}
+
+func (x *StagedNet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedNet.ProtoReflect.Descriptor instead.
+func (*StagedNet) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StagedNet) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *StagedNet) GetNetOffset() uint64 {
+	if x != nil {
+		return x.NetOffset
+	}
+	return 0
+}
+
+func (x *StagedNet) GetNetSize() uint64 {
+	if x != nil {
+		return x.NetSize
+	}
+	return 0
+}
+
+func (x *StagedNet) GetTailEnd() *Cursor {
+	if x != nil {
+		return x.TailEnd
+	}
+	return nil
+}
+
+func (x *StagedNet) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *StagedNet) GetMarker() *Cut {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
 // CreditStreamState holds both directions between a shard and one other shard.
 type CreditStreamState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -596,7 +826,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +838,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +851,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -663,7 +893,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +905,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +918,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -715,7 +945,7 @@ func (x *Inflow) GetLow() uint64 {
 // LedgerFiles describes one replica's durable files.
 type LedgerFiles struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One stream log per origin, then the arrival log.
+	// One stream log per origin, the arrival log, then a backfill log and a net log per origin.
 	Logs          []*LogFile    `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
 	Index         []byte        `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
 	Image         *AccountImage `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
@@ -725,7 +955,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +967,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +980,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -784,7 +1014,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +1026,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +1039,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -829,15 +1059,17 @@ func (x *LogFile) GetTail() []byte {
 type AccountImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every posting that arrived before this index is included; later ones may be.
-	Start         uint64   `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	File          *LogFile `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Start uint64   `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	File  *LogFile `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	// By origin: the number of net changes that are included.
+	NetCounts     []uint64 `protobuf:"varint,3,rep,packed,name=net_counts,json=netCounts,proto3" json:"net_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1081,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1094,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -875,6 +1107,13 @@ func (x *AccountImage) GetStart() uint64 {
 func (x *AccountImage) GetFile() *LogFile {
 	if x != nil {
 		return x.File
+	}
+	return nil
+}
+
+func (x *AccountImage) GetNetCounts() []uint64 {
+	if x != nil {
+		return x.NetCounts
 	}
 	return nil
 }
@@ -894,7 +1133,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1145,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1158,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -969,7 +1208,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1220,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1233,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -1057,7 +1296,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1308,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1321,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -1109,7 +1348,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1360,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1373,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -1154,7 +1393,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1405,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1418,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -1203,13 +1442,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x19internal/wire/state.proto\x12\rescrowdb.wire\"4\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\aR\x04hash\"S\n" +
+	"\x04hash\x18\x02 \x01(\aR\x04hash\"p\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1e\n" +
 	"\n" +
 	"components\x18\x02 \x03(\x06R\n" +
 	"components\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\x06R\x05clock\"]\n" +
+	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12\x1b\n" +
+	"\tnet_epoch\x18\x04 \x01(\x04R\bnetEpoch\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1240,12 +1480,37 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0ecredit_streams\x18\x05 \x03(\v2 .escrowdb.wire.CreditStreamStateR\rcreditStreams\x12/\n" +
 	"\ainflows\x18\x06 \x03(\v2\x15.escrowdb.wire.InflowR\ainflows\x12#\n" +
 	"\rpayment_count\x18\a \x01(\x04R\fpaymentCount\x12%\n" +
-	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\"\x9f\x01\n" +
+	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\"\xdb\x03\n" +
 	"\vOriginState\x12'\n" +
 	"\x03end\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12#\n" +
 	"\rstaged_offset\x18\x02 \x01(\x04R\fstagedOffset\x12\x16\n" +
 	"\x06latest\x18\x03 \x01(\x06R\x06latest\x12*\n" +
-	"\x06marker\x18\x04 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"\xb2\x01\n" +
+	"\x06marker\x18\x04 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\x12?\n" +
+	"\rnetted_ranges\x18\x05 \x03(\v2\x1a.escrowdb.wire.NettedRangeR\fnettedRanges\x12'\n" +
+	"\x0fbackfill_length\x18\x06 \x01(\x04R\x0ebackfillLength\x12#\n" +
+	"\rbackfill_hash\x18\a \x01(\aR\fbackfillHash\x12+\n" +
+	"\x11history_timestamp\x18\b \x01(\x06R\x10historyTimestamp\x12$\n" +
+	"\x0enet_log_length\x18\t \x01(\x04R\fnetLogLength\x127\n" +
+	"\n" +
+	"staged_net\x18\n" +
+	" \x01(\v2\x18.escrowdb.wire.StagedNetR\tstagedNet\x12\x1f\n" +
+	"\vpeer_offset\x18\v \x01(\x04R\n" +
+	"peerOffset\"\xb3\x01\n" +
+	"\vNettedRange\x12+\n" +
+	"\x05start\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12'\n" +
+	"\x03end\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x06R\x05floor\x12\x1d\n" +
+	"\n" +
+	"net_offset\x18\x04 \x01(\x04R\tnetOffset\x12\x19\n" +
+	"\bnet_size\x18\x05 \x01(\x04R\anetSize\"\xd3\x01\n" +
+	"\tStagedNet\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1d\n" +
+	"\n" +
+	"net_offset\x18\x02 \x01(\x04R\tnetOffset\x12\x19\n" +
+	"\bnet_size\x18\x03 \x01(\x04R\anetSize\x120\n" +
+	"\btail_end\x18\x04 \x01(\v2\x15.escrowdb.wire.CursorR\atailEnd\x12\x16\n" +
+	"\x06latest\x18\x05 \x01(\x06R\x06latest\x12*\n" +
+	"\x06marker\x18\x06 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"\xb2\x01\n" +
 	"\x11CreditStreamState\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\breceived\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\breceived\x12:\n" +
@@ -1261,10 +1526,12 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x05image\x18\x03 \x01(\v2\x1b.escrowdb.wire.AccountImageR\x05image\"5\n" +
 	"\aLogFile\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\x04R\x06length\x12\x12\n" +
-	"\x04tail\x18\x02 \x01(\fR\x04tail\"P\n" +
+	"\x04tail\x18\x02 \x01(\fR\x04tail\"o\n" +
 	"\fAccountImage\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12*\n" +
-	"\x04file\x18\x02 \x01(\v2\x16.escrowdb.wire.LogFileR\x04file\"\x8a\x01\n" +
+	"\x04file\x18\x02 \x01(\v2\x16.escrowdb.wire.LogFileR\x04file\x12\x1d\n" +
+	"\n" +
+	"net_counts\x18\x03 \x03(\x04R\tnetCounts\"\x8a\x01\n" +
 	"\fDiskPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fstart_number\x18\x02 \x01(\x04R\vstartNumber\x12\x19\n" +
@@ -1301,7 +1568,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),            // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),               // 1: escrowdb.wire.Cut
@@ -1311,16 +1578,18 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*CoordinatorState)(nil),  // 5: escrowdb.wire.CoordinatorState
 	(*LedgerState)(nil),       // 6: escrowdb.wire.LedgerState
 	(*OriginState)(nil),       // 7: escrowdb.wire.OriginState
-	(*CreditStreamState)(nil), // 8: escrowdb.wire.CreditStreamState
-	(*Inflow)(nil),            // 9: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),       // 10: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),           // 11: escrowdb.wire.LogFile
-	(*AccountImage)(nil),      // 12: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),      // 13: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),        // 14: escrowdb.wire.NodeRecord
-	(*HostedReplica)(nil),     // 15: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),      // 16: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),     // 17: escrowdb.wire.WitnessRecord
+	(*NettedRange)(nil),       // 8: escrowdb.wire.NettedRange
+	(*StagedNet)(nil),         // 9: escrowdb.wire.StagedNet
+	(*CreditStreamState)(nil), // 10: escrowdb.wire.CreditStreamState
+	(*Inflow)(nil),            // 11: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),       // 12: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),           // 13: escrowdb.wire.LogFile
+	(*AccountImage)(nil),      // 14: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),      // 15: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),        // 16: escrowdb.wire.NodeRecord
+	(*HostedReplica)(nil),     // 17: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),      // 18: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),     // 19: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	2,  // 0: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
@@ -1328,24 +1597,30 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	1,  // 2: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	1,  // 3: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
 	7,  // 4: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	8,  // 5: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	9,  // 6: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	10, // 5: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	11, // 6: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
 	0,  // 7: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
 	1,  // 8: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	0,  // 9: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 10: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	11, // 11: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	12, // 12: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	11, // 13: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	13, // 14: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	15, // 15: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	17, // 16: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	13, // 17: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 9: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	9,  // 10: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
+	0,  // 11: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 12: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 13: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 14: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
+	0,  // 15: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 16: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	13, // 17: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	14, // 18: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	13, // 19: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	15, // 20: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	17, // 21: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	19, // 22: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	15, // 23: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1359,7 +1634,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

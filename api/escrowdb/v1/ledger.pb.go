@@ -1373,7 +1373,8 @@ type Audit struct {
 	AccountCount uint64                 `protobuf:"varint,2,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
 	// Confirmed deposits, withdrawals and transfers.
 	PaymentCount uint64 `protobuf:"varint,3,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
-	// Covers every balance and every confirmed payment. Converged regions have equal digests.
+	// Covers every balance and every confirmed payment. Converged regions have equal digests. The first half covers the
+	// balances. The second covers the history, and differs until a region has backfilled it after a partition.
 	Digest        string `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1593,9 +1594,17 @@ type PeerRegionStatus struct {
 	// direct, relayed or unreachable.
 	Link string `protobuf:"bytes,2,opt,name=link,proto3" json:"link,omitempty"`
 	// Age of the newest cut of that region that the slowest shard has applied. An idle region cuts once a second.
-	LagSeconds    float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LagSeconds float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// Estimated time until the net changes that are in transfer have arrived.
+	BalanceSecondsLeft float64 `protobuf:"fixed64,4,opt,name=balance_seconds_left,json=balanceSecondsLeft,proto3" json:"balance_seconds_left,omitempty"`
+	// Age of the oldest posting that the balances include and the history lacks, or 0 if the history is complete.
+	HistoryLagSeconds float64 `protobuf:"fixed64,5,opt,name=history_lag_seconds,json=historyLagSeconds,proto3" json:"history_lag_seconds,omitempty"`
+	// Size of the missing history.
+	HistoryBacklogBytes uint64 `protobuf:"varint,6,opt,name=history_backlog_bytes,json=historyBacklogBytes,proto3" json:"history_backlog_bytes,omitempty"`
+	// Estimated time until the history is complete, or 0 if there is no estimate.
+	HistorySecondsLeft float64 `protobuf:"fixed64,7,opt,name=history_seconds_left,json=historySecondsLeft,proto3" json:"history_seconds_left,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PeerRegionStatus) Reset() {
@@ -1645,6 +1654,34 @@ func (x *PeerRegionStatus) GetLink() string {
 func (x *PeerRegionStatus) GetLagSeconds() float64 {
 	if x != nil {
 		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *PeerRegionStatus) GetBalanceSecondsLeft() float64 {
+	if x != nil {
+		return x.BalanceSecondsLeft
+	}
+	return 0
+}
+
+func (x *PeerRegionStatus) GetHistoryLagSeconds() float64 {
+	if x != nil {
+		return x.HistoryLagSeconds
+	}
+	return 0
+}
+
+func (x *PeerRegionStatus) GetHistoryBacklogBytes() uint64 {
+	if x != nil {
+		return x.HistoryBacklogBytes
+	}
+	return 0
+}
+
+func (x *PeerRegionStatus) GetHistorySecondsLeft() float64 {
+	if x != nil {
+		return x.HistorySecondsLeft
 	}
 	return 0
 }
@@ -2510,12 +2547,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"cut_number\x18\a \x01(\x04R\tcutNumber\x12\x1f\n" +
 	"\vvoter_count\x18\b \x01(\rR\n" +
 	"voterCount\x12\x16\n" +
-	"\x06placed\x18\x0f \x01(\bR\x06placed\"_\n" +
+	"\x06placed\x18\x0f \x01(\bR\x06placed\"\xa7\x02\n" +
 	"\x10PeerRegionStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x1f\n" +
 	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
-	"lagSeconds\"\x19\n" +
+	"lagSeconds\x120\n" +
+	"\x14balance_seconds_left\x18\x04 \x01(\x01R\x12balanceSecondsLeft\x12.\n" +
+	"\x13history_lag_seconds\x18\x05 \x01(\x01R\x11historyLagSeconds\x122\n" +
+	"\x15history_backlog_bytes\x18\x06 \x01(\x04R\x13historyBacklogBytes\x120\n" +
+	"\x14history_seconds_left\x18\a \x01(\x01R\x12historySecondsLeft\"\x19\n" +
 	"\x17GetConfigurationRequest\")\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\tR\acontent\"\x1c\n" +
