@@ -1,0 +1,79 @@
+# The deterministic simulator
+
+## Problem
+
+At thousands of grants per second, a one-in-a-million bug in moving rights creates money daily. Real processes cannot
+run enough fault combinations, and cannot replay a failure. The goal was 10,000 seeds with 100 million grants in ten
+minutes on 24 cores: 10,000 grants and 1.44 CPU-seconds per seed.
+
+## Design
+
+- One goroutine runs every production `replica.Host` from one event heap. The phases of a run, the choice of faults and
+  the checker's final verification are sequential code that blocks by running events. Requests pass through the
+  server's own conversions.
+- A trace hash covers every message and its time. A test compares two runs of one seed, one of them with logging.
+- Half of the seeds use a random 40% of the 18 kinds of fault, so that common faults do not mask rare combinations.
+- Minutes-late replay comes from a uniform sample of all earlier messages, after a suspension of the whole cluster for
+  1 to 20 minutes, which costs no events. A partition that lasts minutes under load is not simulated.
+- A region has at most one node with lost data. A corrupted node keeps that role until it has discarded its disk,
+  because damage that nobody has read yet is still a lost copy. Discarding any other disk fails the run, and so does
+  any error that no injected fault explains.
+- After convergence, a leading node in each region hands over and restarts, twice, and the audit must not change.
+  That shows most diverged replicas, but not one that never leads.
+
+## Traffic and cost
+
+All figures are from one run each, with all faults, on 12 cores of a shared 32-core EPYC machine.
+
+| Busy accounts' transfers | Seeds | Grants per seed | Grants per confirmed payment | CPU-seconds per seed |
+| --- | --- | --- | --- | --- |
+| Random amounts on thin accounts, 2 to 8 s of load | 120 | 5,400 | 0.67 | 2.7 |
+| Mostly the whole known balance; 1.5 to 5.5 s of load, longer ticks, cuts and batches | 240 | 4,600 | 1.03 | 1.8 |
+| The same with more accounts, more payees per transfer and fewer unfunded debits | 240 | 9,600 | 1.23 | 2.4 |
+
+Paying out a whole balance takes a grant from every region that holds a share. Seeds 241 to 1,240 averaged 8,850
+grants and took 180 s on 11 cores, which extrapolates to 14 minutes for 10,000 seeds on 24 cores, and to about 11,500
+seeds for 100 million grants. So the goal is missed. The profile is flat: 77% is inside the nodes' event loops, with
+23% applying entries, 17% receiving messages and 7% reviewing waiting debits.
+
+## Failures
+
+The first version of the core passed seeds 1 to 1,240 with all faults. The two failures found were the simulator's:
+
+- Seeds 55, 68 and 78 of the first traffic "converged" 5.3 to 6.3 s after the heal. That time included the verifier's
+  own retries of up to 5,000 unknown outcomes, region by region, which are new writes. Convergence is now timed before
+  those retries, with the same 5 s limit, and required again after them.
+- Every rollback extended the load by a second, so a seed that drew only rollbacks never ended.
+
+## Sensitivity
+
+A core that passes at once says little until the simulator is shown to catch bugs. Each of these was planted with
+`go build -overlay` and run on seeds 1 to 48.
+
+| Planted bug | Failing seeds | First reported symptom |
+| --- | --- | --- |
+| Acknowledge an append before its sync | 31 | Raft finds its log truncated |
+| Adopt a cut without the dependency check | 37 | ledger invariant: missing marker |
+| Read without ReadIndex | 2 | false `insufficient_funds` |
+| Confirm before the credit is committed | 36 | ledger invariant: negative share |
+| Ignore the consistency token | 48 | read outside its bounds |
+| Forget a refusal | 47 | no conflict for another body |
+| Refuse without the barrier | 48 | false `insufficient_funds` |
+| Close a timestamp before its credits are committed | 12 | ledger invariant: negative share |
+| Confirm a forwarded write before the cut | 29 | read outside its bounds |
+| Let every witness vouch for any disk | 5 | Raft finds its log truncated |
+
+A deposed leader's stale read is the hardest to reach: it needs an isolated leader that a client still asks within
+the half second before it steps down.
+
+## Workload files
+
+`escrowsim --workload NAME --accounts N --rate R --faults=` runs the default topology with production tuning. Simulated
+nodes have no CPU limit, so these figures compare rights policies, not throughput. With borrowing only and no push,
+seed 1, 10 s:
+
+| Workload | Accounts | Payments/s | `on_time_share` | `local_p99_ms` | `p99_ms` |
+| --- | --- | --- | --- | --- | --- |
+| `retail` | 20,000 | 2,000 | 0.985 | 12.7 | 293 |
+| `hot` | 20,000 | 2,000 | 0.992 | 12.6 | 14 |
+| `circular` | 100 | 500 | 0.288 | 12.7 | 1,136 |
