@@ -36,6 +36,9 @@ grants and took 180 s on 11 cores, which extrapolates to 14 minutes for 10,000 s
 seeds for 100 million grants. So the goal is missed. The profile is flat: 77% is inside the nodes' event loops, with
 23% applying entries, 17% receiving messages and 7% reviewing waiting debits.
 
+With a later core, seeds 10,001 to 10,600 all passed and averaged 16,500 grants and 2.7 CPU-seconds, which
+extrapolates to 19 minutes for 10,000 seeds on 24 cores.
+
 ## Failures
 
 The first version of the core passed seeds 1 to 1,240 with all faults. The two failures found were the simulator's:
