@@ -31,6 +31,8 @@ func newRootCommand() *cobra.Command {
 		newAuditCommand(),
 		newStatusCommand(),
 		newClusterCommand(),
+		newTokenCommand(),
+		newCertificateCommand(),
 		newDevCommand(),
 		newFaultCommand(),
 		newBenchCommand(),

@@ -19,7 +19,9 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 	deadline := h.now + time.Duration(request.TimeoutMs)*time.Millisecond
 	switch {
 	case request.Operation == wire.Operation_STATUS:
-		done(index, &wire.Response{Status: h.getStatus()})
+		status := h.getStatus()
+		status.HotAccounts = h.listHotAccounts(int(request.PageSize))
+		done(index, &wire.Response{Status: status})
 	case h.err != nil || h.disk.stalled:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, "the node's disk is failing or stalled"))
 	case h.router.countPending() >= maxPendingCalls:

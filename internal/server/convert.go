@@ -175,8 +175,12 @@ func (c *Converter) ConvertGetAudit(_ *pb.GetAuditRequest, target *wire.Request)
 }
 
 // ConvertGetStatus converts to a STATUS request.
-func (c *Converter) ConvertGetStatus(_ *pb.GetStatusRequest, target *wire.Request) error {
-	target.Operation = wire.Operation_STATUS
+func (c *Converter) ConvertGetStatus(message *pb.GetStatusRequest, target *wire.Request) error {
+	const maxHotAccountCount = 100
+	if message.GetHotAccountCount() > maxHotAccountCount {
+		return newFieldError("hot_account_count", message.GetHotAccountCount(), "the limit is %d", maxHotAccountCount)
+	}
+	target.Operation, target.PageSize = wire.Operation_STATUS, message.GetHotAccountCount()
 	return nil
 }
 

@@ -29,6 +29,9 @@ import (
 // readOnlyName matches the methods and stream operations that a read token may call. It must be refused all others.
 var readOnlyName = regexp.MustCompile(`^(?i:get|list|batch_?get|ServerReflectionInfo)`)
 
+// adminOnlyName matches the methods that a write token must be refused.
+var adminOnlyName = regexp.MustCompile(`Configuration|Backup|Restore|Rebuild`)
+
 var pathParameter = regexp.MustCompile(`\{[^}]*\}`)
 
 func (f *fixture) updateTokens(update func(cluster *config.Cluster)) {
@@ -138,6 +141,9 @@ func TestEveryMethodAndJSONRouteChecksCredentials(t *testing.T) {
 			name := string(method.Name())
 			if name != "Execute" && !readOnlyName.MatchString(name) && f.callMethod(t, method, f.readHeader) != codes.Unimplemented {
 				requireRejection("read scope", f.readHeader, codes.PermissionDenied, http.StatusForbidden)
+			}
+			if adminOnlyName.MatchString(name) {
+				requireRejection("write scope", f.writeHeader, codes.PermissionDenied, http.StatusForbidden)
 			}
 			require.Same(t, requestBefore, backend.getLastRequest())
 			require.NotContains(t, []codes.Code{codes.Unauthenticated, codes.PermissionDenied}, f.callMethod(t, method, adminHeader))

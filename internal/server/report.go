@@ -20,7 +20,7 @@ const (
 	// reportTimeout bounds the wait for another node's report, which may be on another continent.
 	reportTimeout = 1500 * time.Millisecond
 	maxReportSize = 4 << 20
-	// hotAccountCount is the number of accounts in a node's report.
+	// hotAccountCount is the number of accounts per shard in a node's report.
 	hotAccountCount = 10
 )
 
@@ -77,7 +77,7 @@ func (s *service) serveClusterReport(writer http.ResponseWriter, request *http.R
 	report := clusterReport{ShardCount: cluster.ShardCount, Region: cluster.Regions[s.node.Region()].Name}
 	var calls sync.WaitGroup
 	for id, node := range cluster.IterateNodes() {
-		if node.Witness {
+		if !node.IsServing() {
 			continue
 		}
 		row := &clusterReportRow{Name: node.Name, Region: cluster.Regions[id.Region()].Name}

@@ -1439,9 +1439,11 @@ func (x *Audit) GetDigest() string {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of hot accounts to list per shard, at most 100. Default 0.
+	HotAccountCount uint32 `protobuf:"varint,1,opt,name=hot_account_count,json=hotAccountCount,proto3" json:"hot_account_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -1474,6 +1476,67 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
+func (x *GetStatusRequest) GetHotAccountCount() uint32 {
+	if x != nil {
+		return x.HotAccountCount
+	}
+	return 0
+}
+
+// An account that is debited often.
+type HotAccount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// An estimate over the last few seconds, in the order of NodeStatus.regions.
+	DebitsPerSecond []float64 `protobuf:"fixed64,2,rep,packed,name=debits_per_second,json=debitsPerSecond,proto3" json:"debits_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HotAccount) Reset() {
+	*x = HotAccount{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotAccount) ProtoMessage() {}
+
+func (x *HotAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
+func (*HotAccount) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *HotAccount) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HotAccount) GetDebitsPerSecond() []float64 {
+	if x != nil {
+		return x.DebitsPerSecond
+	}
+	return nil
+}
+
 // One Raft replica on a node.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1496,7 +1559,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1571,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1584,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -1609,7 +1672,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1684,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1697,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -1694,7 +1757,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1769,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1782,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 type Configuration struct {
@@ -1732,7 +1795,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1807,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1820,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Configuration) GetContent() string {
@@ -1775,7 +1838,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1850,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1863,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 type NodeAddress struct {
@@ -1813,7 +1876,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1888,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1901,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -1874,14 +1937,16 @@ type NodeStatus struct {
 	// The nodes of this region that serve the API.
 	Nodes []*NodeAddress `protobuf:"bytes,15,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// For each shard of the region, the name of its leader, or empty if this node knows none.
-	ShardLeaders  []string `protobuf:"bytes,10,rep,name=shard_leaders,json=shardLeaders,proto3" json:"shard_leaders,omitempty"`
+	ShardLeaders []string `protobuf:"bytes,10,rep,name=shard_leaders,json=shardLeaders,proto3" json:"shard_leaders,omitempty"`
+	// Of the shards that this node leads.
+	HotAccounts   []*HotAccount `protobuf:"bytes,20,rep,name=hot_accounts,json=hotAccounts,proto3" json:"hot_accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1958,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1971,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1993,6 +2058,13 @@ func (x *NodeStatus) GetShardLeaders() []string {
 	return nil
 }
 
+func (x *NodeStatus) GetHotAccounts() []*HotAccount {
+	if x != nil {
+		return x.HotAccounts
+	}
+	return nil
+}
+
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client and echoed in the result.
@@ -2012,7 +2084,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2096,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2109,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -2161,7 +2233,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2245,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2258,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -2221,7 +2293,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2305,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2318,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -2279,7 +2351,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2363,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2376,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -2394,7 +2466,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2478,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2491,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -2534,8 +2606,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06totals\x18\x01 \x03(\v2\x1a.escrowdb.v1.CurrencyTotalR\x06totals\x12#\n" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\tR\x06digest\"\x12\n" +
-	"\x10GetStatusRequest\"\x87\x02\n" +
+	"\x06digest\x18\x04 \x01(\tR\x06digest\">\n" +
+	"\x10GetStatusRequest\x12*\n" +
+	"\x11hot_account_count\x18\x01 \x01(\rR\x0fhotAccountCount\"H\n" +
+	"\n" +
+	"HotAccount\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
+	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\x87\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -2563,7 +2640,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x1aApplyConfigurationResponse\"D\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\x98\x04\n" +
+	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\xd4\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2579,7 +2656,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15configuration_version\x18\x0e \x01(\x04R\x14configurationVersion\x12.\n" +
 	"\x05nodes\x18\x0f \x03(\v2\x18.escrowdb.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\n" +
-	" \x03(\tR\fshardLeaders\x1a;\n" +
+	" \x03(\tR\fshardLeaders\x12:\n" +
+	"\fhot_accounts\x18\x14 \x03(\v2\x17.escrowdb.v1.HotAccountR\vhotAccounts\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xab\x03\n" +
@@ -2671,7 +2749,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                        // 0: escrowdb.v1.Status
 	(Reason)(0),                        // 1: escrowdb.v1.Reason
@@ -2696,87 +2774,89 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*CurrencyTotal)(nil),              // 20: escrowdb.v1.CurrencyTotal
 	(*Audit)(nil),                      // 21: escrowdb.v1.Audit
 	(*GetStatusRequest)(nil),           // 22: escrowdb.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),              // 23: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),           // 24: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),    // 25: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),              // 26: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil), // 27: escrowdb.v1.ApplyConfigurationResponse
-	(*NodeAddress)(nil),                // 28: escrowdb.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 29: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                  // 30: escrowdb.v1.Operation
-	(*OperationBatch)(nil),             // 31: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),             // 32: escrowdb.v1.OperationError
-	(*Result)(nil),                     // 33: escrowdb.v1.Result
-	(*ResultBatch)(nil),                // 34: escrowdb.v1.ResultBatch
-	nil,                                // 35: escrowdb.v1.Account.RightsEntry
-	nil,                                // 36: escrowdb.v1.NodeStatus.CountersEntry
-	(*timestamppb.Timestamp)(nil),      // 37: google.protobuf.Timestamp
+	(*HotAccount)(nil),                 // 23: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),              // 24: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),           // 25: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),    // 26: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),              // 27: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil), // 28: escrowdb.v1.ApplyConfigurationResponse
+	(*NodeAddress)(nil),                // 29: escrowdb.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 30: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                  // 31: escrowdb.v1.Operation
+	(*OperationBatch)(nil),             // 32: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),             // 33: escrowdb.v1.OperationError
+	(*Result)(nil),                     // 34: escrowdb.v1.Result
+	(*ResultBatch)(nil),                // 35: escrowdb.v1.ResultBatch
+	nil,                                // 36: escrowdb.v1.Account.RightsEntry
+	nil,                                // 37: escrowdb.v1.NodeStatus.CountersEntry
+	(*timestamppb.Timestamp)(nil),      // 38: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
 	0,  // 1: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,  // 2: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	35, // 3: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	36, // 3: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
 	10, // 4: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,  // 5: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,  // 6: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,  // 7: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	6,  // 8: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	37, // 9: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	37, // 10: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	38, // 9: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	38, // 10: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,  // 11: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	6,  // 12: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
 	16, // 13: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
 	20, // 14: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	23, // 15: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	24, // 16: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	36, // 17: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	28, // 18: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	3,  // 19: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	4,  // 20: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	5,  // 21: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	7,  // 22: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	9,  // 23: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	13, // 24: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	30, // 25: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	8,  // 26: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	10, // 27: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	14, // 28: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	32, // 29: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	33, // 30: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	3,  // 31: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	9,  // 32: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	11, // 33: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	4,  // 34: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	5,  // 35: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	7,  // 36: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	13, // 37: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	15, // 38: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	18, // 39: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	19, // 40: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	22, // 41: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	25, // 42: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	26, // 43: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	31, // 44: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	8,  // 45: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	10, // 46: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	12, // 47: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	8,  // 48: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	8,  // 49: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	8,  // 50: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	14, // 51: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	17, // 52: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	18, // 53: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	21, // 54: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	29, // 55: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	26, // 56: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	27, // 57: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	34, // 58: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	45, // [45:59] is the sub-list for method output_type
-	31, // [31:45] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 15: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	25, // 16: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	37, // 17: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	29, // 18: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	23, // 19: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	3,  // 20: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	4,  // 21: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	5,  // 22: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	7,  // 23: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	9,  // 24: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	13, // 25: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	31, // 26: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	8,  // 27: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	10, // 28: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	14, // 29: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	33, // 30: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	34, // 31: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	3,  // 32: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	9,  // 33: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	11, // 34: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	4,  // 35: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	5,  // 36: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	7,  // 37: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	13, // 38: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	15, // 39: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	18, // 40: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	19, // 41: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	22, // 42: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	26, // 43: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	27, // 44: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	32, // 45: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	8,  // 46: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	10, // 47: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	12, // 48: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	8,  // 49: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	8,  // 50: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	8,  // 51: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	14, // 52: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	17, // 53: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	18, // 54: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	21, // 55: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	30, // 56: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	27, // 57: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	28, // 58: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	35, // 59: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	46, // [46:60] is the sub-list for method output_type
+	32, // [32:46] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -2784,7 +2864,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	if File_api_escrowdb_v1_ledger_proto != nil {
 		return
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -2792,7 +2872,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_GetAccount)(nil),
 		(*Operation_GetPayment)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -2804,7 +2884,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/internal/config"
+)
+
+var tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+
+func newTokenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "token",
+		Short: "Create, list and revoke API tokens",
+		Long: "Changes the tokens of a running cluster, without a restart, with a token of the admin scope.\n" +
+			"To rotate a token, create another, switch its clients to that, and revoke the old one.",
+	}
+	command.AddCommand(
+		newTokenCreateCommand(),
+		newCredentialCommand(&cobra.Command{Use: "list", Short: "List the tokens' names and scopes", Args: cobra.NoArgs}, listTokens),
+		newCredentialCommand(&cobra.Command{
+			Use: "revoke NAME", Short: "Revoke a token, and end its open streams", Args: requireArgumentCount(1),
+		}, revokeToken),
+	)
+	return command
+}
+
+// newCredentialCommand is newAdminCommand for a change that is quick and applies to all regions.
+func newCredentialCommand(command *cobra.Command, run func(context.Context, *adminSession, []string) error) *cobra.Command {
+	flags := newAdminCommand(command, run).Flags()
+	timeout := flags.Lookup("timeout")
+	timeout.DefValue, flags.Lookup("region").Hidden = time.Minute.String(), true
+	cobra.CheckErr(timeout.Value.Set(timeout.DefValue))
+	return command
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	var scopeName string
+	command := &cobra.Command{
+		Use:     "create NAME --scope SCOPE",
+		Short:   "Create a token and print its secret, which is not stored",
+		Example: "  escrowdb token create checkout --scope write --endpoints cluster/endpoints.json > checkout.token",
+		Args:    requireArgumentCount(1),
+	}
+	newCredentialCommand(command, func(ctx context.Context, s *adminSession, arguments []string) error {
+		// Standard output holds only the secret.
+		s.logger.SetOutput(command.ErrOrStderr())
+		var scope config.Scope
+		if err := scope.UnmarshalText([]byte(scopeName)); err != nil {
+			return err
+		}
+		name := arguments[0]
+		if !tokenNamePattern.MatchString(name) {
+			return fmt.Errorf("NAME is %q, expected 1 to 64 of A-Za-z0-9._-", name)
+		}
+		if slices.ContainsFunc(s.Cluster.Tokens, func(token config.Token) bool { return token.Name == name }) {
+			return fmt.Errorf("a token named %q exists; choose another name, or revoke it first", name)
+		}
+		next := s.Cluster.NewSuccessor()
+		secret := next.AddToken(name, scope)
+		if err := s.Apply(ctx, next); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintln(command.OutOrStdout(), secret)
+		return err
+	})
+	command.Flags().StringVar(&scopeName, "scope", "", "read, write or admin; each includes the preceding ones")
+	cobra.CheckErr(command.MarkFlagRequired("scope"))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("scope",
+		cobra.FixedCompletions([]string{"read", "write", "admin"}, cobra.ShellCompDirectiveNoFileComp)))
+	return command
+}
+
+func listTokens(_ context.Context, s *adminSession, _ []string) error {
+	table := outputTable{{"NAME", "SCOPE", "SHA256"}}
+	for _, token := range s.Cluster.Tokens {
+		table.addRow(token.Name, token.Scope, token.SHA256[:12])
+	}
+	return s.printOutput(s.logger.Writer(), s.Cluster.Tokens, table)
+}
+
+func revokeToken(ctx context.Context, s *adminSession, arguments []string) error {
+	name, next := arguments[0], s.Cluster.NewSuccessor()
+	next.Tokens = slices.DeleteFunc(next.Tokens, func(token config.Token) bool { return token.Name == name })
+	if len(next.Tokens) == len(s.Cluster.Tokens) {
+		return fmt.Errorf("no token is named %q; `escrowdb token list` has the names", name)
+	}
+	endpoints, err := s.loadEndpoints()
+	if err != nil {
+		return err
+	}
+	// This also keeps the last admin token from being revoked.
+	if _, isKept := next.Authenticate(endpoints.Token); !isKept {
+		return fmt.Errorf("token %q authenticates this command; create another admin token, and put it in the endpoints file first", name)
+	}
+	return s.applyRevocation(ctx, next, "token "+name)
+}
+
+// applyRevocation names the nodes that did not confirm next, since they may still accept the credential.
+func (s *adminSession) applyRevocation(ctx context.Context, next *config.Cluster, credential string) error {
+	if err := s.Apply(ctx, next); err != nil {
+		return err
+	}
+	s.logger.Printf("Revoked %s in configuration version %d.", credential, next.Version)
+	for index, region := range next.Regions {
+		statuses := s.FetchStatuses(ctx, index)
+		for _, node := range region.Nodes {
+			if node.IsServing() && statuses[node.Name].GetConfigurationVersion() < next.Version {
+				s.logger.Printf("%s has not confirmed it. If it runs, it accepts the credential until it reaches another node.", node.Name)
+			}
+		}
+	}
+	return nil
+}
