@@ -103,6 +103,9 @@ func (h *Host) sendEnvelopes() {
 			position, wallTime, canLead = h.getDiskPosition(), h.Clock.WallTime(), h.canLead()
 		}
 		envelope.Disk, envelope.WallTime, envelope.CanLead = position, wallTime, canLead
+		if h.startup.check.IsAwaitingAnswer(lane.node) {
+			envelope.Disk = nil
+		}
 		envelope.ConfigurationVersion = h.Cluster.Version
 		h.Network.Send(lane.node, lane.bulk, wire.Marshal(envelope))
 		h.counters["messages_sent"]++

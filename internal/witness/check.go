@@ -97,13 +97,18 @@ func (c *Check) ReceiveAnswer(witness config.NodeID, answer *wire.WitnessAnswer)
 	return fmt.Errorf("a witness has seen this node at {%v}, but its disk ends at {%v}", record, c.starts[len(c.starts)-1])
 }
 
+// IsAwaitingAnswer reports whether node is a witness that has not answered. It must not be told the disk's position,
+// which would overwrite a record that may yet prove the disk stale.
+func (c *Check) IsAwaitingAnswer(node config.NodeID) bool {
+	_, answered := c.vouches[node]
+	return !answered && slices.Contains(c.witnesses, node)
+}
+
 // IsVouched reports whether the node may take part in Raft.
 func (c *Check) IsVouched(now time.Duration) bool {
-	// Witnesses in the region answer within milliseconds, and have the most recent records.
-	for _, witness := range c.witnesses {
-		if _, answered := c.vouches[witness]; !answered && witness.Region() == c.self.Region() && now-c.startTime < gracePeriod {
-			return false
-		}
+	// Remote witnesses count too: those in the region may have been rolled back together with this node.
+	if now-c.startTime < gracePeriod && slices.ContainsFunc(c.witnesses, c.IsAwaitingAnswer) {
+		return false
 	}
 	if len(c.starts) == 0 {
 		if len(c.vouches) > 0 {
