@@ -131,7 +131,8 @@ func dialGRPC(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Confi
 func (c *grpcConnection) closeConnection() { _ = c.channel.Close() }
 
 func (c *grpcConnection) executeOperation(ctx context.Context, operation *pb.Operation, consistencyToken string) *pb.Result {
-	ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.bearerToken)
+	// Without Request-Timeout, the node would take the deadline of ctx, which includes responseGrace.
+	ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.bearerToken, "request-timeout", attemptTimeout.String())
 	if consistencyToken != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "consistency-token", consistencyToken)
 	}

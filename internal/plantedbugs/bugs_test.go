@@ -63,7 +63,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"rolled_back_replica_votes", "rollback,kill,partition", []substitution{ignoreStaleDisk}},
 	{"confirm_before_credit", "", []substitution{
-		{"replica/credits.go", "e.getCommittedThrough(payee.Shard) < response.Timestamp", "e.getCommittedThrough(payee.Shard) == 0"},
+		{"replica/credits.go", "e.peers[payee.Shard].waiters = append(e.peers[payee.Shard].waiters, operation)", "operation.uncommittedCredits--"},
 	}},
 	{"cut_splits_transfer", "", []substitution{
 		{"replica/credits.go", "closed = min(closed, e.getCommittedThrough(shard))", "_ = shard"},

@@ -1,0 +1,118 @@
+//go:build faultsuite
+
+package faultsuite
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/bench"
+	"woodhaven.example/escrowdb/internal/ids"
+)
+
+var (
+	failoverRate     = flag.Float64("failover-rate", 0, "payments per second of TestMeasureFailover, which 0 skips")
+	failoverAccounts = flag.Int("failover-accounts", 100_000, "account count of TestMeasureFailover")
+)
+
+const (
+	// failoverLimit is the time within which a shard must confirm again.
+	failoverLimit = 500 * time.Millisecond
+	outageLength  = 2 * time.Second
+	// roundLength leaves time for the node to catch up and to get its leadership back.
+	roundLength = 8 * time.Second
+	// failoverWindow is the period after a fault whose payments are summarised.
+	failoverWindow = time.Second
+)
+
+// outage is the loss of one node of the region us.
+type outage struct {
+	action, node string
+	start        time.Time
+	// leaders maps each group to its leader before the outage.
+	leaders map[string]string
+}
+
+func (o *outage) isAffected(accountID string) bool {
+	return accountID != "" && o.leaders[fmt.Sprintf("shard-%d", ids.GetShard(accountID, shardCount))] == o.node
+}
+
+// TestMeasureFailover is a measurement on five regions; scripts/failover.sh runs it.
+func TestMeasureFailover(t *testing.T) {
+	if *failoverRate == 0 {
+		t.Skip("needs -failover-rate")
+	}
+	c := startCluster(t, 5)
+	rounds := slices.Repeat([][2]string{{"kill", "start"}, {"pause", "resume"}}, 3)
+	options := bench.Options{
+		Interface: bench.InterfaceSDK, AccountCount: *failoverAccounts, Rate: *failoverRate,
+		Duration: time.Duration(len(rounds)) * roundLength,
+	}
+	var outages []outage
+	c.runLoad("peak", options, func() {
+		for round, actions := range rounds {
+			roundEnd := time.Now().Add(roundLength)
+			time.Sleep(2 * failoverWindow)
+			leaders := c.waitForLeaders("us")
+			node := leaders[fmt.Sprintf("shard-%d", round/2)]
+			outages = append(outages, outage{action: actions[0], node: node, start: time.Now(), leaders: leaders})
+			c.applyToNodes(actions[0], node)
+			time.Sleep(outageLength)
+			c.applyToNodes(actions[1], node)
+			time.Sleep(time.Until(roundEnd))
+		}
+	})
+	var slowestRecovery time.Duration
+	for _, outage := range outages {
+		recovery := outage.measureRecovery(c.confirmations)
+		slowestRecovery = max(slowestRecovery, recovery)
+		t.Logf("%-5s %s: confirms again after %v; local payments on other shards: %s (before the fault: %s)",
+			outage.action, outage.node, recovery.Round(time.Millisecond),
+			outage.describeBystanders(c.confirmations, outage.start),
+			outage.describeBystanders(c.confirmations, outage.start.Add(-2*failoverWindow)))
+	}
+	require.LessOrEqual(t, slowestRecovery, failoverLimit)
+}
+
+// measureRecovery returns the time until each affected shard has confirmed a payment that started after the fault.
+func (o *outage) measureRecovery(confirmations []bench.Confirmation) (slowest time.Duration) {
+	// A signal takes a moment to stop the process.
+	const signalDelay = 20 * time.Millisecond
+	for shard := range shardCount {
+		if o.leaders[fmt.Sprintf("shard-%d", shard)] != o.node {
+			continue
+		}
+		recovery := roundLength
+		for _, confirmation := range confirmations {
+			if confirmation.Region == "us" && confirmation.ScheduledAt.Sub(o.start) > signalDelay &&
+				ids.GetShard(confirmation.AccountID, shardCount) == shard && !confirmation.CrossRegion {
+				recovery = min(recovery, confirmation.AnsweredAt.Sub(o.start))
+			}
+		}
+		slowest = max(slowest, recovery)
+	}
+	return slowest
+}
+
+// describeBystanders summarises the local payments of us that touch no affected shard, in the window from start.
+func (o *outage) describeBystanders(confirmations []bench.Confirmation, start time.Time) string {
+	var latencies []time.Duration
+	for _, confirmation := range confirmations {
+		offset := confirmation.ScheduledAt.Sub(start)
+		if confirmation.Region == "us" && offset >= 0 && offset < failoverWindow && !confirmation.CrossRegion &&
+			!o.isAffected(confirmation.AccountID) && !o.isAffected(confirmation.PayeeID) {
+			latencies = append(latencies, confirmation.AnsweredAt.Sub(confirmation.ScheduledAt).Round(100*time.Microsecond))
+		}
+	}
+	if len(latencies) == 0 {
+		return "none"
+	}
+	slices.Sort(latencies)
+	count := len(latencies)
+	return fmt.Sprintf("count %d, p50 %v, p99 %v, max %v", count, latencies[count/2], latencies[count*99/100], latencies[count-1])
+}
