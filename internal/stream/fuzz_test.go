@@ -31,7 +31,7 @@ func FuzzReadRecords(f *testing.F) {
 	f.Add(Cursor{}.AppendRecord(nil, []byte("payload")), uint8(3))
 	f.Add(bytes.Repeat([]byte{0xff}, 20), uint8(0))
 	f.Fuzz(func(t *testing.T, records []byte, extraSize uint8) {
-		if len(records) < hashSize {
+		if len(records) < HashSize {
 			return
 		}
 		visit := func([]byte) error { return nil }
