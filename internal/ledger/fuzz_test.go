@@ -113,7 +113,7 @@ func FuzzLoadImageBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, block []byte) {
 		loaded := openFuzzLedger(t, 0)
 		if loaded.loadImageBlock(block) == nil {
-			require.Equal(t, len(block) > 0, loaded.CountAccounts() > 1)
+			require.Equal(t, len(block) > 0, loaded.CountAccounts()+loaded.openHolds.Len() > 1)
 		}
 	})
 }

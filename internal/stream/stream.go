@@ -113,5 +113,9 @@ func (c Cursor) Accept(batch Batch) ([]byte, error) {
 	if (overlap > 0 && overlap < HashSize) || batch.Start.Advance(batch.Records[:overlap]) != c {
 		return nil, ErrFork
 	}
-	return batch.Records[overlap:], nil
+	records := batch.Records[overlap:]
+	if len(records) > 0 && len(records) <= HashSize {
+		return nil, codec.ErrMalformed
+	}
+	return records, nil
 }
