@@ -26,6 +26,9 @@ const (
 	commandReplicate   = 6
 	commandCut         = 7
 	commandExpire      = 8
+	commandNet         = 9
+	commandBackfill    = 10
+	commandPeerOffset  = 11
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -94,6 +97,7 @@ func AppendReplicate(entry []byte, origin int, batch stream.Batch) []byte {
 // AppendCut appends the command to apply the region's next cut.
 func AppendCut(entry []byte, next *cut.Cut, regionCount int) []byte {
 	entry = binary.LittleEndian.AppendUint64(binary.AppendUvarint(append(entry, commandCut), next.Number), next.Clock)
+	entry = binary.AppendUvarint(entry, next.NetEpoch)
 	for _, component := range next.Vector[:regionCount] {
 		entry = binary.LittleEndian.AppendUint64(entry, component)
 	}
@@ -101,13 +105,12 @@ func AppendCut(entry []byte, next *cut.Cut, regionCount int) []byte {
 }
 
 func appendBatch(entry []byte, sender int, batch stream.Batch) []byte {
-	entry = binary.AppendUvarint(binary.AppendUvarint(entry, uint64(sender)), batch.Start.Offset)
-	return codec.AppendBytes(binary.AppendUvarint(entry, uint64(batch.Start.Hash)), batch.Records)
+	return codec.AppendBytes(appendCursor(binary.AppendUvarint(entry, uint64(sender)), batch.Start), batch.Records)
 }
 
 func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.Batch) {
 	sender = int(reader.ReadUvarint(uint64(senderCount - 1)))
-	batch.Start = stream.Cursor{Offset: reader.ReadUvarint(math.MaxUint64), Hash: uint32(reader.ReadUvarint(math.MaxUint32))}
+	batch.Start = readCursor(reader)
 	batch.Records = reader.ReadBytes()
 	return sender, batch
 }
@@ -164,8 +167,20 @@ func (l *Ledger) applyCommand(reader *codec.Reader, write *Write) error {
 		if origin, batch := readBatch(reader, len(l.origins)); reader.Err() == nil {
 			return l.receivePostings(origin, batch)
 		}
+	case commandNet:
+		source := int(reader.ReadUvarint(uint64(len(l.origins) - 1)))
+		if origin, batch := readBatch(reader, len(l.origins)); reader.Err() == nil {
+			return l.receiveNet(origin, source, batch)
+		}
+	case commandBackfill:
+		if origin, batch := readBatch(reader, len(l.origins)); reader.Err() == nil {
+			return l.receiveBackfill(origin, batch)
+		}
+	case commandPeerOffset:
+		peer := &l.origins[reader.ReadUvarint(uint64(len(l.origins)-1))]
+		peer.peerOffset = max(peer.peerOffset, reader.ReadUvarint(math.MaxUint64))
 	case commandCut:
-		next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64()}
+		next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64(), NetEpoch: reader.ReadUvarint(math.MaxUint64)}
 		for origin := range l.origins {
 			next.Vector[origin] = reader.ReadUint64()
 		}

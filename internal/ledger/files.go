@@ -30,20 +30,20 @@ func Open(options Options, state, files []byte) (*Ledger, error) {
 		return nil, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
 	}
 	var err error
-	for index := range options.RegionCount + 1 {
-		name, file := fmt.Sprintf("stream-%d", index), (*wire.LogFile)(nil)
-		if index == options.RegionCount {
-			name = "arrivals"
-		}
+	for index := range l.countLogs() {
+		var file *wire.LogFile
 		if index < len(stored.Logs) {
 			file = stored.Logs[index]
 		}
-		if l.getLog(index).file, err = l.openLog(l.getFileName(name), file); err != nil {
+		if l.getLog(index).file, err = l.openLog(l.getFileName(l.getLogName(index)), file); err != nil {
 			return nil, err
 		}
 	}
 	if l.index, err = storage.OpenIndex(options.FS, options.Scheduler, l.getFileName("index"), stored.Index, options.Index); err != nil {
 		return nil, err
+	}
+	for origin, count := range stored.Image.GetNetCounts() {
+		l.origins[origin].queuedCount = int(count)
 	}
 	if err := l.RestoreState(state); err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func encodeLogFile(state storage.LogState) *wire.LogFile {
 // SyncFiles makes the files durable as of this call, and then passes their description to done. The caller stores it
 // in a checkpoint, and calls release once that is durable, which removes the files that only older checkpoints need.
 func (l *Ledger) SyncFiles(done func(files []byte, release func())) {
-	files := &wire.LedgerFiles{Logs: make([]*wire.LogFile, len(l.origins)+1), Image: l.images.current}
+	files := &wire.LedgerFiles{Logs: make([]*wire.LogFile, l.countLogs()), Image: l.images.current}
 	var releaseIndex func()
 	files.Index, releaseIndex = l.index.Checkpoint()
 	obsoleteImages := l.images.obsolete
@@ -99,7 +99,7 @@ func (l *Ledger) IsCurrent() bool { return l.replayed == l.GetArrivalCount() }
 // IsBacklogged reports whether the disk is too far behind for more history to be added.
 func (l *Ledger) IsBacklogged() bool {
 	unwritten := 0
-	for index := range len(l.origins) + 1 {
+	for index := range l.countLogs() {
 		unwritten += l.getLog(index).file.UnwrittenBytes()
 	}
 	return unwritten > maxUnwrittenBytes
@@ -111,10 +111,13 @@ const (
 	accountsPerStep = 4096
 )
 
-// RunBackgroundWork does one bounded step of replaying history or of writing an account image.
+// RunBackgroundWork does one bounded step of replaying history, of folding a net change, or of writing an account image.
 func (l *Ledger) RunBackgroundWork() error {
 	if !l.IsCurrent() {
 		return l.replayArrivals(arrivalsPerStep)
+	}
+	if len(l.folds) > 0 {
+		return l.continueFold()
 	}
 	return l.continueImage()
 }

@@ -51,7 +51,8 @@ func listSeedEntries() [][]byte {
 }
 
 func readSeedStream(t testing.TB) []byte {
-	records, err := stream.ReadRecords(openFuzzLedger(t, 0, listSeedEntries()...).GetStream(0), 0, 1<<20)
+	span := openFuzzLedger(t, 0, listSeedEntries()...).GetSpan(0, 0)
+	records, err := stream.ReadRecords(&span, 0, 1<<20)
 	require.NoError(t, err)
 	return records
 }

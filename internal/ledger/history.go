@@ -7,7 +7,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -20,35 +19,19 @@ type historyLog struct {
 	length uint64
 }
 
+// Start, End and Read implement stream.Source, without the hashes.
+func (h *historyLog) Start() stream.Cursor { return stream.Cursor{} }
+func (h *historyLog) End() stream.Cursor   { return stream.Cursor{Offset: h.length} }
+
+func (h *historyLog) Read(offset uint64, length int) ([]byte, error) {
+	return h.file.Read(offset, length)
+}
+
 func (h *historyLog) append(data []byte) {
 	if stored := h.file.Length() - h.length; stored < uint64(len(data)) {
 		h.file.Append(data[stored:])
 	}
 	h.length += uint64(len(data))
-}
-
-// originLog is the replication stream of one origin on this shard. It implements stream.Source.
-type originLog struct {
-	historyLog
-	endHash uint32
-	// stagedOffset is where the first posting that no applied cut covers starts.
-	stagedOffset uint64
-	// latest is the highest timestamp of any posting.
-	latest cut.Timestamp
-	// marker is the last cut in the stream.
-	marker cut.Cut
-}
-
-func (o *originLog) Start() stream.Cursor { return stream.Cursor{} }
-func (o *originLog) End() stream.Cursor   { return stream.Cursor{Offset: o.length, Hash: o.endHash} }
-
-func (o *originLog) Read(offset uint64, length int) ([]byte, error) {
-	return o.file.Read(offset, length)
-}
-
-func (o *originLog) appendRecords(records []byte) {
-	o.append(records)
-	o.endHash = stream.GetHash(records)
 }
 
 // link refers to an arrival by its index plus 1. The zero link refers to none.
@@ -104,7 +87,7 @@ func (l *Ledger) readArrival(target link) (arrival, error) {
 		return arrival{}, err
 	}
 	decoded := decodeArrival(data)
-	if decoded.origin >= len(l.origins) || decoded.offset >= l.origins[decoded.origin].length || decoded.previous >= target {
+	if decoded.origin >= len(l.origins) || decoded.previous >= target {
 		return arrival{}, fmt.Errorf("arrival %d is %+v: %w", target-1, decoded, storage.ErrCorrupt)
 	}
 	return decoded, nil
@@ -123,7 +106,16 @@ func (l *Ledger) readRecord(target link, record *Record) error {
 
 // readPosting reads the posting at record.offset in the stream of record.origin.
 func (l *Ledger) readPosting(record *Record) error {
-	records, err := stream.ReadRecords(&l.origins[record.origin], record.offset, typicalRecordSize)
+	log, offset := &l.origins[record.origin], record.offset&^netLogFlag
+	var source stream.Source = &log.nets
+	if offset == record.offset {
+		l.span = log.getSpan(offset)
+		source = &l.span
+	}
+	if offset >= source.End().Offset {
+		return fmt.Errorf("origin %d has no posting at offset %d: %w", record.origin, record.offset, storage.ErrCorrupt)
+	}
+	records, err := stream.ReadRecords(source, offset, typicalRecordSize)
 	if err != nil {
 		return err
 	}

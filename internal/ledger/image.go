@@ -27,9 +27,11 @@ type imageState struct {
 	obsolete []*storage.Log
 
 	// The image that is being written, if file is not nil.
-	file     *storage.Log
-	start    uint64
-	iterator accountIterator
+	file  *storage.Log
+	start uint64
+	// netCounts is, by origin, the number of net changes that it includes.
+	netCounts []uint64
+	iterator  accountIterator
 	// nextHold is the first open hold to copy once all accounts are copied.
 	nextHold OpenHold
 	syncing  bool
@@ -59,6 +61,10 @@ func (l *Ledger) continueImage() error {
 			return err
 		}
 		images.file, images.start, images.iterator, images.nextHold = file, l.replayed, accountIterator{}, OpenHold{}
+		images.netCounts = make([]uint64, len(l.origins))
+		for origin := range l.origins {
+			images.netCounts[origin] = uint64(l.origins[origin].queuedCount)
+		}
 	}
 	if images.syncing || images.file.UnwrittenBytes() > maxUnwrittenImageBytes {
 		return nil
@@ -82,11 +88,19 @@ func (l *Ledger) continueImage() error {
 	return nil
 }
 
+// abortImage drops an image that has not copied every account yet, since it must include a net change fully or not at all.
+func (s *imageState) abortImage() {
+	if s.file != nil && !s.syncing {
+		s.file.Remove()
+		s.file = nil
+	}
+}
+
 func (s *imageState) finishImage(state storage.LogState) {
 	if s.currentFile != nil {
 		s.obsolete = append(s.obsolete, s.currentFile)
 	}
-	s.current, s.currentFile = &wire.AccountImage{Start: s.start, File: encodeLogFile(state)}, s.file
+	s.current, s.currentFile = &wire.AccountImage{Start: s.start, File: encodeLogFile(state), NetCounts: s.netCounts}, s.file
 	s.file, s.syncing = nil, false
 }
 

@@ -35,6 +35,9 @@ type Options struct {
 //     and index lack.
 //   - A Raft snapshot is the same small state; its receiver fetches the log suffixes that it lacks, and replays them.
 //   - The state at a recent cut is the live state less the end of each account's chain, so no undo log is kept.
+//
+// After a long partition a range of a stream arrives as a net change first, and as history later. See originLog,
+// stagedNet and fold.
 type Ledger struct {
 	options Options
 
@@ -50,6 +53,9 @@ type Ledger struct {
 	// openHolds lists this region's open holds. Like the account table, it is a function of the history.
 	openHolds *btree.BTreeG[OpenHold]
 	images    imageState
+	folds     []fold
+	// foldErr is the error of a fold, which RunBackgroundWork returns.
+	foldErr error
 	// replayed is the number of arrivals that accounts and index include; below GetArrivalCount while recovering.
 	replayed uint64
 	// indexed is the number of arrivals that the index included when it was opened.
@@ -62,6 +68,7 @@ type Ledger struct {
 	grants  []GrantResult
 
 	// Buffers that are reused between calls.
+	span          Span
 	candidates    []uint64
 	covered       []stagedPosting
 	stagedChunks  [][]byte
@@ -88,16 +95,29 @@ type totals struct {
 
 // add includes record in the totals if sign is 1, and excludes it if sign is -1.
 func (t *totals) add(record *Record, currency money.Currency, sign int64) {
-	switch record.Kind {
-	case KindGrant:
-		return
-	case KindOpening, KindDeposit, KindWithdrawal:
+	if record.isExternal() {
 		t.inflows[currency] = t.inflows[currency].AddAmount(sign * record.GetBalanceChange())
 	}
-	if record.Kind != KindCredit && record.Kind != KindOpening && record.GetBalanceChange() != 0 {
+	if record.isPayment() {
 		t.paymentCount += uint64(sign)
 	}
-	t.historyDigest += uint64(sign) * mixHash(record.Timestamp, uint64(record.streamHash)<<8|uint64(record.origin))
+	t.addToDigest(record, sign)
+}
+
+func (t *totals) addToDigest(record *Record, sign int64) {
+	if record.Kind != KindGrant {
+		t.historyDigest += uint64(sign) * mixHash(record.Timestamp, uint64(record.streamHash)<<8|uint64(record.origin))
+	}
+}
+
+// isExternal reports whether p moves money into or out of the ledger.
+func (p *Posting) isExternal() bool {
+	return p.Kind == KindOpening || p.Kind == KindDeposit || p.Kind == KindWithdrawal
+}
+
+// isPayment reports whether the audit counts p as a payment.
+func (p *Posting) isPayment() bool {
+	return p.Kind != KindCredit && p.Kind != KindOpening && p.GetBalanceChange() != 0
 }
 
 // GetClock returns the shard's hybrid logical clock. Every later posting of this shard has a higher timestamp.
@@ -111,9 +131,6 @@ func (l *Ledger) GetLatest(origin int) cut.Timestamp { return l.origins[origin].
 
 // GetMarker returns the last marker in the stream of origin.
 func (l *Ledger) GetMarker(origin int) cut.Cut { return l.origins[origin].marker }
-
-// GetStream returns the replication stream of origin.
-func (l *Ledger) GetStream(origin int) stream.Source { return &l.origins[origin] }
 
 // GetCreditBacklog returns the credit stream to shard, which the caller must not modify.
 func (l *Ledger) GetCreditBacklog(shard int) *stream.Backlog { return &l.credits[shard].backlog }
@@ -162,6 +179,7 @@ func (a *Account) GetBalance() money.Sum { return a.GetAvailable().Add(a.Held) }
 
 // GetAccount returns the live state of an account.
 func (l *Ledger) GetAccount(key AccountKey) Account {
+	l.foldAccount(key)
 	stored := l.accounts.getRow(key)
 	account := Account{Currency: stored.getCurrency(), Frozen: stored[2]&rowFrozen != 0, IsAnnotated: stored[2]&rowAnnotated != 0}
 	for region := range l.origins {
@@ -183,14 +201,14 @@ func (l *Ledger) postEncoded(record *Record, payload []byte) error {
 	own := &l.origins[l.options.Region]
 	record.origin, record.offset = l.options.Region, own.length
 	l.appendOwnRecord(payload)
-	record.streamHash = own.endHash
+	record.streamHash = own.end.Hash
 	own.latest = max(own.latest, record.Timestamp)
 	return l.applyRecord(record)
 }
 
 func (l *Ledger) appendOwnRecord(payload []byte) {
 	own := &l.origins[l.options.Region]
-	l.recordBuffer = own.End().AppendRecord(l.recordBuffer[:0], payload)
+	l.recordBuffer = own.end.AppendRecord(l.recordBuffer[:0], payload)
 	own.appendRecords(l.recordBuffer)
 }
 
@@ -201,12 +219,16 @@ func (l *Ledger) applyRecord(record *Record) error {
 		return err
 	}
 	record.previous, record.ordinal = 0, 0
+	isBackfilled := l.isBackfilled(record)
 	if account != nil {
-		record.previous, record.ordinal = account.getNewest(), account.getPostingCount()+1
-		l.totals.add(record, account.getCurrency(), 1)
+		if record.previous, record.ordinal = account.getNewest(), account.getPostingCount()+1; isBackfilled {
+			l.totals.addToDigest(record, 1)
+		} else {
+			l.totals.add(record, account.getCurrency(), 1)
+		}
 	}
 	l.arrivals.append(record.encode(&l.arrivalBuffer))
-	if l.observer != nil {
+	if l.observer != nil && !isBackfilled {
 		l.notifyObserver(record)
 	}
 	return l.deriveState(record, account)
@@ -243,10 +265,12 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 	if account == nil || account.getNewest() >= self {
 		return nil
 	}
-	account.setNewest(self, record.ordinal)
+	if account.setNewest(self, record.ordinal); l.isBackfilled(record) {
+		return nil
+	}
 	valid := true
 	record.visitChanges(record.origin, func(region int, share, held int64) {
-		valid = valid && region < len(l.origins) && l.accounts.addChange(record.Account, account, region, share, held)
+		valid = valid && region < len(l.origins) && (l.accounts.addChange(record.Account, account, region, share, held) || len(l.folds) > 0)
 	})
 	if !valid {
 		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share or held amount of account %q negative",

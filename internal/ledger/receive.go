@@ -47,23 +47,30 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 // receivePostings stages the new records in a batch of another region's stream.
 func (l *Ledger) receivePostings(origin int, batch stream.Batch) error {
 	log := &l.origins[origin]
-	records := acceptBatch(log.End(), batch)
+	records := acceptBatch(l.GetReceiveCursor(origin), batch)
 	if len(records) == 0 || origin == l.options.Region {
 		return nil
+	}
+	file, tail := &log.historyLog, &log.streamEnd
+	if log.hasCompleteNet() {
+		file, tail = &log.nets, &log.staged.tail
+	} else {
+		log.staged = nil
 	}
 	err := stream.VisitRecords(records, func(payload []byte) (err error) {
 		switch {
 		case len(payload) < headerSize:
 			err = codec.ErrMalformed
 		case isMarker(payload):
-			log.marker, err = decodeMarker(payload, len(l.origins))
+			tail.marker, err = decodeMarker(payload, len(l.origins))
 		default:
-			log.latest = max(log.latest, GetTimestamp(payload))
+			tail.latest = max(tail.latest, GetTimestamp(payload))
 		}
 		return err
 	})
 	if err == nil {
-		log.appendRecords(records)
+		file.append(records)
+		tail.end = tail.end.Advance(records)
 	}
 	return err
 }
@@ -83,16 +90,28 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 	}
 	l.covered = l.covered[:0]
 	var ends [config.MaxRegions]int
+	var nets []*stagedNet
 	for origin := range l.origins {
-		l.clock = max(l.clock, next.Vector[origin])
-		if origin != l.options.Region && next.Vector[origin] > l.cut.Vector[origin] {
-			if err := l.collectCovered(origin, next.Vector[origin]); err != nil {
+		log, limit := &l.origins[origin], next.Vector[origin]
+		l.clock = max(l.clock, limit)
+		if origin != l.options.Region && limit > l.cut.Vector[origin] {
+			net, err := l.adoptNet(origin, limit)
+			if err == nil {
+				err = l.collectCovered(origin, limit, net)
+			}
+			if err != nil {
 				return err
 			}
+			if net != nil {
+				nets = append(nets, net)
+			}
+		}
+		if log.hasCompleteNet() && next.NetEpoch != l.cut.NetEpoch {
+			log.staged = nil
 		}
 		ends[origin] = len(l.covered)
 	}
-	if err := l.applyCovered(ends[:len(l.origins)]); err != nil {
+	if err := l.applyCoveredWithNets(ends[:len(l.origins)], nets); err != nil {
 		return err
 	}
 	clear(l.stagedChunks)
@@ -156,11 +175,17 @@ func (l *Ledger) prefetchAccounts(records []Record) {
 const stagedChunkSize = 32 << 10
 
 // collectCovered adds to l.covered the postings of origin that are above the applied cut and at or below limit. They
-// all precede the origin's first marker at or past limit, but may be mixed with later postings.
-func (l *Ledger) collectCovered(origin int, limit cut.Timestamp) error {
+// all precede the origin's first marker at or past limit, but may be mixed with later postings. net is the net
+// change that this cut adopts, or nil.
+func (l *Ledger) collectCovered(origin int, limit cut.Timestamp, net *stagedNet) error {
 	log := &l.origins[origin]
-	for offset := log.stagedOffset; offset < log.length; {
-		chunk, err := stream.ReadRecords(log, offset, stagedChunkSize)
+	for offset := log.stagedOffset; offset < log.end.Offset; {
+		if net != nil && offset == net.RangeStart.Offset {
+			l.collectNetPostings(net)
+			offset, log.stagedOffset = net.RangeEnd.Offset, net.RangeEnd.Offset
+		}
+		l.span = log.getSpan(offset)
+		chunk, err := stream.ReadRecords(&l.span, offset, stagedChunkSize)
 		if err != nil {
 			return err
 		}

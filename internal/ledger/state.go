@@ -19,11 +19,7 @@ func (l *Ledger) EncodeState() []byte {
 		PaymentCount: l.totals.paymentCount, HistoryDigest: l.totals.historyDigest,
 	}
 	for index := range l.origins {
-		origin := &l.origins[index]
-		state.Origins = append(state.Origins, &wire.OriginState{
-			End: origin.End().Encode(), StagedOffset: origin.stagedOffset, Latest: origin.latest,
-			Marker: origin.marker.Encode(regionCount),
-		})
+		state.Origins = append(state.Origins, l.origins[index].encodeState(regionCount))
 	}
 	for shard, credits := range l.credits {
 		if credits.received.Offset > 0 || credits.backlog.End().Offset > 0 {
@@ -49,9 +45,10 @@ func (l *Ledger) decodeState(encoded []byte) (*wire.LedgerState, []uint64, error
 	if len(state.Origins) > len(l.origins) {
 		return nil, nil, fmt.Errorf("state has %d origins, the cluster has %d regions", len(state.Origins), len(l.origins))
 	}
-	lengths := make([]uint64, len(l.origins)+1)
+	lengths := make([]uint64, l.countLogs())
 	for index, origin := range state.Origins {
-		lengths[index] = origin.End.GetOffset()
+		lengths[index] = getStreamLogLength(origin)
+		lengths[len(l.origins)+1+2*index], lengths[len(l.origins)+2+2*index] = origin.BackfillLength, origin.NetLogLength
 	}
 	lengths[len(l.origins)] = state.ArrivalCount * arrivalSize
 	return state, lengths, nil
@@ -74,9 +71,9 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 	}
 	l.clock, l.cut = state.Clock, cut.Decode(state.Cut)
 	for index, stored := range state.Origins {
-		origin := &l.origins[index]
-		origin.endHash, origin.stagedOffset = stored.End.GetHash(), stored.StagedOffset
-		origin.latest, origin.marker = stored.Latest, cut.Decode(stored.Marker)
+		if err := l.restoreOrigin(&l.origins[index], stored); err != nil {
+			return fmt.Errorf("restore origin %d of shard %d: %w", index, l.options.Shard, err)
+		}
 	}
 	clear(l.credits)
 	for _, stored := range state.CreditStreams {
@@ -95,12 +92,32 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 	return nil
 }
 
-// getLog returns the stream log of origin index, or the arrival log for the index after the last origin.
+func (l *Ledger) countLogs() int { return 3*len(l.origins) + 1 }
+
+// getLog returns a history log. The order is one stream log per origin, the arrival log, and then a backfill log and a
+// net log per origin.
 func (l *Ledger) getLog(index int) *historyLog {
-	if index == len(l.origins) {
+	switch extra := index - len(l.origins) - 1; {
+	case index < len(l.origins):
+		return &l.origins[index].historyLog
+	case extra < 0:
 		return &l.arrivals
+	case extra%2 == 0:
+		return &l.origins[extra/2].backfill
+	default:
+		return &l.origins[extra/2].nets
 	}
-	return &l.origins[index].historyLog
+}
+
+func (l *Ledger) getLogName(index int) string {
+	switch extra := index - len(l.origins) - 1; {
+	case index < len(l.origins):
+		return fmt.Sprintf("stream-%d", index)
+	case extra < 0:
+		return "arrivals"
+	default:
+		return fmt.Sprintf("%s-%d", [...]string{"backfill", "nets"}[extra%2], extra/2)
+	}
 }
 
 // FindMissingHistory returns where a log file ends that is too short for the encoded state, or nil if none is.
@@ -116,7 +133,7 @@ func (l *Ledger) FindMissingHistory(encoded []byte) (*wire.LogChunk, error) {
 
 // ReadHistory returns at most sizeLimit bytes of the log that request names, from its offset.
 func (l *Ledger) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, error) {
-	if int(request.Log) > len(l.origins) {
+	if int(request.Log) >= l.countLogs() {
 		return nil, nil
 	}
 	file := l.getLog(int(request.Log)).file
@@ -128,7 +145,7 @@ func (l *Ledger) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, err
 
 // ExtendHistory stores what another replica's ReadHistory returned, and reports whether any of it was new.
 func (l *Ledger) ExtendHistory(chunk *wire.LogChunk) bool {
-	if int(chunk.Log) > len(l.origins) {
+	if int(chunk.Log) >= l.countLogs() {
 		return false
 	}
 	file := l.getLog(int(chunk.Log)).file

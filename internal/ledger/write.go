@@ -100,7 +100,7 @@ func (l *Ledger) checkWrite(write *Write, key AccountKey, exists bool) Result {
 	if account[2]&rowFrozen != 0 {
 		return Result{Refusal: escrowdbv1.Reason_account_frozen}
 	}
-	if l.accounts.getShare(key, account, l.options.Region).AddAmount(-write.Reserve).Clamp() >= write.Amount {
+	if l.getLocalShare(key, account).AddAmount(-write.Reserve).Clamp() >= write.Amount {
 		return Result{}
 	}
 	if write.LocalOnly || write.Refusal == escrowdbv1.Reason_rights_unavailable {
@@ -150,7 +150,7 @@ func (l *Ledger) applyGrant(key AccountKey, requested []byte, reserve int64) err
 	grant := Posting{Kind: KindGrant, Account: key}
 	var amounts [config.MaxRegions]int64
 	if l.accounts.contains(key) {
-		spare := max(0, l.accounts.getShare(key, l.accounts.getRow(key), l.options.Region).AddAmount(-reserve).Clamp())
+		spare := max(0, l.getLocalShare(key, l.accounts.getRow(key)).AddAmount(-reserve).Clamp())
 		visitShareList(requested, func(region int, amount int64) {
 			if region != l.options.Region && region < len(l.origins) {
 				amount = min(amount, spare-grant.Amount)

@@ -142,7 +142,7 @@ func (b *barrier) getPeerState(ticket barrierTicket, peer int) peerState {
 	switch {
 	case peer == b.host.region || b.peers[peer].coveredNonce >= ticket.nonce:
 		return peerCovered
-	case b.links.getState(peer) == linkUnreachable || b.host.now-ticket.time >= unreachableTimeout:
+	case b.links.getState(peer) == linkUnreachable || (b.host.now-ticket.time >= unreachableTimeout && !b.replication.isCatchingUp()):
 		return peerUnreachable
 	default:
 		return peerPending

@@ -102,5 +102,6 @@ func (t *cutTracker) sendReport() {
 		report.Latest = append(report.Latest, t.ledger.GetLatest(origin))
 		report.Markers = append(report.Markers, t.ledger.GetMarker(origin).Encode(t.host.regionCount))
 	}
+	t.replication.fillReport(report)
 	envelope.ShardReports = append(envelope.ShardReports, report)
 }

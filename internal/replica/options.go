@@ -69,6 +69,12 @@ type Tuning struct {
 	// SpacingPerPeer, times the number of nodes in the region that a node is busy with, is the least time between two
 	// of its messages to one of them.
 	SpacingPerPeer time.Duration
+	// NetThreshold is the lag, in bytes of one origin's stream on one shard, from which a returning peer is sent a net
+	// change before the records.
+	NetThreshold uint64
+	// NetBatchSize is the volume of a net change that a shard commits per tick. It also scales the steps of
+	// building one.
+	NetBatchSize int
 	// CheckpointBytes is the volume of a group's entries between two checkpoints.
 	CheckpointBytes int
 	// ImageArrivals is the least number of a shard's postings between two account images.
@@ -85,6 +91,8 @@ func (t Tuning) applyDefaults() Tuning {
 	t.CutInterval = cmp.Or(t.CutInterval, 20*time.Millisecond)
 	t.RoundInterval = cmp.Or(t.RoundInterval, time.Millisecond)
 	t.SpacingPerPeer = cmp.Or(t.SpacingPerPeer, 300*time.Microsecond)
+	t.NetThreshold = cmp.Or(t.NetThreshold, 1<<60)
+	t.NetBatchSize = cmp.Or(t.NetBatchSize, 64<<10)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
 	t.ImageArrivals = cmp.Or(t.ImageArrivals, 1<<20)
 	return t

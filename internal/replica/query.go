@@ -91,6 +91,9 @@ func (o *operation) getSnapshot() ledger.Snapshot {
 }
 
 func (l *shardLeader) replyWithSnapshot(operation *operation) {
+	if !l.requireSnapshot(operation) {
+		return
+	}
 	snapshot, response := operation.getSnapshot(), new(wire.Response)
 	for _, accountID := range operation.Accounts {
 		key, exists := l.ledger.FindAccount([]byte(accountID))
@@ -136,6 +139,10 @@ func (l *shardLeader) continueAudits() {
 		return
 	}
 	running := l.audits[0]
+	if !l.requireSnapshot(running.operation) {
+		l.audits = slices.Delete(l.audits, 0, 1)
+		return
+	}
 	result, err := running.audit.Continue(auditStepSize)
 	if l.host.fail(err); result != nil {
 		l.reply(running.operation, &wire.Response{ShardAudit: result})
@@ -205,6 +212,9 @@ const maxPostingsPerPage = 8192
 // replyWithEntries lists the postings that change the balance, which leaves out grants. The page ends at the next
 // entry, so that the last page is the one with the last entry.
 func (l *shardLeader) replyWithEntries(operation *operation) {
+	if !l.requireHistory(operation) {
+		return
+	}
 	key, _ := l.ledger.FindAccount([]byte(operation.Account))
 	response, first, pageSize := new(wire.Response), max(operation.PageStart, 1), int(operation.PageSize)
 	for next := first; response.NextPageStart == 0; {

@@ -16,12 +16,16 @@ var replicationLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 4 << 20, 
 const earlyAckBytes = 512 << 10
 
 // replication runs a shard's replication streams. The receiver chooses where each origin's stream comes from: the
-// origin while the link to it works, and otherwise a peer that has more of it.
+// origin while the link to it works, and otherwise a peer that has more of it. The sender chooses the form: plain
+// records, or after a long lag a net change (net_send.go, net_receive.go), whose records follow later (backfill.go).
 type replication struct {
 	*shardLeader
-	// incoming is indexed by origin, and senders by peer and origin.
+	// incoming is indexed by origin, and outgoing by peer and origin.
 	incoming []incomingStream
-	senders  [][]stream.Sender
+	outgoing [][]outgoingStream
+	// turn is the origin whose net change or backfill was last proposed.
+	turn            int
+	appliedNetCount int
 }
 
 type incomingStream struct {
@@ -31,14 +35,34 @@ type incomingStream struct {
 	proposed     stream.Cursor
 	acknowledged uint64
 	hasGap       bool
+
+	// committed is the offset of the ledger's receive cursor, and jumpTime when a net change last moved it.
+	committed uint64
+	jumpTime  time.Duration
+	net       *incomingNet
+	backfill  incomingBackfill
+}
+
+type outgoingStream struct {
+	live, backfill stream.Sender
+	// isFlowing means that the peer has been sent plain records since subscribeTime.
+	isFlowing     bool
+	subscribeTime time.Duration
+	net           outgoingNet
+	// notedOffset is the peer's offset that this leader last proposed to store.
+	notedOffset uint64
 }
 
 func newReplication(leader *shardLeader) replication {
 	regionCount := leader.host.regionCount
-	r := replication{shardLeader: leader, incoming: make([]incomingStream, regionCount), senders: make([][]stream.Sender, regionCount)}
+	r := replication{
+		shardLeader: leader, incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
+		appliedNetCount: leader.ledger.CountAppliedNets(),
+	}
 	for region := range regionCount {
-		r.incoming[region] = incomingStream{source: region, proposed: leader.ledger.GetStream(region).End()}
-		r.senders[region] = make([]stream.Sender, regionCount)
+		cursor := leader.ledger.GetReceiveCursor(region)
+		r.incoming[region] = incomingStream{source: region, proposed: cursor, committed: cursor.Offset, jumpTime: leader.host.now}
+		r.outgoing[region] = make([]outgoingStream, regionCount)
 	}
 	return r
 }
@@ -50,29 +74,52 @@ func (r *replication) chooseSource(origin int) int {
 	// The current source stays while it has more to send.
 	incoming := &r.incoming[origin]
 	source, end := incoming.source, incoming.proposed.Offset
-	if r.links.isDirect(source) && r.getPeerCursor(source, origin).Offset > end {
+	if r.links.isDirect(source) && r.getPeerEnd(source, origin).Offset > end {
 		return source
 	}
 	for peer := range r.incoming {
-		if offset := r.getPeerCursor(peer, origin).Offset; r.links.isDirect(peer) && offset > end {
+		if offset := r.getPeerEnd(peer, origin).Offset; r.links.isDirect(peer) && offset > end {
 			source, end = peer, offset
 		}
 	}
 	return source
 }
 
-func (r *replication) getPeerCursor(peer, origin int) stream.Cursor {
+// getPeerEnd returns the end of the stream of origin at peer, up to which peer can relay it.
+func (r *replication) getPeerEnd(peer, origin int) stream.Cursor {
 	if status := r.links.peers[peer].status; status != nil {
 		return stream.DecodeCursor(status.Cursors[origin])
 	}
 	return stream.Cursor{}
 }
 
+// getPeerCatchUp returns nil unless peer is catching up with origin.
+func (r *replication) getPeerCatchUp(peer, origin int) *wire.CatchUpStatus {
+	for _, status := range r.links.peers[peer].status.GetCatchUps() {
+		if int(status.Origin) == origin {
+			return status
+		}
+	}
+	return nil
+}
+
+// getPeerCursor returns the cursor of the next record of origin that peer takes.
+func (r *replication) getPeerCursor(peer, origin int) stream.Cursor {
+	if tail := r.getPeerCatchUp(peer, origin).GetTail(); tail != nil {
+		return stream.DecodeCursor(tail)
+	}
+	return r.getPeerEnd(peer, origin)
+}
+
+func (r *replication) isSubscribed(peer, origin int) bool {
+	return hasRegion(r.links.peers[peer].status.GetSubscriptionMask(), origin) && r.links.isDirect(peer)
+}
+
 // fillStatus adds this shard's cursors and subscriptions to a status for peer.
 func (r *replication) fillStatus(peer int, status *wire.LinkStatus) {
 	for origin := range r.incoming {
-		incoming, end := &r.incoming[origin], r.ledger.GetStream(origin).End()
-		status.Cursors = append(status.Cursors, end.Encode())
+		incoming := &r.incoming[origin]
+		status.Cursors = append(status.Cursors, r.ledger.GetStreamEnd(origin).Encode())
 		if origin == r.host.region {
 			continue
 		}
@@ -81,67 +128,126 @@ func (r *replication) fillStatus(peer int, status *wire.LinkStatus) {
 			if incoming.hasGap {
 				status.GapMask |= 1 << origin
 			}
-			incoming.acknowledged, incoming.hasGap = end.Offset, false
+			incoming.acknowledged, incoming.hasGap = incoming.committed, false
+		}
+		if catchUp := r.getCatchUpStatus(peer, origin); catchUp != nil {
+			status.CatchUps = append(status.CatchUps, catchUp)
 		}
 	}
+}
+
+// getCatchUpStatus returns nil unless the shard is catching up with origin.
+func (r *replication) getCatchUpStatus(peer, origin int) *wire.CatchUpStatus {
+	incoming, missing := &r.incoming[origin], r.ledger.GetMissingHistory(origin)
+	_, isStaged := r.ledger.GetStagedNet(origin)
+	if !isStaged && missing.Size == 0 && incoming.net == nil {
+		return nil
+	}
+	status := &wire.CatchUpStatus{Origin: uint32(origin)}
+	if isStaged {
+		status.Tail = r.ledger.GetReceiveCursor(origin).Encode()
+	}
+	if missing.Size > 0 {
+		status.MissingStart, status.MissingEnd = missing.Start.Encode(), missing.End.Encode()
+		if status.SubscribesBackfill = r.chooseBackfillSource(origin, missing.Start.Offset) == peer; status.SubscribesBackfill {
+			status.HasBackfillGap, incoming.backfill.hasGap = incoming.backfill.hasGap, false
+		}
+	}
+	if net := incoming.net; net != nil && net.source == peer {
+		status.NetId, status.NetCursor, status.HasNetGap, net.hasGap = net.id, net.received.End().Encode(), net.hasGap, false
+	}
+	return status
 }
 
 // receiveStatus reacts to a new status from peer. isNewLink means that what was in flight to it is probably lost.
 func (r *replication) receiveStatus(peer int, previous *wire.LinkStatus, isNewLink bool) {
 	status := r.links.peers[peer].status
 	for origin := range r.incoming {
-		if isNewLink || !hasRegion(previous.GetSubscriptionMask(), origin) {
-			r.senders[peer][origin] = stream.Sender{}
+		outgoing := &r.outgoing[peer][origin]
+		isDiscarded := r.getPeerCursor(peer, origin).Offset < outgoing.live.GetAcknowledged()
+		if isNewLink || isDiscarded || !hasRegion(previous.GetSubscriptionMask(), origin) {
+			outgoing.live, outgoing.net.sender = stream.Sender{}, stream.Sender{}
+			outgoing.isFlowing, outgoing.subscribeTime = false, r.host.now
 		} else if hasRegion(status.GapMask, origin) {
-			r.senders[peer][origin].ReportGap(replicationLimits, r.host.now)
+			outgoing.live.ReportGap(replicationLimits, r.host.now)
+		} else if r.getPeerCatchUp(peer, origin).GetHasNetGap() {
+			outgoing.net.sender.ReportGap(replicationLimits, r.host.now)
+		}
+		if origin != r.host.region && !hasRegion(status.SubscriptionMask, origin) {
+			outgoing.net = outgoingNet{}
+		}
+		if isNewLink {
+			outgoing.backfill = stream.Sender{}
 		}
 	}
 	r.sendBatchesTo(peer, false)
+	for origin := range r.incoming {
+		r.handleStreamError(peer, origin, r.sendBackfill(peer, origin))
+	}
+	r.notePeerOffset(peer, status)
 }
 
 // sendBatches sends what is new to every subscriber. It is called when the shard has added a marker, since no
 // receiver can apply a posting before its marker.
 func (r *replication) sendBatches() {
-	for peer := range r.senders {
+	for peer := range r.outgoing {
 		r.sendBatchesTo(peer, false)
 	}
 }
 
 func (r *replication) sendBatchesTo(peer int, relayedOnly bool) {
-	if !r.links.isDirect(peer) {
-		return
-	}
 	for origin := range r.incoming {
-		if !hasRegion(r.links.peers[peer].status.GetSubscriptionMask(), origin) || (relayedOnly && origin == r.host.region) {
+		if (relayedOnly && origin == r.host.region) || !r.isSubscribed(peer, origin) {
 			continue
 		}
-		if err := r.sendStream(peer, origin); errors.Is(err, stream.ErrFork) {
-			r.raiseForkAlarm(peer, origin)
-		} else {
-			r.host.fail(err)
+		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNet(outgoing, origin, cursor) {
+			span := r.ledger.GetSpan(origin, cursor.Offset)
+			r.handleStreamError(peer, origin, r.sendRecords(peer, &outgoing.live, &span, cursor, replicationLimits, batchTemplate{origin: origin}))
 		}
 	}
 }
 
-func (r *replication) sendStream(peer, origin int) error {
-	sender, source, cursor := &r.senders[peer][origin], r.ledger.GetStream(origin), r.getPeerCursor(peer, origin)
+// batchTemplate holds the fields that the batches of one sender have in common.
+type batchTemplate struct {
+	origin         int
+	isBackfill     bool
+	netID, netSize uint64
+}
+
+// sendRecords sends the batches of source that are due to a peer whose newest status has cursor.
+func (r *replication) sendRecords(peer int, sender *stream.Sender, source stream.Source, cursor stream.Cursor, limits stream.Limits, template batchTemplate) error {
 	if cursor.Offset > source.End().Offset {
 		return nil
+	}
+	if cursor.Offset < sender.GetAcknowledged() {
+		*sender = stream.Sender{}
 	}
 	if err := sender.Acknowledge(source, cursor, r.host.now); err != nil {
 		return err
 	}
 	for {
-		batch, err := sender.NextBatch(source, replicationLimits, r.host.now)
+		batch, err := sender.NextBatch(source, limits, r.host.now)
 		if len(batch.Records) == 0 {
 			return err
 		}
 		message := r.links.newMessage(peer)
-		message.Batches = []*wire.StreamBatch{{Origin: uint32(origin), Start: batch.Start.Encode(), Records: batch.Records}}
+		message.Batches = []*wire.StreamBatch{{
+			Origin: uint32(template.origin), Start: batch.Start.Encode(), Records: batch.Records,
+			IsBackfill: template.isBackfill, NetId: template.netID, NetSize: template.netSize,
+		}}
 		r.links.sendDirect(peer, message, true)
-		if origin != r.host.region {
+		if template.origin != r.host.region {
 			r.host.counters["stream_batches_relayed"]++
 		}
+	}
+}
+
+// handleStreamError raises an alarm for a fork, and stops the node for any other error.
+func (r *replication) handleStreamError(peer, origin int, err error) {
+	if errors.Is(err, stream.ErrFork) {
+		r.raiseForkAlarm(peer, origin)
+	} else {
+		r.host.fail(err)
 	}
 }
 
@@ -156,6 +262,17 @@ func (r *replication) receiveBatch(peer int, encoded *wire.StreamBatch) {
 	if origin >= len(r.incoming) || origin == r.host.region {
 		return
 	}
+	switch {
+	case encoded.NetId != 0:
+		r.handleStreamError(peer, origin, r.receiveNetBatch(peer, origin, encoded))
+	case encoded.IsBackfill:
+		r.handleStreamError(peer, origin, r.receiveBackfillBatch(origin, encoded))
+	default:
+		r.receiveLiveBatch(peer, origin, encoded)
+	}
+}
+
+func (r *replication) receiveLiveBatch(peer, origin int, encoded *wire.StreamBatch) {
 	incoming := &r.incoming[origin]
 	records, err := incoming.proposed.Accept(stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records})
 	if err == nil {
@@ -175,10 +292,41 @@ func (r *replication) receiveBatch(peer int, encoded *wire.StreamBatch) {
 
 func (r *replication) afterApply() {
 	for origin := range r.incoming {
-		incoming := &r.incoming[origin]
-		if origin != r.host.region && r.ledger.GetStream(origin).End().Offset >= incoming.acknowledged+earlyAckBytes {
-			r.links.peers[incoming.source].nextStatusTime = 0
+		if incoming := &r.incoming[origin]; origin != r.host.region {
+			if r.followLedger(origin); incoming.committed >= incoming.acknowledged+earlyAckBytes {
+				r.links.peers[incoming.source].nextStatusTime = 0
+			}
 		}
 		r.sendBatchesTo(origin, true)
 	}
+	if count := r.ledger.CountAppliedNets(); count != r.appliedNetCount {
+		r.host.counters["nets_applied"] += uint64(count - r.appliedNetCount)
+		r.appliedNetCount = count
+	}
+}
+
+// tick works on the outgoing net changes, and proposes one batch of a net change or else of backfill, unless the
+// proposer has a queue. The origins take turns.
+func (r *replication) tick() {
+	r.continueNets()
+	if !r.proposer.hasRoom() {
+		return
+	}
+	for range r.incoming {
+		r.turn = (r.turn + 1) % len(r.incoming)
+		worked, err := r.stageNet(r.turn)
+		if r.handleStreamError(r.incoming[r.turn].source, r.turn, err); worked {
+			return
+		}
+	}
+	for range r.incoming {
+		if r.turn = (r.turn + 1) % len(r.incoming); r.proposeBackfill(r.turn) {
+			return
+		}
+	}
+}
+
+// hasRoom reports whether a batch of catch-up would go into the next entry, and leave room there for live commands.
+func (p *proposer) hasRoom() bool {
+	return len(p.inFlight) < maxEntriesInFlight && (len(p.queued) == 0 || (len(p.queued) == 1 && len(p.queued[0].entry) < maxEntrySize/2))
 }

@@ -136,6 +136,7 @@ func (l *shardLeader) tick() {
 	l.credits.tick()
 	l.cuts.tick()
 	l.links.tick()
+	l.replication.tick()
 	l.barrier.poll()
 	l.borrowing.tick()
 	l.lending.tick()

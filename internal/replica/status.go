@@ -92,6 +92,7 @@ func (h *Host) getPeerStatus(region int) *escrowdbv1.PeerRegionStatus {
 		}
 		worst = max(worst, leader.links.getState(region))
 		status.Link = linkStateNames[worst]
+		leader.replication.addCatchUpStatus(region, status)
 		if component := leader.ledger.GetCut().Vector[region]; component != 0 {
 			status.LagSeconds = max(status.LagSeconds, time.Duration(h.Clock.WallTime()-int64(component)).Seconds())
 		}

@@ -19,6 +19,7 @@ var faultKinds = []faultKind{
 	{"replay", 4, func(i *injector) { i.s.network.replayMessages(200, time.Second) }},
 	{"partition", 12, (*injector).partitionNetwork},
 	{"flapping", 4, (*injector).flapLinks},
+	{"catch_up", 8, (*injector).interruptCatchUp},
 	{"kill", 6, func(i *injector) { i.stopNodes(i.drawVictims(), (*node).killProcess) }},
 	{"power_loss", 10, func(i *injector) { i.stopNodes(i.drawVictims(), (*node).cutPower) }},
 	{"graceful_stop", 3, (*injector).stopNodeGracefully},

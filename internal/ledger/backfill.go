@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// MissingHistory describes the postings of one origin that the balances include and the history lacks.
+type MissingHistory struct {
+	// Start and End delimit the first missing range.
+	Start, End stream.Cursor
+	// Size is the size in bytes of all missing ranges.
+	Size uint64
+	// Timestamp is below that of every missing posting.
+	Timestamp cut.Timestamp
+}
+
+// GetMissingHistory returns what the history of origin lacks. If it is complete, Size is 0 and both cursors are the
+// end of the stream.
+func (l *Ledger) GetMissingHistory(origin int) MissingHistory {
+	log := &l.origins[origin]
+	missing := MissingHistory{Size: log.getNettedSize(len(log.ranges)) - log.backfill.length, Timestamp: log.historyTimestamp}
+	missing.Start, missing.End = log.getMissing()
+	return missing
+}
+
+// FindIncompleteOrigin returns an origin whose history is incomplete, or false if all applied postings are in the history.
+func (l *Ledger) FindIncompleteOrigin() (int, bool) {
+	for origin := range l.origins {
+		if log := &l.origins[origin]; log.filledCount < len(log.ranges) {
+			return origin, true
+		}
+	}
+	return 0, false
+}
+
+// AppendBackfill appends the command to receive a batch of the missing history of origin.
+func AppendBackfill(entry []byte, origin int, batch stream.Batch) []byte {
+	return appendBatch(append(entry, commandBackfill), origin, batch)
+}
+
+// receiveBackfill adds the records that continue the first missing range to the history. Their net change has already
+// changed the accounts, and has added the postings that are not summable.
+func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
+	log := &l.origins[origin]
+	start, end := log.getMissing()
+	records := acceptBatch(start, batch)
+	next := start.Advance(records)
+	if len(records) == 0 || (next.Offset >= end.Offset && next != end) {
+		return nil
+	}
+	log.backfill.append(records)
+	if log.backfillHash = next.Hash; next == end {
+		log.filledCount++
+	}
+	var record Record
+	for offset := start.Offset; len(records) > 0; {
+		payload, size := stream.SplitRecord(records)
+		if len(payload) >= headerSize && isMarker(payload) {
+			log.historyTimestamp = GetTimestamp(payload)
+		} else if err := record.decodeStreamRecord(records); err != nil {
+			return err
+		} else if record.origin, record.offset = origin, offset; record.isSummable() {
+			if err := l.applyRecord(&record); err != nil {
+				return err
+			}
+		}
+		records, offset = records[size:], offset+uint64(size)
+	}
+	return nil
+}
+
+// isBackfilled reports whether the effects of record came with a net change.
+func (l *Ledger) isBackfilled(record *Record) bool {
+	_, isNetted := l.origins[record.origin].findRange(record.offset)
+	return isNetted
+}

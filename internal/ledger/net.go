@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// The types of a net change's records, in their order. The values are stored.
+const (
+	netHeader  = 1 // the start and end cursors in the origin's stream
+	netPosting = 2 // the offset and the stream record of a posting that is not a sum
+	netBlock   = 3 // a cell, then pairs of the distance to the next cell and the addition to it
+	netTrailer = 4 // a netTotals
+)
+
+// isSummable reports whether all effects of p on its account are additions. A net change carries the others verbatim.
+func (p *Posting) isSummable() bool {
+	return p.IsRefused() || (p.Kind != KindOpening && p.Kind != KindFreeze && p.Kind != KindUnfreeze)
+}
+
+// A cell numbers one share or held amount of a shard: by owner, then by the account's counter, then by column. Column
+// r is the share of region r, and column regionCount+r its held amount.
+type cell = uint64
+
+func getFirstCell(key AccountKey, columnCount int) cell {
+	return cell(key.Owner()*MaxAccountsPerOwner+key.counter()) * cell(columnCount)
+}
+
+func splitCell(target cell, columnCount int) (AccountKey, int) {
+	position := int(target / cell(columnCount))
+	return newAccountKey(position/MaxAccountsPerOwner, position%MaxAccountsPerOwner), int(target % cell(columnCount))
+}
+
+// appendAddition appends one pair of a block. The low bit of the distance marks an addition that exceeds int64.
+func appendAddition(block []byte, distance uint64, addition money.Sum) []byte {
+	if addition.FitsInt64() {
+		return binary.AppendVarint(binary.AppendUvarint(block, distance<<1), addition.Clamp())
+	}
+	return appendSum(binary.AppendUvarint(block, distance<<1|1), addition)
+}
+
+func visitBlock(payload []byte, visit func(target cell, addition money.Sum)) error {
+	reader := codec.NewReader(payload[1:])
+	for target := reader.ReadUvarint(math.MaxUint64); reader.HasMore(); {
+		distance := reader.ReadUvarint(math.MaxUint64)
+		if target += distance >> 1; distance&1 == 0 {
+			visit(target, money.NewSum(reader.ReadVarint()))
+		} else {
+			visit(target, readSum(&reader))
+		}
+	}
+	return reader.Err()
+}
+
+// splitNetPosting returns the fields of a netPosting record.
+func splitNetPosting(payload []byte) (offset uint64, record []byte) {
+	offset, size := binary.Uvarint(payload[1:])
+	return offset, payload[1+max(size, 0):]
+}
+
+// inflowKey is a currency, or accountInflow plus the key of an account that was unknown where the inflow was summed.
+type inflowKey = uint64
+
+const accountInflow inflowKey = 1 << 32
+
+// netTotals is what a net change adds to the audit's totals, and its highest timestamp.
+type netTotals struct {
+	floor        cut.Timestamp
+	paymentCount int64
+	inflows      map[inflowKey]money.Sum
+}
+
+func (t *netTotals) appendTo(buffer []byte) []byte {
+	buffer = binary.AppendVarint(binary.LittleEndian.AppendUint64(buffer, t.floor), t.paymentCount)
+	for _, key := range slices.Sorted(maps.Keys(t.inflows)) {
+		buffer = appendSum(binary.AppendUvarint(buffer, key), t.inflows[key])
+	}
+	return buffer
+}
+
+func readNetTotals(reader *codec.Reader) netTotals {
+	totals := netTotals{floor: reader.ReadUint64(), paymentCount: reader.ReadVarint(), inflows: map[inflowKey]money.Sum{}}
+	for reader.HasMore() {
+		key := reader.ReadUvarint(accountInflow + math.MaxUint32)
+		totals.inflows[key] = readSum(reader)
+	}
+	return totals
+}
+
+func appendCursor(buffer []byte, cursor stream.Cursor) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, cursor.Offset), uint64(cursor.Hash))
+}
+
+func readCursor(reader *codec.Reader) stream.Cursor {
+	return stream.Cursor{Offset: reader.ReadUvarint(math.MaxUint64), Hash: uint32(reader.ReadUvarint(math.MaxUint32))}
+}
+
+// Net is a net change: the effect of a range of one origin's stream on one shard, as one addition per cell.
+//
+// It is itself a stream of records, so it travels in batches and resumes from a cursor. The zero value is empty.
+type Net struct {
+	stream.Backlog
+	// RangeStart and RangeEnd delimit the range of the origin's stream. They are set by the first record.
+	RangeStart, RangeEnd stream.Cursor
+	// IsComplete means that the last record has been added.
+	IsComplete bool
+
+	totals netTotals
+	// postings holds the positions in Records of the stream records that are carried verbatim.
+	postings []int
+	blocks   []blockPosition
+}
+
+type blockPosition struct {
+	firstCell cell
+	// start is the position of the block's record in Records.
+	start int
+}
+
+// Extend appends whole records. After an error the Net must not be used.
+func (n *Net) Extend(records []byte) error {
+	start := len(n.Records)
+	n.Records = append(n.Records, records...)
+	for start < len(n.Records) {
+		payload, size := stream.SplitRecord(n.Records[start:])
+		if len(payload) == 0 || n.IsComplete || (start == 0) != (payload[0] == netHeader) || !n.indexRecord(payload, start, size) {
+			return fmt.Errorf("net change record at offset %d: %w", start, codec.ErrMalformed)
+		}
+		start += size
+	}
+	return nil
+}
+
+// indexRecord reports whether the record is well-formed, apart from the pairs of a block.
+func (n *Net) indexRecord(payload []byte, start, size int) bool {
+	reader := codec.NewReader(payload[1:])
+	switch payload[0] {
+	case netHeader:
+		if n.RangeStart, n.RangeEnd = readCursor(&reader), readCursor(&reader); n.RangeEnd.Offset <= n.RangeStart.Offset {
+			return false
+		}
+	case netPosting:
+		_, record := splitNetPosting(payload)
+		if posting, postingSize := stream.SplitRecord(record); postingSize != len(record) || new(Posting).Decode(posting) != nil {
+			return false
+		}
+		n.postings = append(n.postings, start+size-stream.HashSize-len(record))
+	case netBlock:
+		n.blocks = append(n.blocks, blockPosition{reader.ReadUvarint(math.MaxUint64), start})
+	case netTrailer:
+		n.totals, n.IsComplete = readNetTotals(&reader), true
+	default:
+		return false
+	}
+	return reader.Err() == nil
+}

@@ -1,0 +1,254 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sort"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// stagedNet is a net change that starts at the end of an origin's stream, and that no cut covers yet.
+//
+// Once it is complete, the stream continues in its tail. The shard can then apply any timestamp up to the stream's last
+// marker without it, and any timestamp from its floor to the tail's last marker with it. Only a cut removes it, by
+// covering or by discarding it, since the coordinator may rely on it from its first report.
+type stagedNet struct {
+	Net
+	// source is the region that sent it.
+	source int
+	// netOffset is its position in the net log. The tail follows it there.
+	netOffset uint64
+	tail      streamEnd
+}
+
+func (o *originLog) hasCompleteNet() bool { return o.staged != nil && o.staged.IsComplete }
+
+// getFloor returns the lowest timestamp that covers the staged net change.
+func (o *originLog) getFloor() cut.Timestamp { return max(o.staged.totals.floor, o.latest) }
+
+// StagedNet describes a complete net change that no cut covers yet.
+type StagedNet struct {
+	Source int
+	// Floor is the lowest timestamp that covers it.
+	Floor cut.Timestamp
+	// Latest and Marker are the highest timestamp of a posting, and the last marker, with the records that follow it.
+	Latest cut.Timestamp
+	Marker cut.Cut
+}
+
+// GetStagedNet returns the staged net change of origin, or false if there is none.
+func (l *Ledger) GetStagedNet(origin int) (StagedNet, bool) {
+	log := &l.origins[origin]
+	if !log.hasCompleteNet() {
+		return StagedNet{}, false
+	}
+	return StagedNet{Source: log.staged.source, Floor: log.getFloor(), Latest: log.staged.tail.latest, Marker: log.staged.tail.marker}, true
+}
+
+// GetReceiveCursor returns the cursor of the next record that the shard takes from origin. It moves back to the end
+// of the stream when a staged net change is discarded.
+func (l *Ledger) GetReceiveCursor(origin int) stream.Cursor {
+	if log := &l.origins[origin]; log.hasCompleteNet() {
+		return log.staged.tail.end
+	}
+	return l.origins[origin].end
+}
+
+// AppendNet appends the command to stage a batch of a net change of origin, which the region source sent.
+func AppendNet(entry []byte, origin, source int, batch stream.Batch) []byte {
+	return appendBatch(binary.AppendUvarint(append(entry, commandNet), uint64(source)), origin, batch)
+}
+
+// AppendPeerOffset appends the command to note that peer has committed this region's stream up to offset.
+func AppendPeerOffset(entry []byte, peer int, offset uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(entry, commandPeerOffset), uint64(peer)), offset)
+}
+
+// GetPeerOffset returns the highest offset noted for peer. It tells a new leader where a cut-off peer's backlog starts.
+func (l *Ledger) GetPeerOffset(peer int) uint64 { return l.origins[peer].peerOffset }
+
+// receiveNet stages a batch of a net change. A first batch replaces an incomplete one. A batch that does not fit
+// changes nothing.
+func (l *Ledger) receiveNet(origin, source int, batch stream.Batch) error {
+	log := &l.origins[origin]
+	if origin == l.options.Region || log.hasCompleteNet() {
+		return nil
+	}
+	if batch.Start.Offset == 0 {
+		log.staged = &stagedNet{source: source, netOffset: log.nets.length}
+	}
+	staged := log.staged
+	if staged == nil || batch.Start != staged.End() {
+		return nil
+	}
+	if err := staged.Extend(batch.Records); err != nil {
+		return err
+	}
+	if staged.RangeStart != log.end {
+		log.staged = nil
+		return nil
+	}
+	log.nets.append(batch.Records)
+	staged.tail = streamEnd{end: staged.RangeEnd, latest: log.getFloor()}
+	return nil
+}
+
+// netLogFlag marks the offset of an arrival as one in the net log, where a posting that was carried verbatim is.
+const netLogFlag = 1 << 43
+
+// adoptNet moves the staged net change of origin and its tail into the stream, if a cut at limit needs them. It
+// returns that net change, or nil.
+func (l *Ledger) adoptNet(origin int, limit cut.Timestamp) (*stagedNet, error) {
+	log := &l.origins[origin]
+	if !log.hasCompleteNet() || limit <= log.marker.Vector[origin] {
+		return nil, nil
+	}
+	staged, floor := log.staged, log.getFloor()
+	if limit < floor {
+		return nil, fmt.Errorf("%w: a cut at timestamp %d of origin %d splits a net change that reaches %d", ErrInvariant, limit, origin, floor)
+	}
+	netSize := staged.End().Offset
+	tail, err := log.nets.Read(staged.netOffset+netSize, int(staged.tail.end.Offset-staged.RangeEnd.Offset))
+	if err != nil {
+		return nil, err
+	}
+	if log.filledCount == len(log.ranges) {
+		log.historyTimestamp = log.marker.Vector[origin]
+	}
+	log.addRange(nettedRange{start: staged.RangeStart, end: staged.RangeEnd, floor: floor, netOffset: staged.netOffset, netSize: netSize})
+	log.append(tail)
+	log.streamEnd, log.staged = staged.tail, nil
+	l.queueFold(log, &staged.Net)
+	return staged, nil
+}
+
+// collectNetPostings adds the postings that net carries verbatim to l.covered.
+func (l *Ledger) collectNetPostings(net *stagedNet) {
+	l.stagedChunks = append(l.stagedChunks, net.Records)
+	for _, start := range net.postings {
+		payload, _ := stream.SplitRecord(net.Records[start:])
+		offset := netLogFlag | (net.netOffset + uint64(start))
+		l.covered = append(l.covered, stagedPosting{GetTimestamp(payload), offset, int32(len(l.stagedChunks) - 1), int32(start)})
+	}
+}
+
+// applyCoveredWithNets is applyCovered for a cut that may also adopt net changes.
+func (l *Ledger) applyCoveredWithNets(ends []int, nets []*stagedNet) error {
+	observer := l.observer
+	if len(nets) > 0 {
+		// An observer reads accounts, which folds net changes, which needs every opening of this cut.
+		l.observer = nil
+	}
+	err := l.applyCovered(ends)
+	for l.observer = observer; err == nil && len(nets) > 0; nets = nets[1:] {
+		err = l.addNetTotals(&nets[0].Net)
+	}
+	return err
+}
+
+func (l *Ledger) addNetTotals(net *Net) error {
+	l.totals.paymentCount += uint64(net.totals.paymentCount)
+	for key, inflow := range net.totals.inflows {
+		currency := money.Currency(key)
+		if key >= accountInflow {
+			if !l.HasAccount(AccountKey(key)) {
+				return fmt.Errorf("%w: a net change has an inflow to unknown account %d", ErrInvariant, AccountKey(key))
+			}
+			currency = l.GetCurrency(AccountKey(key))
+		}
+		l.totals.inflows[currency] = l.totals.inflows[currency].Add(inflow)
+	}
+	return nil
+}
+
+// fold is an applied net change that the account table does not fully include yet.
+//
+// Adding millions of cells takes too long for one step, so blocks are folded in the background, and an account's own
+// blocks before it is read. Additions commute, so the order differs between replicas without effect. Until all are
+// folded, a stored share may be negative, and no image is written.
+type fold struct {
+	net      *Net
+	isFolded []bool
+	// nextBlock is the first block that the background has not visited.
+	nextBlock int
+}
+
+func (l *Ledger) queueFold(log *originLog, net *Net) {
+	log.queuedCount++
+	l.folds = append(l.folds, fold{net: net, isFolded: make([]bool, len(net.blocks))})
+	l.images.abortImage()
+}
+
+// foldAccount makes the stored shares and held amounts of an account current.
+func (l *Ledger) foldAccount(key AccountKey) {
+	for index := range l.folds {
+		pending, firstCell := &l.folds[index], getFirstCell(key, l.countColumns())
+		blocks := pending.net.blocks
+		block := max(0, sort.Search(len(blocks), func(block int) bool { return blocks[block].firstCell >= firstCell })-1)
+		for ; block < len(blocks) && blocks[block].firstCell < firstCell+cell(l.countColumns()); block++ {
+			l.foldBlock(pending, block)
+		}
+	}
+}
+
+const blocksPerStep = 512
+
+func (l *Ledger) continueFold() error {
+	pending := &l.folds[0]
+	for end := min(pending.nextBlock+blocksPerStep, len(pending.isFolded)); pending.nextBlock < end; pending.nextBlock++ {
+		l.foldBlock(pending, pending.nextBlock)
+	}
+	if pending.nextBlock == len(pending.isFolded) {
+		l.folds[0], l.folds = fold{}, l.folds[1:]
+	}
+	return l.foldErr
+}
+
+func (l *Ledger) foldBlock(pending *fold, block int) {
+	if pending.isFolded[block] {
+		return
+	}
+	pending.isFolded[block] = true
+	payload, _ := stream.SplitRecord(pending.net.Records[pending.net.blocks[block].start:])
+	table, regionCount := &l.accounts, len(l.origins)
+	err := visitBlock(payload, func(target cell, addition money.Sum) {
+		key, column := splitCell(target, l.countColumns())
+		if !table.contains(key) {
+			l.foldErr = fmt.Errorf("%w: a net change is for unknown account %d", ErrInvariant, key)
+		} else if account := table.getRow(key); column < regionCount {
+			table.setShare(key, account, column, table.getShare(key, account, column).Add(addition))
+		} else {
+			table.setHeld(key, account, column-regionCount, table.getHeld(key, account, column-regionCount).Add(addition))
+		}
+	})
+	if err != nil {
+		l.foldErr = fmt.Errorf("%w: block %d of a net change: %w", ErrInvariant, block, err)
+	}
+}
+
+// getLocalShare returns this region's share of an account.
+func (l *Ledger) getLocalShare(key AccountKey, account row) money.Sum {
+	l.foldAccount(key)
+	return l.accounts.getShare(key, account, l.options.Region)
+}
+
+// CanRewind reports whether the state in snapshot can still be derived. A net change cannot be undone.
+func (l *Ledger) CanRewind(snapshot *Snapshot) bool {
+	for origin := range l.origins {
+		if ranges := l.origins[origin].ranges; len(ranges) > 0 && ranges[len(ranges)-1].floor > snapshot.Cut[origin] {
+			return false
+		}
+	}
+	return true
+}
+
+// CountAppliedNets returns the number of net changes that the shard has ever applied.
+func (l *Ledger) CountAppliedNets() (count int) {
+	for origin := range l.origins {
+		count += len(l.origins[origin].ranges)
+	}
+	return count
+}

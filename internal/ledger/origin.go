@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"fmt"
+	"sort"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// originLog is the replication stream of one origin on this shard.
+//
+// Records that arrive in order are appended to the embedded log. A range that arrives as a net change is left out of
+// that log, and its records are appended to the backfill log later, oldest range first. So every file is append-only,
+// and a record keeps the offset that its origin gave it. The region's own stream has no netted range.
+type originLog struct {
+	historyLog
+	streamEnd
+	// stagedOffset is where the first posting that no applied cut covers starts.
+	stagedOffset uint64
+
+	// ranges is in ascending order. The first filledCount of them are in the backfill log.
+	ranges       []nettedRange
+	filledCount  int
+	backfill     historyLog
+	backfillHash uint32
+	// historyTimestamp is that of the last marker before the first missing record.
+	historyTimestamp cut.Timestamp
+
+	// nets holds every net change that was staged, each followed by its tail.
+	nets   historyLog
+	staged *stagedNet
+	// queuedCount is the number of ranges whose net change the account table includes, or will by folding.
+	queuedCount int
+
+	// peerOffset is an offset of this region's stream that the origin has committed.
+	peerOffset uint64
+}
+
+// streamEnd describes the records of a stream up to some point.
+type streamEnd struct {
+	end stream.Cursor
+	// latest is the highest timestamp of any posting.
+	latest cut.Timestamp
+	// marker is the last cut.
+	marker cut.Cut
+}
+
+// nettedRange is a part of a stream that was applied as a net change.
+type nettedRange struct {
+	start, end stream.Cursor
+	// floor is at least the timestamp of every posting before end.
+	floor cut.Timestamp
+	// backfillOffset is the total size of the earlier ranges.
+	backfillOffset uint64
+	// netOffset and netSize locate the net change in the net log.
+	netOffset, netSize uint64
+}
+
+func (r *nettedRange) getBackfillEnd() uint64 {
+	return r.backfillOffset + r.end.Offset - r.start.Offset
+}
+
+func (o *originLog) appendRecords(records []byte) {
+	o.append(records)
+	o.end = o.end.Advance(records)
+}
+
+func (o *originLog) addRange(added nettedRange) {
+	added.backfillOffset = o.getNettedSize(len(o.ranges))
+	o.ranges = append(o.ranges, added)
+}
+
+// getNettedSize returns the total size of the first rangeCount ranges.
+func (o *originLog) getNettedSize(rangeCount int) uint64 {
+	if rangeCount == 0 {
+		return 0
+	}
+	return o.ranges[rangeCount-1].getBackfillEnd()
+}
+
+// findRange returns the index of the first range that ends after offset, and whether that range contains offset.
+func (o *originLog) findRange(offset uint64) (int, bool) {
+	if len(o.ranges) == 0 || offset >= o.ranges[len(o.ranges)-1].end.Offset {
+		return len(o.ranges), false
+	}
+	index := sort.Search(len(o.ranges), func(index int) bool { return o.ranges[index].end.Offset > offset })
+	return index, o.ranges[index].start.Offset <= offset
+}
+
+// getMissing returns the first range of records that the history lacks. Both cursors are the end if there is none.
+func (o *originLog) getMissing() (start, end stream.Cursor) {
+	if o.filledCount == len(o.ranges) {
+		return o.end, o.end
+	}
+	first := &o.ranges[o.filledCount]
+	if filled := o.backfill.length - first.backfillOffset; filled > 0 {
+		return stream.Cursor{Offset: first.start.Offset + filled, Hash: o.backfillHash}, first.end
+	}
+	return first.start, first.end
+}
+
+// Span is a range of an origin's stream whose records are all stored. It implements stream.Source.
+type Span struct {
+	log        *originLog
+	start, end stream.Cursor
+}
+
+// getSpan returns the longest span that contains offset or ends there. For an offset inside missing history, it
+// returns a span that ends before offset.
+func (o *originLog) getSpan(offset uint64) Span {
+	if missing, _ := o.getMissing(); offset <= missing.Offset || o.filledCount == len(o.ranges) {
+		return Span{log: o, end: missing}
+	}
+	span := Span{log: o, end: o.end}
+	index, _ := o.findRange(offset)
+	if index > 0 {
+		span.start = o.ranges[index-1].end
+	}
+	if index < len(o.ranges) {
+		span.end = o.ranges[index].start
+	}
+	return span
+}
+
+// Start implements stream.Source.
+func (s *Span) Start() stream.Cursor { return s.start }
+
+// End implements stream.Source.
+func (s *Span) End() stream.Cursor { return s.end }
+
+// Truncate ends the span at limit, unless it ends earlier.
+func (s *Span) Truncate(limit stream.Cursor) {
+	if limit.Offset < s.end.Offset {
+		s.end = limit
+	}
+}
+
+// Read implements stream.Source.
+func (s *Span) Read(offset uint64, length int) ([]byte, error) {
+	if offset < s.start.Offset || offset+uint64(length) > s.end.Offset {
+		return nil, fmt.Errorf("%w: read of %d bytes at offset %d is outside the stored records from %d to %d",
+			ErrInvariant, length, offset, s.start.Offset, s.end.Offset)
+	}
+	index, isNetted := s.log.findRange(offset)
+	file, fileOffset, partEnd := s.log.file, offset-s.log.getNettedSize(index), s.end.Offset
+	if index < len(s.log.ranges) {
+		netted := &s.log.ranges[index]
+		if partEnd = netted.start.Offset; isNetted {
+			file, fileOffset, partEnd = s.log.backfill.file, netted.backfillOffset+offset-netted.start.Offset, netted.end.Offset
+		}
+	}
+	part, err := file.Read(fileOffset, int(min(uint64(length), partEnd-offset)))
+	if err != nil || len(part) == length {
+		return part, err
+	}
+	rest, err := s.Read(partEnd, length-len(part))
+	return append(part[:len(part):len(part)], rest...), err
+}
+
+// GetStreamEnd returns the end of the stream of origin, without any staged net change.
+func (l *Ledger) GetStreamEnd(origin int) stream.Cursor { return l.origins[origin].end }
+
+// GetSpan returns the stored records of origin around offset. If the history lacks the records before offset, and no
+// net change ends there, the result ends before offset.
+func (l *Ledger) GetSpan(origin int, offset uint64) Span { return l.origins[origin].getSpan(offset) }

@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+func (o *originLog) encodeState(regionCount int) *wire.OriginState {
+	state := &wire.OriginState{
+		End: o.end.Encode(), StagedOffset: o.stagedOffset, Latest: o.latest, Marker: o.marker.Encode(regionCount),
+		BackfillLength: o.backfill.length, BackfillHash: o.backfillHash, HistoryTimestamp: o.historyTimestamp,
+		NetLogLength: o.nets.length, PeerOffset: o.peerOffset,
+	}
+	for _, netted := range o.ranges {
+		state.NettedRanges = append(state.NettedRanges, &wire.NettedRange{
+			Start: netted.start.Encode(), End: netted.end.Encode(), Floor: netted.floor, NetOffset: netted.netOffset, NetSize: netted.netSize,
+		})
+	}
+	if staged := o.staged; staged != nil {
+		state.StagedNet = &wire.StagedNet{
+			Source: uint32(staged.source), NetOffset: staged.netOffset, NetSize: staged.End().Offset,
+			TailEnd: staged.tail.end.Encode(), Latest: staged.tail.latest, Marker: staged.tail.marker.Encode(regionCount),
+		}
+	}
+	return state
+}
+
+// getStreamLogLength returns the length of the log that holds the records outside the netted ranges.
+func getStreamLogLength(state *wire.OriginState) uint64 {
+	length := state.End.GetOffset()
+	for _, netted := range state.NettedRanges {
+		length -= netted.End.GetOffset() - netted.Start.GetOffset()
+	}
+	return length
+}
+
+// restoreOrigin is RestoreState for one origin, whose logs already have their lengths. It queues the net changes that
+// the account table lacks.
+func (l *Ledger) restoreOrigin(log *originLog, state *wire.OriginState) error {
+	log.streamEnd = streamEnd{end: stream.DecodeCursor(state.End), latest: state.Latest, marker: cut.Decode(state.Marker)}
+	log.stagedOffset, log.peerOffset = state.StagedOffset, state.PeerOffset
+	log.backfillHash, log.historyTimestamp = state.BackfillHash, state.HistoryTimestamp
+	log.ranges, log.filledCount, log.staged = nil, 0, nil
+	for index, stored := range state.NettedRanges {
+		log.addRange(nettedRange{
+			start: stream.DecodeCursor(stored.Start), end: stream.DecodeCursor(stored.End), floor: stored.Floor,
+			netOffset: stored.NetOffset, netSize: stored.NetSize,
+		})
+		if log.ranges[index].getBackfillEnd() <= log.backfill.length {
+			log.filledCount++
+		}
+		if index >= log.queuedCount {
+			net := new(Net)
+			if err := log.loadNet(net, stored.NetOffset, stored.NetSize); err != nil {
+				return err
+			}
+			l.queueFold(log, net)
+		}
+	}
+	stored := state.StagedNet
+	if stored == nil {
+		return nil
+	}
+	log.staged = &stagedNet{
+		source: int(stored.Source), netOffset: stored.NetOffset,
+		tail: streamEnd{end: stream.DecodeCursor(stored.TailEnd), latest: stored.Latest, marker: cut.Decode(stored.Marker)},
+	}
+	return log.loadNet(&log.staged.Net, stored.NetOffset, stored.NetSize)
+}
+
+func (o *originLog) loadNet(net *Net, offset, size uint64) error {
+	records, err := o.nets.Read(offset, int(size))
+	if err != nil {
+		return err
+	}
+	return net.Extend(records)
+}

@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Backfill yields to live traffic. Its window is small, so it never queues much ahead of a live stream on a link. A
+// receiver proposes one small batch per tick, and none while its proposer has a queue.
+var backfillLimits = stream.Limits{BatchSize: 16 << 10, WindowSize: 256 << 10, ResendTimeout: time.Second}
+
+// incomingBackfill is the receiver's side of the missing history of one origin.
+type incomingBackfill struct {
+	// queued holds the batches that are not proposed yet, and received is the cursor after them.
+	queued   []stream.Batch
+	received stream.Cursor
+	hasGap   bool
+
+	// proposedSize is the volume proposed since startTime, which is when this leader received its first batch.
+	proposedSize uint64
+	startTime    time.Duration
+}
+
+// getPeerHistoryEnd returns the offset before which peer has every record of origin.
+func (r *replication) getPeerHistoryEnd(peer, origin int) uint64 {
+	if start := r.getPeerCatchUp(peer, origin).GetMissingStart(); start != nil {
+		return start.Offset
+	}
+	return r.getPeerEnd(peer, origin).Offset
+}
+
+// chooseBackfillSource returns origin if the link to it works, and otherwise the first peer that has the records at offset.
+func (r *replication) chooseBackfillSource(origin int, offset uint64) int {
+	for peer := range r.incoming {
+		if !r.links.isDirect(origin) && r.links.isDirect(peer) && r.getPeerHistoryEnd(peer, origin) > offset {
+			return peer
+		}
+	}
+	return origin
+}
+
+// sendBackfill serves the subscription in a new status from peer.
+func (r *replication) sendBackfill(peer, origin int) error {
+	sender, status := &r.outgoing[peer][origin].backfill, r.getPeerCatchUp(peer, origin)
+	if !status.GetSubscribesBackfill() || !r.links.isDirect(peer) {
+		*sender = stream.Sender{}
+		return nil
+	}
+	if status.HasBackfillGap {
+		sender.ReportGap(backfillLimits, r.host.now)
+	}
+	cursor := stream.DecodeCursor(status.MissingStart)
+	span := r.ledger.GetSpan(origin, cursor.Offset)
+	span.Truncate(stream.DecodeCursor(status.MissingEnd))
+	return r.sendRecords(peer, sender, &span, cursor, backfillLimits, batchTemplate{origin: origin, isBackfill: true})
+}
+
+func (r *replication) receiveBackfillBatch(origin int, encoded *wire.StreamBatch) error {
+	backfill, missing := &r.incoming[origin].backfill, r.ledger.GetMissingHistory(origin)
+	if missing.Size == 0 {
+		return nil
+	}
+	if backfill.received.Offset <= missing.Start.Offset {
+		backfill.received = missing.Start
+	}
+	records, err := backfill.received.Accept(stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records})
+	if errors.Is(err, stream.ErrGap) {
+		backfill.hasGap = true
+		return nil
+	}
+	if err != nil || ledger.ValidateRecords(records, r.host.regionCount) != nil {
+		return stream.ErrFork
+	}
+	next := backfill.received.Advance(records)
+	if next.Offset >= missing.End.Offset && next != missing.End {
+		return stream.ErrFork
+	}
+	if len(records) > 0 {
+		backfill.queued, backfill.received = append(backfill.queued, stream.Batch{Start: backfill.received, Records: records}), next
+	}
+	return nil
+}
+
+// proposeBackfill proposes the next batch of origin, and reports whether there was one.
+func (r *replication) proposeBackfill(origin int) bool {
+	backfill := &r.incoming[origin].backfill
+	if len(backfill.queued) == 0 {
+		if r.ledger.GetMissingHistory(origin).Size == 0 {
+			*backfill = incomingBackfill{}
+		}
+		return false
+	}
+	batch, open := backfill.queued[0], r.proposer.getOpenProposal()
+	open.entry = ledger.AppendBackfill(open.entry, origin, batch)
+	backfill.queued[0], backfill.queued = stream.Batch{}, backfill.queued[1:]
+	if backfill.proposedSize == 0 {
+		backfill.startTime = r.host.now
+	}
+	backfill.proposedSize += uint64(len(batch.Records))
+	r.host.counters["backfill_bytes"] += uint64(len(batch.Records))
+	return true
+}
+
+// requireHistory reports whether the shard's history has every posting that its balances include. If not, it fails
+// the operation with a retryable error.
+func (l *shardLeader) requireHistory(operation *operation) bool {
+	origin, isIncomplete := l.ledger.FindIncompleteOrigin()
+	if isIncomplete {
+		l.host.counters["history_reads_deferred"]++
+		l.replyFailure(operation, wire.Code_UNAVAILABLE, "the history from region %s is being backfilled after a partition, with %d bytes left on shard %d",
+			l.host.Cluster.Regions[origin].Name, l.ledger.GetMissingHistory(origin).Size, l.shard)
+	}
+	return !isIncomplete
+}
+
+// requireSnapshot reports whether the shard can derive the operation's snapshot. If not, it fails the operation with a
+// retryable error.
+func (l *shardLeader) requireSnapshot(operation *operation) bool {
+	snapshot := operation.getSnapshot()
+	canRewind := l.ledger.CanRewind(&snapshot)
+	if !canRewind {
+		l.host.counters["snapshots_overtaken"]++
+		l.replyFailure(operation, wire.Code_UNAVAILABLE, "shard %d applied a net change during the snapshot", l.shard)
+	}
+	return canRewind
+}
+
+// addCatchUpStatus merges this shard's progress with origin into a node's status.
+func (r *replication) addCatchUpStatus(origin int, status *escrowdbv1.PeerRegionStatus) {
+	incoming, missing := &r.incoming[origin], r.ledger.GetMissingHistory(origin)
+	status.BalanceSecondsLeft = max(status.BalanceSecondsLeft, incoming.net.estimateSecondsLeft(r.host.now))
+	if missing.Size == 0 {
+		return
+	}
+	status.HistoryBacklogBytes += missing.Size
+	if missing.Timestamp != 0 {
+		status.HistoryLagSeconds = max(status.HistoryLagSeconds, time.Duration(r.host.Clock.WallTime()-int64(missing.Timestamp)).Seconds())
+	}
+	if backfill := &incoming.backfill; backfill.proposedSize > 0 {
+		secondsLeft := (r.host.now - backfill.startTime).Seconds() * float64(missing.Size) / float64(backfill.proposedSize)
+		status.HistorySecondsLeft = max(status.HistorySecondsLeft, secondsLeft)
+	}
+}

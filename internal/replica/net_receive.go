@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// discardDelay is how long a staged net change gets to be adopted before a shard may ask to discard it.
+	discardDelay = 500 * time.Millisecond
+	// restageTimeout is how long a fully proposed net change may stay unstaged before it is proposed again.
+	restageTimeout = time.Second
+)
+
+// incomingNet is a net change between its first batch and its commit. It is a leader's volatile state.
+type incomingNet struct {
+	id       uint64
+	source   int
+	received ledger.Net
+	// size is 0 until the sender knows it.
+	size      uint64
+	hasGap    bool
+	startTime time.Duration
+
+	// builder and encoder are set if the range starts before the end of this shard's stream, to subtract the overlap.
+	builder *ledger.NetBuilder
+	encoder *ledger.NetEncoder
+
+	proposed    stream.Cursor
+	proposeTime time.Duration
+}
+
+func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatch) error {
+	incoming, batch := &r.incoming[origin], stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records}
+	if incoming.net == nil || incoming.net.id != encoded.NetId {
+		if peer != incoming.source {
+			return nil
+		}
+		incoming.net = &incomingNet{id: encoded.NetId, source: peer, startTime: r.host.now}
+	}
+	net := incoming.net
+	net.size = max(net.size, encoded.NetSize)
+	records, err := net.received.End().Accept(batch)
+	if errors.Is(err, stream.ErrGap) {
+		net.hasGap = true
+		return nil
+	}
+	if err == nil {
+		err = net.received.Extend(records)
+	}
+	if err != nil {
+		incoming.net = nil
+		return stream.ErrFork
+	}
+	r.host.counters["net_bytes_received"] += uint64(len(records))
+	return nil
+}
+
+// stageNet does one step toward committing the incoming net change of origin, and reports whether it did any work.
+func (r *replication) stageNet(origin int) (bool, error) {
+	incoming := &r.incoming[origin]
+	net := incoming.net
+	if net == nil || len(net.received.Records) == 0 {
+		return false, nil
+	}
+	if net.received.RangeEnd.Offset <= r.ledger.GetReceiveCursor(origin).Offset {
+		incoming.net = nil
+		return false, nil
+	}
+	if _, isStaged := r.ledger.GetStagedNet(origin); isStaged {
+		net.proposed = stream.Cursor{}
+		return false, nil
+	}
+	end, exact := r.ledger.GetStreamEnd(origin), &net.received
+	if net.encoder != nil {
+		exact = &net.encoder.Net
+	}
+	switch {
+	case exact.RangeStart == end && net.encoder != nil && !exact.IsComplete:
+		budget := scanStepFactor * r.host.Tuning.NetBatchSize
+		net.encoder.Continue(&budget)
+		return true, nil
+	case exact.RangeStart == end:
+		return r.proposeNetBatch(origin, net, exact)
+	case exact.RangeStart.Offset >= end.Offset:
+		return false, stream.ErrFork
+	case !net.received.IsComplete:
+		return false, nil
+	default:
+		return true, r.subtractOverlap(origin, net, end.Offset)
+	}
+}
+
+// subtractOverlap does one step of removing the records before offset from net.
+func (r *replication) subtractOverlap(origin int, net *incomingNet, offset uint64) (err error) {
+	net.encoder, net.proposed = nil, stream.Cursor{}
+	if net.builder == nil {
+		if net.builder, err = r.ledger.NewNetBuilderFrom(origin, &net.received); err != nil {
+			return err
+		}
+		r.host.counters["nets_with_overlap"]++
+	}
+	if err := net.builder.MoveStart(offset); err != nil {
+		return err
+	}
+	budget := scanStepFactor * r.host.Tuning.NetBatchSize
+	if err = net.builder.Continue(&budget); err == nil && net.builder.IsIdle() {
+		net.encoder = net.builder.NewEncoder()
+	}
+	return err
+}
+
+func (r *replication) proposeNetBatch(origin int, net *incomingNet, exact *ledger.Net) (bool, error) {
+	if net.proposed == exact.End() {
+		// The ledger ignores the batches that reach it while another net change is staged.
+		if exact.IsComplete && r.host.now-net.proposeTime >= restageTimeout {
+			net.proposed = stream.Cursor{}
+		}
+		return false, nil
+	}
+	records, err := stream.ReadRecords(exact, net.proposed.Offset, r.host.Tuning.NetBatchSize)
+	if err != nil {
+		return false, err
+	}
+	open := r.proposer.getOpenProposal()
+	open.entry = ledger.AppendNet(open.entry, origin, net.source, stream.Batch{Start: net.proposed, Records: records})
+	net.proposed, net.proposeTime = net.proposed.Advance(records), r.host.now
+	return true, nil
+}
+
+// followLedger moves the leader's cursor of origin when a net change has been staged or discarded.
+func (r *replication) followLedger(origin int) {
+	incoming, cursor := &r.incoming[origin], r.ledger.GetReceiveCursor(origin)
+	if cursor.Offset > incoming.proposed.Offset || cursor.Offset < incoming.committed {
+		if cursor.Offset < incoming.committed {
+			r.host.counters["nets_discarded"]++
+		} else if _, isStaged := r.ledger.GetStagedNet(origin); isStaged {
+			r.host.counters["nets_staged"]++
+		}
+		incoming.proposed, incoming.jumpTime = cursor, r.host.now
+		r.links.peers[incoming.source].nextStatusTime = 0
+	}
+	incoming.committed = cursor.Offset
+}
+
+// requestsDiscard reports whether a staged net change blocks progress. Either a replacement has arrived, since the
+// source cannot continue its tail, or its source is unreachable and the cuts of another peer may depend on a
+// timestamp inside it.
+func (r *replication) requestsDiscard(origin int, staged *ledger.StagedNet) bool {
+	incoming := &r.incoming[origin]
+	if r.host.now-incoming.jumpTime < discardDelay {
+		return false
+	}
+	if net := incoming.net; net != nil && net.received.IsComplete && net.received.RangeEnd.Offset > incoming.committed {
+		return true
+	}
+	for peer := range r.incoming {
+		if !r.links.isDirect(staged.Source) && r.links.isDirect(peer) && r.getPeerEnd(peer, origin).Offset > r.ledger.GetStreamEnd(origin).Offset {
+			return true
+		}
+	}
+	return false
+}
+
+// fillReport adds the staged net changes to a report.
+func (r *replication) fillReport(report *wire.ShardReport) {
+	report.NetEpoch = r.ledger.GetCut().NetEpoch
+	for origin := range r.incoming {
+		if staged, found := r.ledger.GetStagedNet(origin); found {
+			report.Latest[origin] = staged.Latest
+			report.RequestsDiscard = report.RequestsDiscard || r.requestsDiscard(origin, &staged)
+			report.StagedNets = append(report.StagedNets, &wire.StagedNetReport{
+				Origin: uint32(origin), Floor: staged.Floor, Marker: staged.Marker.Encode(r.host.regionCount),
+			})
+		}
+	}
+}
+
+// isCatchingUp reports whether a net change is on its way from a reachable peer.
+func (r *replication) isCatchingUp() bool {
+	for origin := range r.incoming {
+		staged, isStaged := r.ledger.GetStagedNet(origin)
+		if net := r.incoming[origin].net; (net != nil && r.links.isDirect(net.source)) || (isStaged && r.links.isDirect(staged.Source)) {
+			return true
+		}
+	}
+	return false
+}
+
+// estimateSecondsLeft extrapolates the progress of the transfer so far. It returns 0 if the size is not known yet.
+func (n *incomingNet) estimateSecondsLeft(now time.Duration) float64 {
+	if n == nil || n.proposed.Offset == 0 || n.size <= n.proposed.Offset {
+		return 0
+	}
+	return (now - n.startTime).Seconds() * float64(n.size-n.proposed.Offset) / float64(n.proposed.Offset)
+}

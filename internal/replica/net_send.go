@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// relayNetDelay is how long a subscription must last before a relay builds a net change for it. After a heal the
+	// link to the origin, which has one ready, may come up a little later than the link to the relay.
+	relayNetDelay = 400 * time.Millisecond
+	// scanStepFactor times Tuning.NetBatchSize is the volume of postings that a leader sums per tick. With the
+	// default that takes about 2 ms.
+	scanStepFactor = 16
+)
+
+// outgoingNet is the net change of one origin for one peer. It is summed while the peer lags, and encoded and sent
+// once the peer subscribes.
+type outgoingNet struct {
+	builder *ledger.NetBuilder
+	// encoder is nil until the range is final. The other fields belong to it.
+	encoder *ledger.NetEncoder
+	id      uint64
+	sender  stream.Sender
+}
+
+// needsNet decides between a net change and plain records, for a subscriber at cursor. A stream that has started to
+// flow stays plain however far it lags, unless this shard lacks the records.
+func (r *replication) needsNet(outgoing *outgoingStream, origin int, cursor stream.Cursor) bool {
+	limit := r.ledger.GetNetLimit(origin)
+	if encoder := outgoing.net.encoder; encoder != nil {
+		if cursor.Offset < encoder.RangeEnd.Offset {
+			return true
+		}
+		outgoing.net, outgoing.isFlowing = outgoingNet{}, true
+	}
+	span := r.ledger.GetSpan(origin, cursor.Offset)
+	if cursor.Offset < limit && (span.End().Offset <= cursor.Offset || (!outgoing.isFlowing && limit-cursor.Offset >= r.host.Tuning.NetThreshold)) {
+		return true
+	}
+	outgoing.net, outgoing.isFlowing = outgoingNet{}, true
+	return false
+}
+
+// continueNets does one tick's work on the net changes, for subscribers first.
+func (r *replication) continueNets() {
+	budget := scanStepFactor * r.host.Tuning.NetBatchSize
+	for peer := range r.outgoing {
+		for origin := range r.incoming {
+			if r.isSubscribed(peer, origin) && r.needsNet(&r.outgoing[peer][origin], origin, r.getPeerCursor(peer, origin)) {
+				r.handleStreamError(peer, origin, r.continueNet(peer, origin, &budget))
+			}
+		}
+	}
+	budget /= 4
+	for peer := range r.outgoing {
+		if peer != r.host.region && !r.links.isDirect(peer) {
+			r.handleStreamError(peer, r.host.region, r.keepNetReady(peer, &budget))
+		}
+	}
+}
+
+// keepNetReady sums this region's stream for a peer that is cut off.
+func (r *replication) keepNetReady(peer int, budget *int) error {
+	origin, threshold := r.host.region, r.host.Tuning.NetThreshold
+	net, limit := &r.outgoing[peer][origin].net, r.ledger.GetNetLimit(origin)
+	if net.encoder != nil {
+		// A transfer resumes after a short outage. After a long one, the records that follow it would take too long.
+		if limit-net.encoder.RangeEnd.Offset < max(threshold, net.encoder.End().Offset) {
+			return nil
+		}
+		*net = outgoingNet{builder: net.builder}
+	}
+	start := max(r.ledger.GetPeerOffset(peer), r.getPeerEnd(peer, origin).Offset)
+	if start > limit || limit-start < threshold {
+		return nil
+	}
+	return r.moveRange(net, origin, start, budget)
+}
+
+// moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
+func (r *replication) moveRange(net *outgoingNet, origin int, start uint64, budget *int) (err error) {
+	limit, isReusable := r.ledger.GetNetLimit(origin), false
+	if net.builder != nil {
+		oldStart, oldEnd := net.builder.GetRange()
+		isReusable = oldStart <= start && start <= oldEnd && start-oldStart <= limit-start
+	}
+	if !isReusable {
+		net.builder, err = r.ledger.NewNetBuilder(origin, start)
+	}
+	if err == nil {
+		err = net.builder.Continue(budget)
+	}
+	if err != nil || !net.builder.IsIdle() {
+		return err
+	}
+	if err := net.builder.MoveEnd(limit); err != nil {
+		return err
+	}
+	if err := net.builder.MoveStart(start); err != nil {
+		return err
+	}
+	return net.builder.Continue(budget)
+}
+
+// chooseNetStart returns the end of the peer's stream, if this shard can sum from there. Otherwise it returns an offset
+// up to which both have all records, and the peer subtracts the overlap.
+func (r *replication) chooseNetStart(peer, origin int) (uint64, error) {
+	end := r.getPeerEnd(peer, origin)
+	if span := r.ledger.GetSpan(origin, end.Offset); span.End().Offset < end.Offset {
+		return min(r.ledger.GetMissingHistory(origin).Start.Offset, r.getPeerHistoryEnd(peer, origin)), nil
+	}
+	expected, err := r.ledger.ReadCursor(origin, end.Offset)
+	if err == nil && expected != end {
+		err = stream.ErrFork
+	}
+	return end.Offset, err
+}
+
+func (r *replication) continueNet(peer, origin int, budget *int) error {
+	outgoing := &r.outgoing[peer][origin]
+	net := &outgoing.net
+	if net.encoder == nil {
+		if origin != r.host.region && r.host.now-outgoing.subscribeTime < relayNetDelay {
+			return nil
+		}
+		start, err := r.chooseNetStart(peer, origin)
+		if err == nil {
+			err = r.moveRange(net, origin, start, budget)
+		}
+		if err != nil || *budget <= 0 {
+			return err
+		}
+		net.encoder, net.id = net.builder.NewEncoder(), r.host.Random.Uint64()|1
+		if r.host.counters["nets_sent"]++; origin != r.host.region {
+			r.host.counters["nets_relayed"]++
+		}
+	}
+	net.encoder.Continue(budget)
+
+	template, cursor := batchTemplate{origin: origin, netID: net.id}, stream.Cursor{}
+	if status := r.getPeerCatchUp(peer, origin); status.GetNetId() == net.id {
+		cursor = stream.DecodeCursor(status.NetCursor)
+	}
+	if net.encoder.IsComplete {
+		template.netSize = net.encoder.End().Offset
+	}
+	return r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, r.getNetLimits(), template)
+}
+
+func (r *replication) getNetLimits() stream.Limits {
+	limits := replicationLimits
+	limits.BatchSize = r.host.Tuning.NetBatchSize
+	return limits
+}
+
+// notePeerOffset keeps the replicated offset of a peer within the threshold of its status, so that a later leader can
+// keep the net change ready without having heard from the peer.
+func (r *replication) notePeerOffset(peer int, status *wire.LinkStatus) {
+	outgoing, cursor := &r.outgoing[peer][r.host.region], stream.DecodeCursor(status.Cursors[r.host.region])
+	if cursor.Offset < max(outgoing.notedOffset, r.ledger.GetPeerOffset(peer))+r.host.Tuning.NetThreshold {
+		return
+	}
+	if expected, err := r.ledger.ReadCursor(r.host.region, cursor.Offset); err == nil && expected == cursor {
+		open := r.proposer.getOpenProposal()
+		open.entry, outgoing.notedOffset = ledger.AppendPeerOffset(open.entry, peer, cursor.Offset), cursor.Offset
+	}
+}
