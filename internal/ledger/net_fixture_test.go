@@ -1,0 +1,212 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// netRegionCount regions have one shard each. Region 0 is the only origin.
+const netRegionCount = 4
+
+type testShard struct {
+	*Ledger
+	t         testing.TB
+	scheduler *memfs.Scheduler
+}
+
+func newTestShard(t testing.TB, region int) *testShard {
+	scheduler := new(memfs.Scheduler)
+	opened, err := Open(Options{Region: region, RegionCount: netRegionCount, ShardCount: 1, FS: memfs.New(), Scheduler: scheduler, ImageArrivals: 50}, nil, nil)
+	require.NoError(t, err)
+	return &testShard{opened, t, scheduler}
+}
+
+func (s *testShard) mustApply(entry []byte) {
+	if err := s.Apply(entry); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *testShard) runBackgroundWork(stepCount int) {
+	for range stepCount {
+		require.NoError(s.t, s.RunBackgroundWork())
+		require.NoError(s.t, s.scheduler.RunAll())
+	}
+}
+
+// restart opens the shard again from a new checkpoint.
+func (s *testShard) restart() {
+	var files []byte
+	s.SyncFiles(func(synced []byte, _ func()) { files = synced })
+	require.NoError(s.t, s.scheduler.RunAll())
+	opened, err := Open(s.options, s.EncodeState(), files)
+	require.NoError(s.t, err)
+	s.Ledger = opened
+}
+
+// installSnapshot brings the shard to the state of another replica of its group.
+func (s *testShard) installSnapshot(leader *testShard) {
+	for state := leader.EncodeState(); ; {
+		chunk, err := s.FindMissingHistory(state)
+		if require.NoError(s.t, err); chunk == nil {
+			require.NoError(s.t, s.RestoreState(state))
+			break
+		}
+		chunk.Data, err = leader.ReadHistory(chunk, 1000)
+		require.NoError(s.t, err)
+		require.True(s.t, s.ExtendHistory(chunk))
+	}
+	for !s.IsCurrent() {
+		s.runBackgroundWork(1)
+	}
+}
+
+// applyNextCut applies a cut whose component for origin 0 is timestamp.
+func (s *testShard) applyNextCut(timestamp cut.Timestamp, netEpoch uint64) {
+	s.mustApply(AppendCut(nil, &cut.Cut{Number: s.cut.Number + 1, Vector: cut.Vector{timestamp}, NetEpoch: netEpoch}, netRegionCount))
+}
+
+// readBatch returns the records of origin 0 from start, at most sizeLimit bytes and not past end.
+func (s *testShard) readBatch(start, end stream.Cursor, sizeLimit int) stream.Batch {
+	span := s.GetSpan(0, start.Offset)
+	span.Truncate(end)
+	records, err := stream.ReadRecords(&span, start.Offset, sizeLimit)
+	require.NoError(s.t, err)
+	return stream.Batch{Start: start, Records: records}
+}
+
+func (s *testShard) receiveRecords(source *testShard) {
+	s.mustApply(AppendReplicate(nil, 0, source.readBatch(s.GetReceiveCursor(0), source.GetStreamEnd(0), math.MaxInt32)))
+}
+
+func (s *testShard) receiveBackfillBatch(source *testShard, sizeLimit int) {
+	missing := s.GetMissingHistory(0)
+	s.mustApply(AppendBackfill(nil, 0, source.readBatch(missing.Start, missing.End, sizeLimit)))
+}
+
+func encodeNet(t testing.TB, builder *NetBuilder) *Net {
+	for !builder.IsIdle() {
+		require.NoError(t, builder.Continue(new(1000)))
+	}
+	encoder := builder.NewEncoder()
+	for !encoder.IsComplete {
+		encoder.Continue(new(1000))
+	}
+	return &encoder.Net
+}
+
+// buildNet returns the net change of origin 0 from offset start to the shard's limit.
+func (s *testShard) buildNet(start uint64) *Net {
+	builder, err := s.NewNetBuilder(0, start)
+	require.NoError(s.t, err)
+	require.NoError(s.t, builder.MoveEnd(s.GetNetLimit(0)))
+	return encodeNet(s.t, builder)
+}
+
+func (s *testShard) stageNet(net *Net, batchSize int) {
+	for cursor := (stream.Cursor{}); cursor != net.End(); {
+		records, err := stream.ReadRecords(net, cursor.Offset, batchSize)
+		require.NoError(s.t, err)
+		s.mustApply(AppendNet(nil, 0, 0, stream.Batch{Start: cursor, Records: records}))
+		cursor = cursor.Advance(records)
+	}
+}
+
+func (s *testShard) getAudit() *wire.ShardAudit {
+	audit, err := s.StartAudit(Snapshot{Cut: cut.Vector{math.MaxUint64}, Floor: s.GetArrivalCount()}).Continue(math.MaxInt)
+	require.NoError(s.t, err)
+	return audit
+}
+
+// requireSameAccounts compares everything but the history with origin.
+func (s *testShard) requireSameAccounts(origin *testOrigin) {
+	s.t.Helper()
+	for counter := range origin.CountAccounts() {
+		key := newAccountKey(0, counter)
+		require.Equal(s.t, origin.GetAccount(key), s.GetAccount(key), "account %d", counter)
+	}
+	expected, actual := origin.getAudit(), s.getAudit()
+	_, isIncomplete := s.FindIncompleteOrigin()
+	if isIncomplete {
+		actual.HistoryDigest = expected.HistoryDigest
+	}
+	require.True(s.t, expected.String() == actual.String(), "audit is {%v}, expected {%v}", actual, expected)
+}
+
+// testOrigin makes random postings in region 0.
+type testOrigin struct {
+	*testShard
+	random       *rand.Rand
+	paymentCount int
+	lastHold     Write
+}
+
+func newTestOrigin(t testing.TB, seed uint64) *testOrigin {
+	return &testOrigin{testShard: newTestShard(t, 0), random: rand.New(rand.NewPCG(seed, 0))}
+}
+
+func getTestAccountID(counter int) []byte { return fmt.Appendf(nil, "us.account-%d", counter) }
+
+func (o *testOrigin) openAccount(balance int64) {
+	o.mustApply(AppendWrite(nil, &Write{Posting: Posting{
+		Kind: KindOpening, AccountID: getTestAccountID(o.CountAccounts()), Amount: balance + 10,
+		Detail: AppendOpeningDetail(nil, fuzzCurrency, []int64{balance, 10}),
+	}}))
+}
+
+// newWrite returns a write on a random account. It has a random payee if its kind takes one.
+func (o *testOrigin) newWrite(kind Kind, amount int64) Write {
+	o.paymentCount++
+	write := Write{Posting: Posting{
+		Kind: kind, AccountID: getTestAccountID(o.random.IntN(o.CountAccounts())), Amount: amount, LocalOnly: true,
+		PaymentName: fmt.Appendf(nil, "%022d", o.paymentCount),
+	}}
+	if payee := o.random.IntN(o.CountAccounts()); kind.namesPayees() {
+		payees := []*escrowdbv1.Payee{{To: string(getTestAccountID(payee)), Amount: amount}}
+		write.Detail, write.Payees = AppendPayeeList(nil, payees), []Payee{{Key: newAccountKey(0, payee), Currency: fuzzCurrency}}
+		if kind == KindHold {
+			write.Detail = AppendHoldDetail(nil, time.Hour, payees)
+		}
+	}
+	return write
+}
+
+// postRandomly makes postings of every kind, with cuts between them, and returns a timestamp that covers them.
+func (o *testOrigin) postRandomly(count int) cut.Timestamp {
+	for range count {
+		switch draw := o.random.IntN(20); {
+		case draw == 0 || o.CountAccounts() == 0:
+			o.openAccount(1000)
+		case draw == 1:
+			o.mustApply(AppendGrant(nil, newAccountKey(0, o.random.IntN(o.CountAccounts())), []int64{0, 7, 0, 3}, 0))
+		case draw == 2:
+			o.applyNextCut(o.clock, 0)
+		case draw == 3:
+			o.mustApply(AppendWrite(nil, new(o.newWrite(KindDeposit, math.MaxInt64))))
+		case draw == 4:
+			o.mustApply(AppendWrite(nil, new(o.newWrite(KindFreeze+Kind(min(1, o.random.IntN(4))), 0))))
+		case draw == 5:
+			o.lastHold = o.newWrite(KindHold, 50)
+			o.mustApply(AppendWrite(nil, &o.lastHold))
+		case draw == 6 && o.lastHold.Kind == KindHold:
+			capture := o.newWrite(KindCapture, 20)
+			capture.AccountID, capture.Detail = o.lastHold.AccountID, AppendCaptureDetail(nil, string(o.lastHold.PaymentName), o.random.IntN(2) == 0)
+			o.mustApply(AppendWrite(nil, &capture))
+		default:
+			o.mustApply(AppendWrite(nil, new(o.newWrite([]Kind{KindDeposit, KindWithdrawal, KindDebit}[draw%3], 1+o.random.Int64N(600)))))
+		}
+	}
+	o.applyNextCut(o.clock, 0)
+	return o.cut.Vector[0]
+}

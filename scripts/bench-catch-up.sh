@@ -1,0 +1,74 @@
+#!/usr/bin/env bash
+# Partitions a new dev cluster under load, heals it while the load continues, and prints the time from the heal until
+# the balances agree and until the history is complete, local_p99_ms of each second after the heal, and the JSON report
+# without its per-second and per-class parts. The defaults leave 3 million payments to merge.
+#
+#   [ESCROWDB=bin/escrowdb] [FAULT="isolate ap"] [RATE=30000] [PARTITION=100] [AFTER=20] [DEV_FLAGS="--shards 4"] \
+#     [REPORT=report.json] scripts/bench-catch-up.sh [BENCH_FLAGS...]
+#
+# PARTITION and AFTER are the seconds of load before and after the heal. The balances agree once every shard has applied
+# a cut of every other region that is newer than the heal.
+set -euo pipefail
+
+escrowdb=${ESCROWDB:-bin/escrowdb}
+rate=${RATE:-30000}
+partition=${PARTITION:-100}
+after=${AFTER:-20}
+warmup=3
+directory=$(mktemp -d)
+cluster=(--data-dir "$directory/cluster")
+report=${REPORT:-$directory/report.json}
+read -ra dev_flags <<<"${DEV_FLAGS:-}"
+read -ra fault <<<"${FAULT:-isolate ap}"
+
+"$escrowdb" dev "${cluster[@]}" --base-port 0 "${dev_flags[@]}" >"$directory/dev.log" 2>&1 &
+dev_pid=$!
+trap 'kill "$dev_pid" ${bench_pid:-} 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+until [ -f "$directory/cluster/endpoints.json" ]; do
+  kill -0 "$dev_pid" || { cat "$directory/dev.log" >&2; exit 1; }
+  sleep 0.1
+done
+
+"$escrowdb" bench --endpoints "$directory/cluster/endpoints.json" --json --workload peak --rate "$rate" \
+  --duration "$((warmup + partition + after))s" "$@" >"$report" 2>"$directory/bench.log" &
+bench_pid=$!
+# Openings are not payments, so the first payment marks the start of the load.
+until "$escrowdb" audit "${cluster[@]}" --json | grep -Eq '"payment_count": *"?[1-9]'; do
+  kill -0 "$bench_pid" || { cat "$directory/bench.log" >&2; exit 1; }
+  sleep 0.2
+done
+sleep "$warmup"
+"$escrowdb" fault "${cluster[@]}" "${fault[@]}" >&2
+sleep "$partition"
+heal_time=$(date +%s.%N)
+"$escrowdb" fault "${cluster[@]}" heal >&2
+
+get_elapsed() { awk -v now="$(date +%s.%N)" -v heal="$heal_time" 'BEGIN { printf "%.2f", now - heal }'; }
+
+# is_below FIELD LIMIT succeeds if every node answers, and every value of FIELD in their statuses is below LIMIT.
+is_below() {
+  "$escrowdb" status "${cluster[@]}" --json | grep -Eo "\"$1\": *\"?[-+.e0-9]+" |
+    awk -F'[: "]+' -v limit="$2" '$3 + 0 >= limit + 0 { above = 1 } END { exit above || !NR }'
+}
+
+until is_below lag_seconds "$(get_elapsed)"; do
+  kill -0 "$bench_pid"
+  sleep 0.05
+done
+echo "balances_seconds $(get_elapsed)"
+until is_below history_backlog_bytes 1; do
+  kill -0 "$bench_pid"
+  sleep 0.25
+done
+echo "history_seconds $(get_elapsed)"
+
+status=0
+wait "$bench_pid" || status=$?
+bench_pid=
+for field in local_p99_ms false_refusal_share; do
+  echo "$field by second, from 3 s before the heal: $(sed -E 's/.*"per_second":\[([^]]*)\].*/\1/' "$report" |
+    grep -Eo "\"$field\":[-+.e0-9]+" | tail -n "$((after + 3))" | awk -F: '{ printf "%.3g ", $2 }')"
+done
+sed -E 's/,"(counters|per_class|per_second)":.*/}/' "$report"
+((status == 0)) || tail -n 5 "$directory/bench.log" >&2
+exit "$status"
