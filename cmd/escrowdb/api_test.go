@@ -187,7 +187,10 @@ func TestStatusCommandShowsUnreachableNodes(t *testing.T) {
 		node.HandleUnary = func(context.Context, any) (any, error) {
 			return &escrowdbv1.NodeStatus{
 				Ready: true, Alarms: []string{"clock skew"}, Replicas: []*escrowdbv1.ReplicaStatus{{Group: "shard-0", Role: "leader"}},
-				Peers: []*escrowdbv1.PeerRegionStatus{{Region: "eu", Link: "relayed", LagSeconds: 0.5}},
+				Peers: []*escrowdbv1.PeerRegionStatus{
+					{Region: "eu", Link: "relayed", LagSeconds: 0.5},
+					{Region: "ap", Link: "direct", LagSeconds: 0.2, HistoryBacklogBytes: 1, HistoryLagSeconds: 600, HistorySecondsLeft: 90},
+				},
 			}, nil
 		}
 	})
@@ -195,7 +198,7 @@ func TestStatusCommandShowsUnreachableNodes(t *testing.T) {
 	output, err := cluster.runCommand(t, "status --timeout 1m")
 	require.NoError(t, err)
 	require.Regexp(t, `eu-1 +eu +unreachable`, output)
-	require.Regexp(t, `us-1 +us +ready +1 +shard-0 +eu=0\.5s\(relayed\)`, output)
+	require.Regexp(t, `us-1 +us +ready +1 +shard-0 +eu=0\.5s\(relayed\) ap=0\.2s\(history: 600s behind, 90s left\)`, output)
 	require.Regexp(t, `us-1 +clock skew`, output)
 	_, err = cluster.runCommand(t, "status --region eu")
 	require.EqualError(t, err, "no node answered")

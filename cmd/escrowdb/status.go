@@ -98,6 +98,12 @@ func formatPeerRegions(peers []*escrowdbv1.PeerRegionStatus) string {
 		if peer.GetLink() != "direct" {
 			parts[index] += "(" + peer.GetLink() + ")"
 		}
+		if left := peer.GetBalanceSecondsLeft(); left > 0 {
+			parts[index] += fmt.Sprintf("(balances: %.1fs left)", left)
+		}
+		if peer.GetHistoryBacklogBytes() > 0 {
+			parts[index] += fmt.Sprintf("(history: %.0fs behind, %.0fs left)", peer.GetHistoryLagSeconds(), peer.GetHistorySecondsLeft())
+		}
 	}
 	return strings.Join(parts, " ")
 }

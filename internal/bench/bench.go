@@ -217,7 +217,7 @@ func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, e
 	var finalPoll sync.WaitGroup // The poll of a paused node must not add to convergence_seconds.
 	finalPoll.Go(func() { counters = statuses.pollAllNodes(ctx) })
 
-	verified, err := r.verifyCluster(ctx, peers)
+	verified, err := r.verifyCluster(ctx, peers, statuses)
 	if err != nil {
 		return nil, err
 	}
@@ -236,7 +236,8 @@ func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, e
 	report.addCosts(counters, statuses.countersBySecond)
 	report.addNodeUsage(statuses)
 	report.ClockErrorMs = peers.getClockError().Seconds() * 1000
-	report.CatchUpSeconds = statuses.getCatchUpSeconds()
+	report.CatchUpSeconds = statuses.getSecondsSinceHeal(statuses.caughtUpAt)
+	report.HistoryCatchUpSeconds = statuses.getSecondsSinceHeal(statuses.backfilledAt)
 	if convergedAt := verified.convergedAt; verified.converged {
 		report.ConvergenceSeconds = new(max(convergedAt-max(drainedAt, statuses.getLastHeal(convergedAt)), 0).Seconds())
 	}

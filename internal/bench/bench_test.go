@@ -169,14 +169,18 @@ func TestMonitorSurvivesRestartsAndFindsTheHeal(t *testing.T) {
 	}
 	for second, status := range []*pb.NodeStatus{
 		newStatus(1000, "direct", 0), newStatus(1100, "unreachable", 1), nil, newStatus(30, "unreachable", 3),
-		newStatus(50, "direct", 4), newStatus(60, "direct", 3), newStatus(70, "direct", 0.1),
+		newStatus(50, "direct", 4), newStatus(60, "direct", 3), newStatus(70, "direct", 0.1), newStatus(70, "direct", 0.1),
 	} {
+		if second == 6 {
+			status.Peers[0].HistoryBacklogBytes = 1000
+		}
 		monitor.addSample(nodeKey{}, status, second, time.Duration(second)*time.Second)
 	}
 	require.Equal(t, map[string]uint64{cpuCounter: 170, "grants": 17}, monitor.counters)
 	require.EqualValues(t, 30, monitor.countersBySecond[3][cpuCounter])
 	require.Equal(t, 4*time.Second, monitor.getLastHeal(time.Hour))
-	require.Equal(t, new(2.0), monitor.getCatchUpSeconds())
+	require.Equal(t, new(2.0), monitor.getSecondsSinceHeal(monitor.caughtUpAt))
+	require.Equal(t, new(3.0), monitor.getSecondsSinceHeal(monitor.backfilledAt))
 }
 
 func TestInvalidOptionsAndCancellationAreErrors(t *testing.T) {

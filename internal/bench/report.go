@@ -85,13 +85,15 @@ type Report struct {
 	// ConvergenceSeconds is nil if the regions did not converge, which is also a violation.
 	ConvergenceSeconds *float64 `json:"convergence_seconds"`
 	// CatchUpSeconds is nil unless a heal and the catch-up after it were both observed.
-	CatchUpSeconds *float64            `json:"catch_up_seconds"`
-	ViolationCount int                 `json:"violation_count"`
-	Violations     []checker.Violation `json:"violations"`
-	Counters       map[string]uint64   `json:"counters"`
-	PerClass       map[string]Summary  `json:"per_class"`
-	PerNode        []NodeUsage         `json:"per_node"`
-	PerSecond      []SecondReport      `json:"per_second"`
+	CatchUpSeconds *float64 `json:"catch_up_seconds"`
+	// HistoryCatchUpSeconds is CatchUpSeconds for the history, which follows the balances.
+	HistoryCatchUpSeconds *float64            `json:"history_catch_up_seconds"`
+	ViolationCount        int                 `json:"violation_count"`
+	Violations            []checker.Violation `json:"violations"`
+	Counters              map[string]uint64   `json:"counters"`
+	PerClass              map[string]Summary  `json:"per_class"`
+	PerNode               []NodeUsage         `json:"per_node"`
+	PerSecond             []SecondReport      `json:"per_second"`
 
 	classNames []string
 }
@@ -255,6 +257,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 		r.CPUMicrosecondsPerPayment, r.WANBytesPerPayment, r.RightsMessagesPerSecond)
 	if r.ConvergenceSeconds != nil {
 		text += fmt.Sprintf("convergence\t%.2f s\n", *r.ConvergenceSeconds)
+	}
+	if r.CatchUpSeconds != nil && r.HistoryCatchUpSeconds != nil {
+		text += fmt.Sprintf("catch-up\t%.2f s for the balances, %.2f s for the history\n", *r.CatchUpSeconds, *r.HistoryCatchUpSeconds)
 	}
 	text += fmt.Sprintf("valid\t%t (generator lag p99 %.2f ms)\nviolations\t%d\n", r.Valid, r.GeneratorLagP99Ms, r.ViolationCount)
 	for _, violation := range r.Violations {

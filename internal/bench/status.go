@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -35,6 +36,10 @@ type statusMonitor struct {
 	heals []time.Duration
 	// caughtUpAt is the first time after the last heal at which no node lagged, or 0.
 	caughtUpAt time.Duration
+	// backfilledAt is the first time from caughtUpAt at which no node lacked history, or 0.
+	backfilledAt time.Duration
+	// historyBacklog is the sum of the nodes' missing history, in bytes.
+	historyBacklog uint64
 	// unsettledCount is the number of nodes that are partitioned or lag.
 	unsettledCount int
 	// loadEnd is when the nodes' usage stops being updated.
@@ -51,6 +56,7 @@ type monitoredRegion struct {
 type monitoredNode struct {
 	counters                 map[string]uint64
 	isPartitioned, isLagging bool
+	historyBacklog           uint64
 	usage                    NodeUsage
 }
 
@@ -135,20 +141,43 @@ func (m *statusMonitor) addSample(key nodeKey, status *pb.NodeStatus, second int
 	if node.isPartitioned || node.isLagging {
 		m.unsettledCount--
 	}
-	node.isPartitioned, node.isLagging = false, false
+	m.historyBacklog -= node.historyBacklog
+	node.isPartitioned, node.isLagging, node.historyBacklog = false, false, 0
 	for _, peer := range status.GetPeers() {
 		node.isPartitioned = node.isPartitioned || peer.GetLink() == "unreachable"
 		node.isLagging = node.isLagging || peer.GetLagSeconds() > caughtUpLagSeconds
+		node.historyBacklog += peer.GetHistoryBacklogBytes()
 	}
+	m.historyBacklog += node.historyBacklog
 	if node.isPartitioned || node.isLagging {
 		m.unsettledCount++
 	}
 	// A node that is down or leads no shard reports no peers, which is not a heal.
 	if wasPartitioned && !node.isPartitioned && len(status.GetPeers()) > 0 {
-		m.heals, m.caughtUpAt = append(m.heals, now), 0
+		m.heals, m.caughtUpAt, m.backfilledAt = append(m.heals, now), 0, 0
 	}
 	if len(m.heals) > 0 && m.caughtUpAt == 0 && m.unsettledCount == 0 {
 		m.caughtUpAt = now
+	}
+	if m.caughtUpAt != 0 && m.backfilledAt == 0 && m.historyBacklog == 0 {
+		m.backfilledAt = now
+	}
+}
+
+// waitForHistory returns once no node lacks history, or once the backlog has not shrunk for timeout.
+func (m *statusMonitor) waitForHistory(ctx context.Context, timeout time.Duration) {
+	lowest, progressAt := uint64(math.MaxUint64), m.Now()
+	for {
+		m.pollAllNodes(ctx)
+		m.mutex.Lock()
+		backlog := m.historyBacklog
+		m.mutex.Unlock()
+		if backlog < lowest {
+			lowest, progressAt = backlog, m.Now()
+		}
+		if backlog == 0 || m.Now()-progressAt >= timeout || !sleepFor(ctx, statusInterval) {
+			return
+		}
 	}
 }
 
@@ -189,10 +218,10 @@ func (m *statusMonitor) getLastHeal(until time.Duration) (last time.Duration) {
 	return last
 }
 
-// getCatchUpSeconds returns the time from the last heal until no node lagged, or nil. Polling must have stopped.
-func (m *statusMonitor) getCatchUpSeconds() *float64 {
-	if m.caughtUpAt == 0 {
+// getSecondsSinceHeal returns the time from the last heal to event, or nil if event is 0. Polling must have stopped.
+func (m *statusMonitor) getSecondsSinceHeal(event time.Duration) *float64 {
+	if event == 0 {
 		return nil
 	}
-	return new((m.caughtUpAt - m.getLastHeal(m.caughtUpAt)).Seconds())
+	return new((event - m.getLastHeal(event)).Seconds())
 }

@@ -90,19 +90,17 @@ type verification struct {
 }
 
 // verifyCluster collects the other parts' records and compares the cluster with the whole record.
-func (r *run) verifyCluster(ctx context.Context, peers peerGroup) (result verification, err error) {
+func (r *run) verifyCluster(ctx context.Context, peers peerGroup, statuses *statusMonitor) (result verification, err error) {
 	cluster := &verificationCluster{ctx: ctx, run: r}
 	options := checker.VerifyOptions{
 		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
 	}
 	r.progress.startPhase("verifying", unknownTotal)
-	if len(peers) == 0 {
-		result.convergedAt, result.converged = r.checker.Verify(cluster, options)
-		return result, nil
-	}
-	// Convergence is timed first, because the records can take minutes to arrive.
-	result.converged = r.checker.WaitForConvergence(cluster, options) != nil
+	// Convergence is timed first, because the history and the other parts' records can take minutes to arrive.
+	result.converged = r.checker.WaitForEqualBalances(cluster, options)
 	result.convergedAt = r.Now()
+	r.progress.startPhase("waiting for the history", unknownTotal)
+	statuses.waitForHistory(ctx, r.SettleTimeout)
 	r.progress.startPhase("collecting the other parts' records", unknownTotal)
 	if result.peerMetrics, err = r.collectRecords(peers); err == nil && result.converged {
 		r.progress.startPhase("verifying balances and history", unknownTotal)

@@ -107,6 +107,11 @@ func (c *Checker) WaitForConvergence(cluster Cluster, options VerifyOptions) *pb
 	return c.newVerifier(cluster, options).waitForConvergence()
 }
 
+// WaitForEqualBalances is WaitForConvergence for the balances only, which agree before a history is backfilled.
+func (c *Checker) WaitForEqualBalances(cluster Cluster, options VerifyOptions) bool {
+	return c.newVerifier(cluster, options).waitForAudits(haveEqualBalances) != nil
+}
+
 func (c *Checker) newVerifier(cluster Cluster, options VerifyOptions) *verifier {
 	options.SampleCount = cmp.Or(options.SampleCount, defaultSampleCount)
 	options.StepTimeout = cmp.Or(options.StepTimeout, defaultStepTimeout)
@@ -176,6 +181,20 @@ func (v *verifier) resolvePendingWrites() bool {
 }
 
 func (v *verifier) waitForConvergence() *pb.Audit {
+	return v.waitForAudits(func(a, b *pb.Audit) bool { return proto.Equal(a, b) })
+}
+
+// haveEqualBalances compares audits without the second half of their digests, which covers the history.
+func haveEqualBalances(a, b *pb.Audit) bool {
+	dropHistory := func(audit *pb.Audit) *pb.Audit {
+		audit = proto.CloneOf(audit)
+		audit.Digest = audit.Digest[:len(audit.Digest)/2]
+		return audit
+	}
+	return proto.Equal(dropHistory(a), dropHistory(b))
+}
+
+func (v *verifier) waitForAudits(areEqual func(a, b *pb.Audit) bool) *pb.Audit {
 	var first *pb.Audit
 	var difference string
 	converged := v.retryUntil(func() bool {
@@ -190,7 +209,7 @@ func (v *verifier) waitForConvergence() *pb.Audit {
 			v.RecordAudit(attempt, audit)
 			if region == 0 {
 				first = audit
-			} else if !proto.Equal(first, audit) {
+			} else if !areEqual(first, audit) {
 				difference = fmt.Sprintf("%s has {%v}, %s has {%v}", v.options.Regions[0], first, name, audit)
 				return false
 			}
