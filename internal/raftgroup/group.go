@@ -236,6 +236,13 @@ func (g *Group) persist(message *raftpb.Message) {
 		// proposed under.
 		g.Node.AppendRecord(g.Group, false, wire.Marshal(g.log.newRecord(message.Entries)))
 	}
+	// Raft applies only entries that it has been told are in the log store. They are readable from it now, so an entry
+	// that the other replicas have committed need not wait for this disk. Every vote and acknowledgement does wait,
+	// the leader's own included.
+	if last := len(message.Responses) - 1; last >= 0 && message.Responses[last].GetType() == raftpb.MsgStorageAppendResp {
+		g.step(message.Responses[last])
+		message.Responses = message.Responses[:last]
+	}
 	if len(message.Responses) > 0 {
 		g.Node.AfterSync(func() { g.sendResponses(message) })
 	}
