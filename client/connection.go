@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,7 @@ type connection struct {
 }
 
 func newConnection(address string, endpoints *Endpoints) (*connection, error) {
-	transport, err := newTransportCredentials(address, endpoints.CACertificate)
+	transport, err := newTransportCredentials(endpoints.usesTLS(address), endpoints.CACertificate)
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +84,24 @@ func (c *connection) close() error {
 	return c.channel.Close()
 }
 
-func newTransportCredentials(address, caCertificate string) (credentials.TransportCredentials, error) {
-	if isLoopback(address) {
+// usesTLS is true unless address is a loopback address and its node's HTTP URL is not https. An address that the
+// endpoints do not list follows the nodes that they do.
+func (e *Endpoints) usesTLS(address string) bool {
+	anyUsesTLS := false
+	for _, region := range e.Regions {
+		for _, node := range region.Nodes {
+			isHTTPS := strings.HasPrefix(node.HTTP, "https://")
+			if node.GRPC == address {
+				return isHTTPS || !isLoopback(address)
+			}
+			anyUsesTLS = anyUsesTLS || isHTTPS
+		}
+	}
+	return anyUsesTLS || !isLoopback(address)
+}
+
+func newTransportCredentials(useTLS bool, caCertificate string) (credentials.TransportCredentials, error) {
+	if !useTLS {
 		return insecure.NewCredentials(), nil
 	}
 	config := &tls.Config{MinVersion: tls.VersionTLS13}
@@ -113,5 +130,5 @@ func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]
 	return map[string]string{"authorization": "Bearer " + string(t)}, nil
 }
 
-// RequireTransportSecurity is false because loopback connections have no TLS; all others always do.
+// RequireTransportSecurity is false because loopback connections may have no TLS; all others always do.
 func (bearerToken) RequireTransportSecurity() bool { return false }

@@ -17,7 +17,8 @@ type Endpoints struct {
 	Token   string                     `json:"token"`
 	Regions map[string]RegionEndpoints `json:"regions"`
 	// CACertificate is the PEM certificate of the authority that signed the nodes' certificates. If it is empty, the
-	// system's roots apply. TLS is used for every address that is not a loopback address.
+	// system's roots apply. TLS is used for every address that is not a loopback address, and for a node whose
+	// HTTP URL is https.
 	CACertificate string `json:"ca_certificate,omitempty"`
 }
 

@@ -27,7 +27,7 @@ func newInitCommand() *cobra.Command {
 		Long: fmt.Sprintf(`Write cluster.json, credentials/ and endpoints.json for a list of hosts.
 
 A host is "REGION ADDRESS [OPTION...]", separated by spaces or commas. The options are zone=NAME (default: the
-address), name=NAME, peer_port=%d, http_port=%d, grpc_port=%d and witness. A region needs three hosts in
+address), name=NAME, peer_port=%d, http_port=%d, grpc_port=%d, tls and witness. A region needs three hosts in
 different zones. A region of exactly three also gets a witness-only node on its third host, at port %d.`,
 			provision.DefaultPeerPort, provision.DefaultHTTPPort, provision.DefaultGRPCPort, provision.DefaultWitnessPort),
 		Example: "  escrowdb init --host us,10.0.1.1,zone=a --host us,10.0.2.1,zone=b --host us,10.0.3.1,zone=c",

@@ -53,6 +53,8 @@ type Node struct {
 	PeerAddressFrom map[string]string `json:"peer_address_from,omitempty"`
 	HTTPAddress     string            `json:"http_address,omitempty"`
 	GRPCAddress     string            `json:"grpc_address,omitempty"`
+	// APITLS makes the API use TLS also on loopback addresses.
+	APITLS bool `json:"api_tls,omitempty"`
 }
 
 // NodeID identifies a node in its cluster: the region's index in the high 4 bits, the node's index in the low 12.
@@ -122,9 +124,9 @@ func (n *Node) GetDialAddress(fromRegion string) string {
 	return n.PeerAddress
 }
 
-// UsesAPITLS reports whether the node's HTTP and gRPC listeners use TLS. They do unless both are on loopback.
+// UsesAPITLS reports whether the node's HTTP and gRPC listeners use TLS. By default, they do unless both are on loopback.
 func (n *Node) UsesAPITLS() bool {
-	return !IsLoopback(n.HTTPAddress) || !IsLoopback(n.GRPCAddress)
+	return n.APITLS || !IsLoopback(n.HTTPAddress) || !IsLoopback(n.GRPCAddress)
 }
 
 // IsLoopback reports whether the host of a host:port address is "localhost" or a loopback IP address.

@@ -27,8 +27,10 @@ type Host struct {
 	// Name defaults to <region>-<position in the region, from 1>, or to <region>-witness.
 	Name string
 	// Zone defaults to Address, or to the node's name if Address is a loopback address.
-	Zone                         string
-	Witness                      bool
+	Zone    string
+	Witness bool
+	// TLS makes the API use TLS also on a loopback address.
+	TLS                          bool
 	PeerPort, HTTPPort, GRPCPort uint16
 }
 
@@ -49,7 +51,7 @@ func ParseHosts(text string) ([]Host, error) {
 }
 
 // ParseHost parses "REGION ADDRESS [OPTION...]", separated by spaces or commas. The options are zone=, name=,
-// peer_port=, http_port=, grpc_port= and witness.
+// peer_port=, http_port=, grpc_port=, tls and witness.
 func ParseHost(text string) (Host, error) {
 	fields := strings.Fields(strings.ReplaceAll(text, ",", " "))
 	if len(fields) < 2 {
@@ -68,6 +70,8 @@ func ParseHost(text string) (Host, error) {
 		key, value, _ := strings.Cut(option, "=")
 		switch {
 		case option == "witness":
+		case option == "tls":
+			host.TLS = true
 		case texts[key] != nil && value != "":
 			*texts[key] = value
 		case ports[key] != nil:
@@ -77,7 +81,7 @@ func ParseHost(text string) (Host, error) {
 			}
 			*ports[key] = uint16(port)
 		default:
-			return Host{}, fmt.Errorf("option is %q, expected zone=, name=, peer_port=, http_port= or grpc_port= with a value, or witness", option)
+			return Host{}, fmt.Errorf("option is %q, expected zone=, name=, peer_port=, http_port= or grpc_port= with a value, tls or witness", option)
 		}
 	}
 	return host, nil
@@ -132,6 +136,7 @@ func (h Host) newNode(position int) config.Node {
 	if !h.Witness {
 		node.Name = fmt.Sprintf("%s-%d", h.Region, position)
 		node.HTTPAddress, node.GRPCAddress = h.formatAddress(h.HTTPPort), h.formatAddress(h.GRPCPort)
+		node.APITLS = h.TLS
 	}
 	if h.Name != "" {
 		node.Name = h.Name
