@@ -3,6 +3,7 @@
 package faultsuite
 
 import (
+	"flag"
 	"maps"
 	"slices"
 	"testing"
@@ -17,20 +18,21 @@ import (
 
 var regions = []string{"us", "eu", "sa"}
 
-// The loads are circular, which makes most payments borrow rights, and peak.
-const (
-	loadDuration = 12 * time.Second
-	loadRate     = 150
-)
+const loadDuration = 12 * time.Second
 
-var accountCounts = map[string]int{"circular": 60, "peak": 2000}
+var loadRate = flag.Float64("rate", 150, "payments per second of each scenario")
+
+// secondsPerPayment is, by workload, the mean time between two payments of an account. In circular, most payments
+// borrow rights.
+var secondsPerPayment = map[string]float64{"circular": 0.4, "peak": 13}
 
 // runScenario checks deadlines too, so a scenario that pauses a node must use the SDK.
 func runScenario(t *testing.T, workloadName string, api bench.Interface, injectFaults func(c *testCluster)) {
 	t.Parallel()
 	c := startCluster(t, len(regions))
 	options := bench.Options{
-		Interface: api, AccountCount: accountCounts[workloadName], Rate: loadRate, Duration: loadDuration, CheckDeadlines: true,
+		Interface: api, AccountCount: int(*loadRate * secondsPerPayment[workloadName]), Rate: *loadRate,
+		Duration: loadDuration, CheckDeadlines: true,
 	}
 	c.runLoad(workloadName, options, func() {
 		time.Sleep(time.Second)

@@ -27,8 +27,8 @@ func appendFuzzOpening(entry []byte, accountID string) []byte {
 }
 
 // openFuzzLedger returns a ledger with the account us.a, and the entries after its opening.
-func openFuzzLedger(t testing.TB, region int, entries ...[]byte) *Ledger {
-	opened, err := Open(newFuzzOptions(region), nil, nil)
+func openFuzzLedger(t testing.TB, entries ...[]byte) *Ledger {
+	opened, err := Open(newFuzzOptions(0), nil, nil)
 	require.NoError(t, err)
 	for _, entry := range append([][]byte{appendFuzzOpening(nil, "us.a")}, entries...) {
 		require.NoError(t, opened.Apply(entry))
@@ -51,7 +51,7 @@ func listSeedEntries() [][]byte {
 }
 
 func readSeedStream(t testing.TB) []byte {
-	span := openFuzzLedger(t, 0, listSeedEntries()...).GetSpan(0, 0)
+	span := openFuzzLedger(t, listSeedEntries()...).GetSpan(0, 0)
 	records, err := stream.ReadRecords(&span, 0, 1<<20)
 	require.NoError(t, err)
 	return records
@@ -83,7 +83,7 @@ func FuzzApplyEntry(f *testing.F) {
 	credit := Posting{Kind: KindCredit, Timestamp: 5, Amount: 1}
 	f.Add(AppendTrimCredits(AppendCredits(nil, 1, stream.Batch{Records: stream.Cursor{}.AppendRecord(nil, credit.AppendTo(nil))}), 1, 9))
 	f.Fuzz(func(t *testing.T, entry []byte) {
-		fuzzed := openFuzzLedger(t, 0)
+		fuzzed := openFuzzLedger(t)
 		if fuzzed.Apply(entry) == nil {
 			state := fuzzed.EncodeState()
 			require.NoError(t, fuzzed.RestoreState(state))
@@ -110,9 +110,9 @@ func FuzzReplicateRecords(f *testing.F) {
 }
 
 func FuzzLoadImageBlock(f *testing.F) {
-	f.Add(openFuzzLedger(f, 0).appendImageAccount(nil, 0))
+	f.Add(openFuzzLedger(f).appendImageAccount(nil, 0))
 	f.Fuzz(func(t *testing.T, block []byte) {
-		loaded := openFuzzLedger(t, 0)
+		loaded := openFuzzLedger(t)
 		if loaded.loadImageBlock(block) == nil {
 			require.Equal(t, len(block) > 0, loaded.CountAccounts()+loaded.openHolds.Len() > 1)
 		}
@@ -120,7 +120,7 @@ func FuzzLoadImageBlock(f *testing.F) {
 }
 
 func FuzzOpenCheckpoint(f *testing.F) {
-	source := openFuzzLedger(f, 0, listSeedEntries()...)
+	source := openFuzzLedger(f, listSeedEntries()...)
 	source.SyncFiles(func(files []byte, _ func()) { f.Add(source.EncodeState(), files) })
 	require.NoError(f, source.options.Scheduler.(*memfs.Scheduler).RunAll())
 	f.Fuzz(func(t *testing.T, state, files []byte) {

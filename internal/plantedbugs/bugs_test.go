@@ -62,7 +62,7 @@ var plantedBugs = []plantedBug{
 		{"raftgroup/read.go", "g.reads.waiting = append(g.reads.waiting, serve)", "serve()"},
 	}},
 	{"rolled_back_replica_votes", "rollback,kill,partition", []substitution{ignoreStaleDisk}},
-	{"confirm_before_credit", "", []substitution{
+	{"confirm_before_credit", "loss,reordering", []substitution{
 		{"replica/credits.go", "e.peers[payee.Shard].waiters = append(e.peers[payee.Shard].waiters, operation)", "operation.uncommittedCredits--"},
 	}},
 	{"cut_splits_transfer", "", []substitution{

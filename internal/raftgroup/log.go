@@ -44,7 +44,7 @@ func DecodeRecords(records [][]byte) (*Stored, error) {
 			// An entry replaces the one at its index and all later ones.
 			position := entry.Index - stored.checkpoint.GetIndex() - 1
 			if position > uint64(len(stored.entries)) {
-				return nil, fmt.Errorf("Raft entry %d does not follow checkpoint %d and %d entries: %w",
+				return nil, fmt.Errorf("log entry %d does not follow checkpoint %d and %d entries: %w",
 					entry.Index, stored.checkpoint.GetIndex(), len(stored.entries), storage.ErrCorrupt)
 			}
 			stored.entries = append(stored.entries[:position], entry)

@@ -1,0 +1,54 @@
+# The fault suite, planted bugs and fuzzers
+
+## Problem
+
+The simulator replaces sockets, files, signals, the SDK and the node's driver, so it says nothing about them. And a
+simulator that passes says little until it is shown to fail.
+
+## Fault suite
+
+Each scenario has a cluster of its own, so that one failure does not cause others and scenarios run in parallel. Three
+regions are the fewest that exercise relays. `bench` supplies the load and the checker, through an observer that tells
+the scenario when the accounts are open. The first version of that hook was never called, and every scenario under
+load passed without a single fault; the harness now fails if the load ends before it was seen to start.
+
+The emptied and rolled-back disk scenarios first stop a second replica, and later the third. The damaged replica and
+the lagging one then form a majority that lacks confirmed payments, which a disk damaged beside two healthy replicas
+never shows.
+
+A full disk is a file size limit of 0 on the running node. A small tmpfs would need privileges.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| A region whose disks were all rolled back served again | See [region-rollback.md](region-rollback.md) | In the witness check |
+| Unary gRPC answers came after 2.5 s, with a timeout of 2 s | `bench` sent no `Request-Timeout`, so the node used the call's deadline, which includes the generator's grace | `bench` sends the header |
+
+The 13 scenarios then passed at 150 payments/s (seed 2) and at 1,400 payments/s (seed 3), in about 18 s each.
+
+## Failover
+
+Six faults at `peak`, 2,500 payments/s and 30,000 accounts, on a 32-core machine whose load average from other work was
+between 47 and 76. Shards confirmed again after 281, 285 and 278 ms when killed, and 282, 273 and 270 ms when paused.
+That is the election timer, so nothing was tuned. A closed socket could start the election of a killed leader earlier,
+but would not help a paused one. Local payments on other shards had a p99 of 15 to 56 ms after a fault and 17 to 52 ms
+before it, so this run shows no effect of the fault, and cannot show whether they stay under 30 ms.
+
+## Planted bugs
+
+Switches in the production code were rejected: they cost a branch, and one could be left on. Patch files break on any
+nearby edit. A substitution of one expression breaks only when that expression changes, and then a normal test fails.
+
+- The first `confirm_before_credit` also skipped marking the credit stream as sending, and was caught as a broken closed
+  timestamp. It was narrowed to the confirmation, so that the checker's read rules have to catch it. With all kinds of
+  fault it then survived two minutes on one busy core, since a credit overtakes the next read unless it is lost or
+  delayed. With only loss and reordering, seed 3 catches it.
+- `read_from_deposed_leader` is the hardest of the others: seed 16 with only partitions and pauses. The rest fall to one of
+  seeds 1 to 3.
+- The bugs that lose acknowledged log entries are caught by Raft's own assertion before a client sees the loss, and
+  several others by the ledger's invariants. The checker's rules are tested separately, with recorded histories.
+
+## Fuzzers
+
+Each new fuzzer ran for 10 s on two cores, and the envelope fuzzer for 40 s (7,172 inputs, since each starts six
+hosts). They found one panic: a credit command with a batch of one to three bytes reached `Cursor.Advance`, which reads
+a four-byte hash. `Cursor.Accept` now rejects such a batch. The leader's validation had kept it out of the log.

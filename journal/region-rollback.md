@@ -1,0 +1,34 @@
+# Detecting the rollback of a whole region
+
+## Problem
+
+A review of the witness check against the design ("a starting node checks its disk against every witness that it can
+reach") found two gaps that together defeated the remote witnesses:
+
+1. A starting node waited only for the witnesses of its own region. If all of them had been rolled back too, as a
+   restore from volume snapshots does, they vouched for each other within milliseconds.
+2. A late answer was meant to stop the node anyway. But the running node announced its new start to every witness. The
+   new start number was higher than the remote witness's record, so it replaced the record before the query was
+   answered, and the answer then vouched for the stale disk.
+
+`TestRolledBackRegionDoesNotServe` reproduced it on real processes with all links up. The region elected leaders 0.2 s
+after its start, no disk was quarantined in 60 s, and the only sign was the alarm of the forked streams after 3 s. The
+region could then spend rights that it had already spent. The simulator had missed it, because it damages at most one
+node per region.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Answer the query before recording the position in the same envelope | Not enough: an envelope without a query can arrive first. |
+| Wait for the remote witnesses, up to the existing 1 s | Prevents serving when they are reachable. A slower or cut-off witness would still have its record overwritten. |
+| Announce no position to a witness that has not answered | Keeps the evidence however late the answer is, but lets the node serve meanwhile. |
+| Wait for a remote witness without a limit | Rejected without trying: a cut-off region could not restart a node. |
+
+The second and third are both in. With them the test's three nodes quarantine their disks and no group has a leader.
+
+## Cost
+
+A start takes a connection and a round trip to the slower of two other regions, or 1 s if a witness is silent. It
+delays only the starting node, unless the region has no majority without it. A witness that hears a node but cannot
+answer it no longer follows that node's position until the link heals.
