@@ -20,8 +20,8 @@ const (
 	// unchanged only after requestRepeatInterval, in case a message was lost.
 	requestInterval       = 125 * time.Millisecond
 	requestRepeatInterval = 400 * time.Millisecond
-	// barrierDelay is how long a debit that the visible rights cover borrows without a barrier. Most never need one.
-	barrierDelay = 350 * time.Millisecond
+	// contentionDelay is longer than an uncontended borrow. After it, a debit starts a barrier and asks every region.
+	contentionDelay = 350 * time.Millisecond
 	// reviewInterval is the longest that a queue goes without a review, which timeouts need.
 	reviewInterval = 25 * time.Millisecond
 	// priorityLifetime is how long a debit that timed out keeps its priority for a retry.
@@ -216,12 +216,12 @@ func (b *borrowing) review(queue *debitQueue) {
 			debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.Amount
 			oldestBorrower = cmp.Or(oldestBorrower, debit)
 		}
-		if isPending && (debit.state == debitUncovered || b.host.now-debit.ticket.time >= barrierDelay) {
+		if isPending && (debit.state == debitUncovered || b.host.now-debit.ticket.time >= contentionDelay) {
 			b.barrier.request(debit.ticket)
 		}
 	}
 	if oldestBorrower != nil && b.host.now-queue.requestTime >= requestInterval {
-		b.sendRequests(queue, requestRound{b.placer.policy.PlanBorrow(queue.key, &view, queue.reserve-local), oldestBorrower.priority})
+		b.sendRequests(queue, &view, queue.reserve-local, oldestBorrower)
 	}
 }
 
@@ -261,7 +261,16 @@ func (b *borrowing) findRefusal(debit *waitingDebit, view *rights.View) escrowdb
 	}
 }
 
-func (b *borrowing) sendRequests(queue *debitQueue, round requestRound) {
+func (b *borrowing) sendRequests(queue *debitQueue, view *rights.View, shortfall int64, oldestBorrower *waitingDebit) {
+	round := requestRound{b.placer.policy.PlanBorrow(queue.key, view, shortfall), oldestBorrower.priority}
+	if b.host.now-oldestBorrower.ticket.time >= contentionDelay {
+		// The shares change faster than this region sees them, so any region may be the one that has the rights.
+		for donor := range b.host.regionCount {
+			if donor != b.host.region && view.Reachable[donor] {
+				round.amounts[donor] = max(round.amounts[donor], min(shortfall, oldestBorrower.Amount))
+			}
+		}
+	}
 	if round == queue.lastRound && b.host.now-queue.requestTime < requestRepeatInterval {
 		return
 	}

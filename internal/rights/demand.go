@@ -14,7 +14,7 @@ const (
 	// ordinaryReviewDelay gives a new leader the time to notice that an account is busy.
 	ordinaryReviewDelay = 200 * time.Millisecond
 	// returnDelay is how long a credit outside the owner region stays where it arrived.
-	returnDelay = 30 * time.Second
+	returnDelay = 5 * time.Second
 	// hintSweepInterval and hintSweepCount check a full table in 100 s.
 	hintSweepInterval = 100 * time.Millisecond
 
@@ -168,11 +168,14 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	p.urgentReviews.visitDue(now, p.review)
 	p.busyReviews.visitDue(now, p.review)
 	p.ordinaryReviews.visitDue(now, p.review)
-	p.returns.visitDue(now, p.review)
+	p.returns.visitDue(now, func(account ledger.AccountKey, home int) { p.reviewAccount(account, home, true) })
 }
 
-// review grants this region's surplus of an account whose latest debit was in the region visited.
-func (p *demandPolicy) review(account ledger.AccountKey, visited int) {
+func (p *demandPolicy) review(account ledger.AccountKey, visited int) { p.reviewAccount(account, visited, false) }
+
+// reviewAccount grants this region's surplus of an account whose latest debit was in the region visited. isReturn means
+// that the surplus has waited here for returnDelay.
+func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isReturn bool) {
 	if busy := p.busy.find(account); busy != nil {
 		busy.isQueued = false
 		p.reviewBusy(account, busy)
@@ -197,13 +200,20 @@ func (p *demandPolicy) review(account ledger.AccountKey, visited int) {
 	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, visited, view.Reachable[:p.RegionCount])
 	targets := next.findBestSplit(balance - claimed)
 	targets.add(&claims)
-	isWorthwhile := next.getMissRate(&shares)-next.getMissRate(&targets) >= minGain && claimed == 0
+	changes := p.divideSurplus(&shares, &targets)
+	if changes[p.Region] == 0 {
+		return
+	}
+	isWorthwhile := isReturn && -changes[p.Region] > returnFraction*balance
 	for region, claim := range &claims {
 		isWorthwhile = isWorthwhile || shares[region] < claim
 	}
-	// Rights that arrived with a recent credit stay, unless a debit elsewhere has shown that they are needed there.
-	isExcess := p.Region != home && shares[p.Region]-targets[p.Region] > returnFraction*balance && !p.returns.contains(account)
-	if isWorthwhile || isExcess {
-		p.grantSurplus(account, &shares, &targets)
+	if !isWorthwhile && claimed == 0 {
+		missRate := next.getMissRate(&shares)
+		shares.add(&changes)
+		isWorthwhile = missRate-next.getMissRate(&shares) >= minGain
+	}
+	if isWorthwhile {
+		p.proposeGrant(account, changes, &targets)
 	}
 }

@@ -1,6 +1,7 @@
 package rights
 
 import (
+	"math"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
@@ -90,7 +91,7 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 			tolerance = min(max(toleranceDeviations*standardErrors[region]/rates[region], minTolerance), maxTolerance)
 		}
 		if shares[region] < max(targets[region]*(1-tolerance), min(floor*(1-maxTolerance/2), targets[region]), claims[region]) {
-			p.grantSurplus(account, &shares, &targets)
+			p.proposeGrant(account, p.divideSurplus(&shares, &targets), &targets)
 			return
 		}
 	}
@@ -115,20 +116,28 @@ func spreadByRate(balance, floor float64, rates *vector, reachable []bool) (targ
 	return targets
 }
 
-// grantSurplus divides this region's surplus among the regions below their targets, in proportion to their deficits.
-// When every region with a surplus does so, the deficits are filled exactly once, without any coordination.
-func (p *demandPolicy) grantSurplus(account ledger.AccountKey, shares, targets *vector) {
-	var deficits vector
+// divideSurplus divides this region's surplus among the regions below their targets, in proportion to their deficits.
+// When every region with a surplus does so, the deficits are filled exactly once, without any coordination. It returns
+// the change of each share, which is all zeros if the surplus is not worth a grant.
+func (p *demandPolicy) divideSurplus(shares, targets *vector) (changes vector) {
 	for region := range p.RegionCount {
-		deficits[region] = max(0, targets[region]-shares[region])
+		changes[region] = max(0, targets[region]-shares[region])
 	}
-	surplus, totalDeficit := shares[p.Region]-targets[p.Region], deficits.getSum()
+	surplus, totalDeficit := shares[p.Region]-targets[p.Region], changes.getSum()
 	if surplus < max(1, minDonorFraction*totalDeficit) || totalDeficit == 0 {
-		return
+		return vector{}
 	}
+	changes.scale(surplus / totalDeficit)
+	changes[p.Region] = -surplus
+	return changes
+}
+
+func (p *demandPolicy) proposeGrant(account ledger.AccountKey, changes vector, targets *vector) {
 	var amounts Amounts
 	for region := range p.RegionCount {
-		amounts[region] = convertToAmount(surplus*deficits[region]/totalDeficit + 0.5)
+		amounts[region] = convertToAmount(math.Ceil(changes[region]))
 	}
-	p.Shard.Grant(account, &amounts, convertToAmount(targets[p.Region]))
+	if changes[p.Region] < 0 {
+		p.Shard.Grant(account, &amounts, convertToAmount(targets[p.Region]))
+	}
 }
