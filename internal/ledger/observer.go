@@ -16,7 +16,7 @@ type Activity struct {
 	IsRefused bool
 }
 
-// Observer learns of the debits and credits of every origin. It is called during Apply, and must not use the Ledger.
+// Observer learns of the debits and credits of every origin. It is called during Apply, and may only read the Ledger.
 type Observer interface {
 	ObserveActivity(activity Activity)
 }

@@ -13,6 +13,10 @@ const (
 	barrierRepeatInterval = 450 * time.Millisecond
 	// barrierMessageInterval is the least time between two messages to one peer that carry only a nonce or an answer.
 	barrierMessageInterval = 90 * time.Millisecond
+	// A barrier starts barrierInterval after the last, or sooner once it serves barrierTicketCount requests, so that its
+	// bytes and its linearizable reads stay a small part of theirs.
+	barrierInterval    = 60 * time.Millisecond
+	barrierTicketCount = 10
 	// maxCarrierSize keeps nonces and answers out of the full batches of a backlog.
 	maxCarrierSize = 32 << 10
 )
@@ -32,8 +36,10 @@ type barrier struct {
 	firstNonce, lastNonce uint64
 	isRequested           bool
 	sendTime              time.Duration
-	peers                 []barrierPeer
-	waiters               []ownerWaiter
+	// ticketCount counts the tickets for the next barrier.
+	ticketCount int
+	peers       []barrierPeer
+	waiters     []ownerWaiter
 }
 
 type barrierPeer struct {
@@ -74,23 +80,25 @@ func newBarrier(leader *shardLeader) barrier {
 
 // getTicket returns the ticket of the next barrier, without starting it.
 func (b *barrier) getTicket() barrierTicket {
+	b.ticketCount++
 	return barrierTicket{nonce: b.lastNonce + 1, time: b.host.now}
 }
 
-// request starts a barrier at the end of this turn, unless one that serves ticket started recently.
+// request asks for a barrier, unless one that serves ticket started recently.
 func (b *barrier) request(ticket barrierTicket) {
 	b.isRequested = b.isRequested || ticket.nonce > b.lastNonce || b.host.now-max(b.sendTime, ticket.time) >= barrierRepeatInterval
 }
 
 func (b *barrier) flush() {
-	if b.isRequested {
-		b.sendTime = b.host.now
+	isStarting := b.isRequested && (b.ticketCount >= barrierTicketCount || b.host.now-b.sendTime >= barrierInterval)
+	if isStarting {
+		b.isRequested, b.sendTime, b.ticketCount = false, b.host.now, 0
 		b.lastNonce++
 		b.host.counters["barriers"]++
 	}
 	for region := range b.peers {
 		peer := &b.peers[region]
-		if b.isRequested && region != b.host.region && b.links.getState(region) != linkUnreachable {
+		if isStarting && region != b.host.region && b.links.getState(region) != linkUnreachable {
 			peer.unsentNonce = b.lastNonce
 		}
 		if (peer.unsentNonce != 0 || peer.unsentAnswer != nil) && b.host.now >= peer.messageTime {
@@ -98,7 +106,6 @@ func (b *barrier) flush() {
 			b.links.getMessage(region)
 		}
 	}
-	b.isRequested = false
 }
 
 // attach adds the unsent nonce and answer for its receiver to a message that is about to go to the region hop.

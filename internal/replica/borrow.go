@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// requestInterval is the least time between two rounds of borrow requests for one account. A round is repeated
+	// requestInterval is the least time between two rounds of borrow requests for one account. A request is repeated
 	// unchanged only after requestRepeatInterval, in case a message was lost.
-	requestInterval       = 125 * time.Millisecond
+	requestInterval       = 110 * time.Millisecond
 	requestRepeatInterval = 400 * time.Millisecond
 	// contentionDelay is longer than an uncontended borrow. After it, a debit starts a barrier and asks every region.
 	contentionDelay = 350 * time.Millisecond
@@ -26,6 +26,8 @@ const (
 	reviewInterval = 25 * time.Millisecond
 	// priorityLifetime is how long a debit that timed out keeps its priority for a retry.
 	priorityLifetime = 5 * time.Second
+	// overtakeDivisor: a debit above this fraction of the largest waiting one may use the local share before it.
+	overtakeDivisor  = 4
 	maxWaitingDebits = 1 << 16
 )
 
@@ -47,19 +49,21 @@ type debitQueue struct {
 	key       ledger.AccountKey
 	// debits is in ascending order of priority, so the oldest is first.
 	debits []*waitingDebit
-	// reserve is the sum of the debits that wait for rights, which later debits must leave to them.
-	reserve     int64
-	isDue       bool
-	requestTime time.Duration
-	lastRound   requestRound
+	// reserve is the sum of the debits that wait for rights, and largestBorrow the largest of them.
+	reserve, largestBorrow int64
+	isDue                  bool
+	requestTime            time.Duration
+	// requests is indexed by donor.
+	requests []sentRequest
 	// expired keeps the priorities of debits that timed out, by payment ID.
 	expired map[string]expiredDebit
 }
 
-// requestRound is what a round of borrow requests asked for.
-type requestRound struct {
-	amounts  rights.Amounts
-	priority cut.Timestamp
+// sentRequest is the last borrow request to a donor, whose share was donorShare then.
+type sentRequest struct {
+	amount, donorShare int64
+	priority           cut.Timestamp
+	time               time.Duration
 }
 
 type expiredDebit struct {
@@ -92,11 +96,21 @@ func newBorrowing(leader *shardLeader) borrowing {
 	return borrowing{shardLeader: leader, queuesByID: map[string]*debitQueue{}, queuesByKey: map[ledger.AccountKey]*debitQueue{}}
 }
 
-func (b *borrowing) getReserve(accountID string) int64 {
-	if queue := b.queuesByID[accountID]; queue != nil {
-		return queue.reserve
+// getReserve returns the part of the local share that a new debit must leave to the debits that wait.
+func (b *borrowing) getReserve(operation *operation) int64 {
+	if queue := b.queuesByID[operation.Account]; queue != nil {
+		return queue.getReserve(operation.Amount)
 	}
 	return 0
+}
+
+// getReserve protects a large debit from a stream of small ones. Debits of similar size may overtake each other: in
+// strict order, a thin account's rights sit in fragments that each wait for the rest (journal/borrowing.md).
+func (q *debitQueue) getReserve(amount int64) int64 {
+	if amount > q.largestBorrow/overtakeDivisor {
+		return 0
+	}
+	return q.reserve
 }
 
 // isBorrowing reports whether a debit waits for the account's rights.
@@ -190,12 +204,12 @@ func (b *borrowing) review(queue *debitQueue) {
 		obtainable = money.AddSaturating(obtainable, share)
 	}
 	var oldestBorrower *waitingDebit
-	queue.reserve = 0
+	queue.reserve, queue.largestBorrow = 0, 0
 	for _, debit := range queue.debits {
 		if debit.state == debitRefusing {
 			continue
 		}
-		if debit.state == debitExecuting || debit.Amount <= local-queue.reserve {
+		if debit.state == debitExecuting || debit.Amount <= local-queue.getReserve(debit.Amount) {
 			if debit.state != debitExecuting {
 				debit.state = debitExecuting
 				b.proposeWrite(debit.operation, escrowdbv1.Reason_none, 0)
@@ -207,14 +221,14 @@ func (b *borrowing) review(queue *debitQueue) {
 		if !isPending {
 			if refusal := b.findRefusal(debit, &view); refusal != escrowdbv1.Reason_none {
 				debit.state = debitRefusing
-				b.proposeWrite(debit.operation, refusal, queue.reserve)
+				b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.Amount))
 				continue
 			}
 		}
 		debit.state = debitUncovered
 		if debit.Amount <= obtainable-queue.reserve {
 			debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.Amount
-			oldestBorrower = cmp.Or(oldestBorrower, debit)
+			oldestBorrower, queue.largestBorrow = cmp.Or(oldestBorrower, debit), max(queue.largestBorrow, debit.Amount)
 		}
 		if isPending && (debit.state == debitUncovered || b.host.now-debit.ticket.time >= contentionDelay) {
 			b.barrier.request(debit.ticket)
@@ -261,23 +275,22 @@ func (b *borrowing) findRefusal(debit *waitingDebit, view *rights.View) escrowdb
 	}
 }
 
+// sendRequests asks for shortfall. It leaves out the donors for which nothing has changed since the last request.
 func (b *borrowing) sendRequests(queue *debitQueue, view *rights.View, shortfall int64, oldestBorrower *waitingDebit) {
-	round := requestRound{b.placer.policy.PlanBorrow(queue.key, view, shortfall), oldestBorrower.priority}
-	if b.host.now-oldestBorrower.ticket.time >= contentionDelay {
-		// The shares change faster than this region sees them, so any region may be the one that has the rights.
-		for donor := range b.host.regionCount {
-			if donor != b.host.region && view.Reachable[donor] {
-				round.amounts[donor] = max(round.amounts[donor], min(shortfall, oldestBorrower.Amount))
-			}
+	if queue.requests == nil {
+		queue.requests = make([]sentRequest, b.host.regionCount)
+	}
+	amounts := b.placer.policy.PlanBorrow(queue.key, view, shortfall)
+	for donor := range queue.requests {
+		if donor != b.host.region && view.Reachable[donor] && b.host.now-oldestBorrower.ticket.time >= contentionDelay {
+			// The shares change faster than this region sees them, so any region may be the one that has the rights.
+			amounts[donor] = max(amounts[donor], min(shortfall, oldestBorrower.Amount))
 		}
-	}
-	if round == queue.lastRound && b.host.now-queue.requestTime < requestRepeatInterval {
-		return
-	}
-	queue.requestTime, queue.lastRound = b.host.now, round
-	for donor, amount := range &round.amounts {
-		if amount > 0 {
-			b.sendRequest(queue.key, donor, amount, round.priority)
+		last, next := &queue.requests[donor], sentRequest{amounts[donor], view.Shares[donor], oldestBorrower.priority, b.host.now}
+		isChanged := next.amount > last.amount || next.donorShare != last.donorShare || next.priority != last.priority
+		if next.amount > 0 && (isChanged || next.time-last.time >= requestRepeatInterval) {
+			*last, queue.requestTime = next, b.host.now
+			b.sendRequest(queue.key, donor, next.amount, next.priority)
 		}
 	}
 }

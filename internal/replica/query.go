@@ -75,6 +75,7 @@ func (l *shardLeader) describeAccount(accountID string, account *ledger.Account)
 func (l *shardLeader) replyWithAccount(operation *operation) {
 	key, _ := l.ledger.FindAccount([]byte(operation.Account))
 	account := l.ledger.GetAccount(key)
+	l.placer.policy.ObserveRead(key)
 	l.reply(operation, &wire.Response{Accounts: []*wire.AccountState{l.describeAccount(operation.Account, &account)}})
 }
 

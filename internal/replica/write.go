@@ -73,7 +73,7 @@ func (l *shardLeader) proposeFirstAttempt(operation *operation) {
 	if l.host.getOwner(operation.Account) == l.host.region {
 		refusal = escrowdbv1.Reason_account_not_found
 	}
-	l.proposeWrite(operation, refusal, l.borrowing.getReserve(operation.Account))
+	l.proposeWrite(operation, refusal, l.borrowing.getReserve(operation))
 }
 
 func (l *shardLeader) finishWrite(operation *operation, result *ledger.Result) {
@@ -91,7 +91,7 @@ func (l *shardLeader) finishWrite(operation *operation, result *ledger.Result) {
 		l.replyConflict(operation)
 	case ledger.AccountUnknown:
 		l.barrier.awaitOwner(operation, operation.Account, func() {
-			l.proposeWrite(operation, escrowdbv1.Reason_account_not_found, l.borrowing.getReserve(operation.Account))
+			l.proposeWrite(operation, escrowdbv1.Reason_account_not_found, l.borrowing.getReserve(operation))
 		})
 	default:
 		l.replyFailure(operation, wire.Code_INVALID, "id %q: this region has opened the limit of %d accounts on shard %d",

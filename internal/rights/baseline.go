@@ -24,6 +24,7 @@ type staticPolicy struct {
 }
 
 func (p *staticPolicy) ObserveActivity(ledger.Activity)      {}
+func (p *staticPolicy) ObserveRead(ledger.AccountKey)        {}
 func (p *staticPolicy) SetHint(ledger.AccountKey, Hint) bool { return true }
 func (p *staticPolicy) Rebalance(time.Duration)              {}
 

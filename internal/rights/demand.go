@@ -20,6 +20,8 @@ const (
 
 	// minGain is the least fall in the miss rate of an account's next debit that is worth grants.
 	minGain = 0.003
+	// minPrefetchGain is higher, because a prefetch costs a message, a grant, and often a second grant to undo it.
+	minPrefetchGain = 0.03
 	// returnFraction is the part of a balance above which a surplus returns home whatever the gain.
 	returnFraction = 0.125
 	// sampleInterval is the number of ordinary debits per sample of the models.
@@ -31,7 +33,8 @@ const (
 // demandPolicy pushes rights to where they will be spent, before a debit needs them.
 //
 // Every region observes every posting, so all of them compute nearly the same targets for an account, without any
-// message. A region above its target grants the surplus; nothing is requested. The targets come from:
+// message. A region above its target grants the surplus; only a read causes a request (read.go).
+// The targets come from:
 //
 //   - hints, which claim their part of the balance first;
 //   - for a busy account, its measured demand per region (spread.go);
@@ -45,8 +48,11 @@ type demandPolicy struct {
 	hints   hintTable
 	amounts map[money.Currency]*amountModel
 	travel  travelModel
+	reads   readModel
 
 	urgentReviews, busyReviews, ordinaryReviews, returns delayQueue
+	// prefetches holds the accounts whose rights a read has asked for, until they return if no debit has followed.
+	prefetches delayQueue
 
 	now, hintSweepTime time.Duration
 	scoreEpoch         uint8
@@ -60,8 +66,10 @@ func newDemandPolicy(options Options) *demandPolicy {
 		hints:         hintTable{byAccount: map[ledger.AccountKey][]Hint{}},
 		amounts:       map[money.Currency]*amountModel{},
 		travel:        travelModel{awayRate: newAverage(priorAwayRate), repeatRate: newAverage(priorRepeatRate)},
+		reads:         readModel{followRate: newAverage(0)},
 		urgentReviews: newDelayQueue(0), busyReviews: newDelayQueue(busyReviewDelay),
 		ordinaryReviews: newDelayQueue(ordinaryReviewDelay), returns: newDelayQueue(returnDelay),
+		prefetches: newDelayQueue(readLifetime),
 	}
 }
 
@@ -79,7 +87,7 @@ func (p *demandPolicy) SplitOpening(currency money.Currency, balance int64) Amou
 	for region := range p.RegionCount {
 		view.Reachable[region] = true
 	}
-	next := p.travel.getForecast(p.getAmountModel(currency), p.Region, p.Region, view.Reachable[:p.RegionCount])
+	next := p.travel.getForecast(p.getAmountModel(currency), p.Region, p.Region, 0, view.Reachable[:p.RegionCount])
 	return p.splitWithReserve(balance, convertToAmount(next.findBestSplit(float64(balance))[(p.Region+1)%p.RegionCount]))
 }
 
@@ -141,6 +149,9 @@ func (p *demandPolicy) observeBusy(activity *ledger.Activity, busy *busyAccount)
 func (p *demandPolicy) observeOrdinaryDebit(activity *ledger.Activity) {
 	isAway := activity.Origin != activity.Account.Owner()
 	p.travel.observeDebit(activity.Account, activity.Origin, p.now)
+	if isAway && activity.Origin == p.Region {
+		p.reads.observeDebit(activity.Account, p.now)
+	}
 	if p.debitCount++; p.debitCount%sampleInterval == 0 {
 		p.travel.awayRate.addEvent(isAway)
 		p.getAmountModel(p.Shard.GetCurrency(activity.Account)).add(-activity.Change)
@@ -168,10 +179,13 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	p.urgentReviews.visitDue(now, p.review)
 	p.busyReviews.visitDue(now, p.review)
 	p.ordinaryReviews.visitDue(now, p.review)
+	p.prefetches.visitDue(now, func(account ledger.AccountKey, home int) { p.returns.add(account, home) })
 	p.returns.visitDue(now, func(account ledger.AccountKey, home int) { p.reviewAccount(account, home, true) })
 }
 
-func (p *demandPolicy) review(account ledger.AccountKey, visited int) { p.reviewAccount(account, visited, false) }
+func (p *demandPolicy) review(account ledger.AccountKey, visited int) {
+	p.reviewAccount(account, visited, false)
+}
 
 // reviewAccount grants this region's surplus of an account whose latest debit was in the region visited. isReturn means
 // that the surplus has waited here for returnDelay.
@@ -197,10 +211,10 @@ func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isR
 			return
 		}
 	}
-	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, visited, view.Reachable[:p.RegionCount])
+	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, visited, p.travel.repeatRate.value, view.Reachable[:p.RegionCount])
 	targets := next.findBestSplit(balance - claimed)
 	targets.add(&claims)
-	changes := p.divideSurplus(&shares, &targets)
+	changes := p.divideSurplus(&shares, &targets, 0)
 	if changes[p.Region] == 0 {
 		return
 	}

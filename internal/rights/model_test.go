@@ -119,7 +119,10 @@ func (m *model) runWorkload(t *testing.T, name string, options workload.Options,
 	generator, err := source.NewGenerator(workload.Part{})
 	require.NoError(t, err)
 	for next := generator.GenerateOperation(); next.At < duration; next = generator.GenerateOperation() {
-		if m.advanceTo(next.At); next.IsRetry || !next.Kind.IsPayment() {
+		if m.advanceTo(next.At); next.Kind == workload.Read {
+			m.policies[next.Region].ObserveRead(accounts[next.Account])
+		}
+		if next.IsRetry || !next.Kind.IsPayment() {
 			continue
 		}
 		change := -next.Amount

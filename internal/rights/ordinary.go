@@ -103,7 +103,8 @@ type forecast struct {
 	regionCount   int
 }
 
-func (m *travelModel) getForecast(amounts *amountModel, home, visited int, reachable []bool) forecast {
+// getForecast assumes that the next debit stays in a visited region other than home with the probability stayRate.
+func (m *travelModel) getForecast(amounts *amountModel, home, visited int, stayRate float64, reachable []bool) forecast {
 	f := forecast{amounts: amounts, home: home, visited: visited, regionCount: len(reachable)}
 	awayRate := m.awayRate.value
 	if visited == home {
@@ -117,8 +118,8 @@ func (m *travelModel) getForecast(amounts *amountModel, home, visited int, reach
 	}
 	f.probabilities[home] = 1 - awayRate
 	if visited != home {
-		f.probabilities.scale(1 - m.repeatRate.value)
-		f.probabilities[visited] += m.repeatRate.value
+		f.probabilities.scale(1 - stayRate)
+		f.probabilities[visited] += stayRate
 	}
 	return f
 }

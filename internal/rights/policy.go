@@ -43,6 +43,8 @@ type Shard interface {
 // state has to survive. Each region runs its own instance, which can give away only that region's share.
 type Policy interface {
 	ledger.Observer
+	// ObserveRead is called for each read of one account in this region.
+	ObserveRead(account ledger.AccountKey)
 	// SplitOpening returns the initial shares of an account that this region opens.
 	SplitOpening(currency money.Currency, balance int64) Amounts
 	// PlanBorrow returns the amount to ask of each region to make up shortfall.

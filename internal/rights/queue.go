@@ -36,14 +36,16 @@ func (q *delayQueue) contains(account ledger.AccountKey) bool {
 	return found
 }
 
-func (q *delayQueue) add(account ledger.AccountKey, region int) {
+// add returns false if the queue is full.
+func (q *delayQueue) add(account ledger.AccountKey, region int) bool {
 	if !q.contains(account) {
 		if len(q.entries) == maxQueuedAccounts {
-			return
+			return false
 		}
 		q.entries = append(q.entries, delayedAccount{account, q.now + q.delay})
 	}
 	q.regions[account] = uint8(region)
+	return true
 }
 
 func (q *delayQueue) visitDue(now time.Duration, visit func(account ledger.AccountKey, region int)) {

@@ -91,7 +91,11 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 			tolerance = min(max(toleranceDeviations*standardErrors[region]/rates[region], minTolerance), maxTolerance)
 		}
 		if shares[region] < max(targets[region]*(1-tolerance), min(floor*(1-maxTolerance/2), targets[region]), claims[region]) {
-			p.proposeGrant(account, p.divideSurplus(&shares, &targets), &targets)
+			minFraction := minDonorFraction
+			if shares[region] < claims[region] {
+				minFraction = 0
+			}
+			p.proposeGrant(account, p.divideSurplus(&shares, &targets, minFraction), &targets)
 			return
 		}
 	}
@@ -118,13 +122,13 @@ func spreadByRate(balance, floor float64, rates *vector, reachable []bool) (targ
 
 // divideSurplus divides this region's surplus among the regions below their targets, in proportion to their deficits.
 // When every region with a surplus does so, the deficits are filled exactly once, without any coordination. It returns
-// the change of each share, which is all zeros if the surplus is not worth a grant.
-func (p *demandPolicy) divideSurplus(shares, targets *vector) (changes vector) {
+// the change of each share, which is all zeros if the surplus is below minFraction of the deficits.
+func (p *demandPolicy) divideSurplus(shares, targets *vector, minFraction float64) (changes vector) {
 	for region := range p.RegionCount {
 		changes[region] = max(0, targets[region]-shares[region])
 	}
 	surplus, totalDeficit := shares[p.Region]-targets[p.Region], changes.getSum()
-	if surplus < max(1, minDonorFraction*totalDeficit) || totalDeficit == 0 {
+	if surplus < max(1, minFraction*totalDeficit) || totalDeficit == 0 {
 		return vector{}
 	}
 	changes.scale(surplus / totalDeficit)

@@ -33,6 +33,7 @@ var comparedWorkloads = []struct {
 	{"peak", 40_000, 30 * time.Second},
 	{"circular", 0, 10 * time.Second},
 	{"testdata/rights/travel.yaml", 0, 30 * time.Second},
+	{"testdata/rights/read_first.yaml", 0, 30 * time.Second},
 	{"testdata/rights/large.yaml", 0, 30 * time.Second},
 	{"testdata/rights/busy.yaml", 0, 40 * time.Second},
 	{"testdata/rights/inflow.yaml", 0, 20 * time.Second},
@@ -56,7 +57,7 @@ func TestComparePolicies(t *testing.T) {
 				})
 				series := run.runSampledLoad(compared.duration)
 				metrics := run.finishRun()
-				report := fmt.Sprintf("%-8s %-9s seed=%d on_time=%.4f false_refusals=%.4f p99_ms=%.0f p999_ms=%.0f", spec.Name, policy,
+				report := fmt.Sprintf("%-10s %-9s seed=%d on_time=%.4f false_refusals=%.4f p99_ms=%.0f p999_ms=%.0f", spec.Name, policy,
 					options.Seed, metrics.OnTimeShare, metrics.FalseRefusalShare, metrics.P99Millis, metrics.P999Millis)
 				report += fmt.Sprintf(" grants_per_payment=%.3f rights_bytes=%.4f link_messages_per_second=%.1f",
 					float64(run.grantCount)/float64(metrics.PaymentCount), run.getRightsByteShare(),

@@ -1,0 +1,130 @@
+package rights
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+func TestOpeningSharesSumToBalance(t *testing.T) {
+	for _, name := range config.ListRightsPolicies() {
+		for count := 1; count <= config.MaxRegions; count++ {
+			for _, balance := range []int64{0, 1, 7, 20_001, 1 << 40, math.MaxInt64} {
+				shares := New(name, Options{Region: count - 1, RegionCount: count}).SplitOpening(0, balance)
+				require.GreaterOrEqual(t, slices.Min(shares[:]), int64(0))
+				for _, share := range shares[:count] {
+					balance -= share
+				}
+				require.Zero(t, balance, "policy %s, %d regions", name, count)
+			}
+		}
+	}
+}
+
+func TestBorrowCoversShortfallWithinShares(t *testing.T) {
+	view := View{Shares: Amounts{500, 30, 0, 100, 60}}
+	for _, name := range config.ListRightsPolicies() {
+		for shortfall := int64(1); shortfall <= 190; shortfall++ {
+			var total int64
+			for donor, amount := range newModel(name).policies[0].PlanBorrow(0, &view, shortfall) {
+				require.LessOrEqual(t, amount, view.Shares[donor])
+				require.False(t, donor == 0 && amount > 0)
+				total += amount
+			}
+			require.GreaterOrEqual(t, total, shortfall)
+		}
+	}
+}
+
+func TestDemandPolicyBorrowsLeast(t *testing.T) {
+	for _, name := range []string{"retail", "hot", "../sim/testdata/rights/travel.yaml", "../sim/testdata/rights/read_first.yaml"} {
+		options := workload.Options{Seed: 1, AccountCount: 5000, Rate: 1000}
+		best := newModel(config.RightsDemand).runWorkload(t, name, options, 20*time.Second)
+		for _, baseline := range config.ListRightsPolicies()[1:] {
+			require.GreaterOrEqual(t, best+0.001, newModel(baseline).runWorkload(t, name, options, 20*time.Second), "%s on %s", baseline, name)
+		}
+	}
+}
+
+func TestCreditReturnsHomeLazily(t *testing.T) {
+	m := newModel(config.RightsDemand)
+	account := m.openAccount(0, 0)
+	m.post(account, 3, 10_000)
+	m.advanceTo(returnDelay - time.Second)
+	require.Equal(t, Amounts{3: 10_000}, *m.shares[account])
+	m.advanceTo(returnDelay + time.Second)
+	require.Equal(t, Amounts{0: 10_000}, *m.shares[account])
+}
+
+func TestSpentHintIsDropped(t *testing.T) {
+	table := hintTable{byAccount: map[ledger.AccountKey][]Hint{}}
+	table.set(1, Hint{Region: 2, Amount: 100, ExpiryTime: time.Hour})
+	view := View{Reachable: [config.MaxRegions]bool{2: true}}
+	for _, expected := range []float64{40, 0} {
+		table.recordDebit(1, 2, 60)
+		_, claimed := table.getClaims(1, &view, 1000)
+		require.InDelta(t, expected, claimed, 0)
+	}
+	table.sweep(0, nil)
+	require.Empty(t, table.byAccount)
+}
+
+func TestStateIsBounded(t *testing.T) {
+	m := newModel(config.RightsDemand)
+	policy := m.policies[0].(*demandPolicy)
+	for index := range MaxHintedAccounts + 100 {
+		account := m.openAccount(1, 1000)
+		for range busyScore {
+			policy.ObserveActivity(ledger.Activity{Account: account, Change: -1})
+		}
+		require.Equal(t, index < MaxHintedAccounts, policy.SetHint(account, Hint{}))
+	}
+	require.Len(t, policy.busy.accounts, maxBusyAccounts)
+	require.Len(t, policy.ordinaryReviews.entries, maxQueuedAccounts)
+	m.advanceTo(2 * time.Minute)
+	require.Empty(t, policy.busy.accounts)
+	require.Empty(t, policy.hints.byAccount)
+}
+
+func TestEstimatorIsPreciseAndFollowsChange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var estimator rateEstimator
+	var now time.Duration
+	// Each debit has a mean amount of 1.
+	runLoad := func(rate float64, duration time.Duration) float64 {
+		for end := now + duration; now < end; {
+			for elapsed := random.ExpFloat64() / rate; elapsed < busyReviewDelay.Seconds(); elapsed += random.ExpFloat64() / rate {
+				estimator.addDebit(random.ExpFloat64())
+			}
+			now += busyReviewDelay
+			estimator.advance(cut.Timestamp(now))
+		}
+		estimate, _ := estimator.getRate()
+		return estimate
+	}
+	require.InEpsilon(t, 200, runLoad(200, time.Minute), 0.04)
+	require.InEpsilon(t, 2000, runLoad(2000, 500*time.Millisecond), 0.3)
+	require.InEpsilon(t, 100, runLoad(100, 3*time.Second), 0.5)
+}
+
+func BenchmarkObserveOrdinaryDebit(b *testing.B) {
+	shard := constantShard{modelShard{model: newModel(config.RightsShortfall)}}
+	policy := New(config.RightsDemand, Options{Shard: shard, RegionCount: regionCount})
+	for account := ledger.AccountKey(0); b.Loop(); account += config.MaxRegions {
+		policy.ObserveActivity(ledger.Activity{Account: account, Change: -2500})
+	}
+}
+
+// constantShard has a share that no small debit changes significantly.
+type constantShard struct{ modelShard }
+
+func (constantShard) GetShare(ledger.AccountKey, int) int64 { return 1_000_000 }
