@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		},
 	}
 	set := command.Flags()
+	set.BoolVar(&f.options.ChangeMembership, "membership", false, "add, drain and remove nodes during the load")
 	set.Uint64Var(&f.options.Seed, "seed", 1, "first seed")
 	set.IntVar(&f.seedCount, "seeds", 1, "number of consecutive seeds")
 	set.IntVar(&f.workerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run at once")

@@ -43,6 +43,10 @@ type node struct {
 	disk    *memfs.FS
 	process *process
 
+	// cluster is the content of the configuration file.
+	cluster *config.Cluster
+	// isAbsent means that the node has not been added yet, or has been removed.
+	isAbsent bool
 	// stopCount is the number of active faults that keep the node stopped.
 	stopCount   int
 	clockOffset time.Duration
@@ -74,11 +78,12 @@ type diskTask struct {
 
 func (s *simulation) startCluster() {
 	cluster := s.scenario.cluster
+	s.cluster = cluster
 	for index := range cluster.Regions {
 		s.regions = append(s.regions, &region{converter: server.NewConverter(cluster, index)})
 	}
 	for id, settings := range cluster.IterateNodes() {
-		created := &node{s: s, id: id, name: settings.Name, index: len(s.nodes), disk: memfs.New()}
+		created := &node{s: s, id: id, name: settings.Name, index: len(s.nodes), disk: memfs.New(), cluster: cluster}
 		if err := replica.Format(created.disk, cluster, id); err != nil {
 			failRun("format %s: %w", created.name, err)
 		}
@@ -90,12 +95,17 @@ func (s *simulation) startCluster() {
 		}
 		s.scheduleAfter(s.random.drawUniform(20*time.Millisecond), created.startProcess)
 	}
+	if s.options.ChangeMembership {
+		s.operator = &operator{s: s, region: s.random.IntN(len(s.regions))}
+		s.addSpareNodes(s.operator.region)
+		s.scheduleAfter(operatorInterval, s.operator.runStep)
+	}
 	s.network, s.client = newNetwork(s), &client{s: s}
 }
 
 // startProcess does nothing if the node runs already, or if a fault keeps it stopped.
 func (n *node) startProcess() {
-	if n.process != nil || n.stopCount > 0 {
+	if n.process != nil || n.stopCount > 0 || n.isAbsent {
 		return
 	}
 	s := n.s
@@ -103,7 +113,7 @@ func (n *node) startProcess() {
 	p := &process{node: n, startedAt: s.now}
 	n.process = p
 	host, err := replica.NewHost(replica.Options{
-		Cluster: s.scenario.cluster, Node: n.id, FS: n.disk, Scheduler: p, Network: p, Clock: p,
+		Cluster: n.cluster, OnCluster: n.storeCluster, Node: n.id, FS: n.disk, Scheduler: p, Network: p, Clock: p,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.logger.With("node", n.name),
 		Tuning: s.scenario.tuning, SkipWitnessCheck: s.options.SkipWitnessCheck,
 	})
@@ -198,6 +208,7 @@ func (p *process) handleError(err error) {
 		s.counters["sim_discarded_disks"]++
 		p.replaceDisk(memfs.New())
 		s.scheduleAfter(time.Millisecond, p.startProcess)
+	case errors.Is(err, replica.ErrRemoved) && p.isAbsent:
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, memfs.ErrInjected):
 		s.counters["sim_disk_errors"]++
 		s.scheduleAfter(reopenDelay, p.startProcess)

@@ -82,10 +82,8 @@ func newCluster(regionNames []string, shardCount int, drawNodeCount func() int) 
 	for _, name := range regionNames {
 		region, nodeCount := config.Region{Name: name}, drawNodeCount()
 		for index := range max(nodeCount, config.ReplicaCount+1) {
-			region.Nodes = append(region.Nodes, config.Node{
-				Name: fmt.Sprintf("%s-%d", name, index+1), Zone: fmt.Sprintf("zone-%d", index%config.ReplicaCount+1),
-				Witness: index == nodeCount,
-			})
+			region.Nodes = append(region.Nodes, newNodeSettings(config.NewNodeID(len(cluster.Regions), index),
+				fmt.Sprintf("%s-%d", name, index+1), fmt.Sprintf("zone-%d", index%config.ReplicaCount+1), index == nodeCount))
 		}
 		cluster.Regions = append(cluster.Regions, region)
 	}

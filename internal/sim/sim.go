@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/workload"
 )
 
@@ -32,6 +33,8 @@ type Options struct {
 	// AccountCount and Rate override those of Workload.
 	AccountCount int
 	Rate         float64
+	// ChangeMembership adds, drains and removes nodes of one region during the load.
+	ChangeMembership bool
 	// Log, if set, receives the faults and the nodes' logs, with simulated times.
 	Log io.Writer
 	// SkipWitnessCheck is passed to every node. With the rollback fault it is a planted bug.
@@ -62,11 +65,15 @@ type simulation struct {
 	counters map[string]uint64
 	trace    *xxhash.Digest
 
-	nodes   []*node
-	regions []*region
-	network *network
-	client  *client
-	checker *checker.Checker
+	// cluster is the newest configuration.
+	cluster *config.Cluster
+	// operator is nil without Options.ChangeMembership.
+	operator *operator
+	nodes    []*node
+	regions  []*region
+	network  *network
+	client   *client
+	checker  *checker.Checker
 }
 
 // runFailure is the panic value that ends a run early.
@@ -86,7 +93,7 @@ func newSimulation(options Options) *simulation {
 // Run executes one run. Runs share no state, so they may execute concurrently.
 func Run(options Options) Result {
 	s := newSimulation(options)
-	result := Result{Err: s.runPhases(), Counters: s.counters}
+	result := Result{Err: s.catchFailure(s.runPhases), Counters: s.counters}
 	result.TraceHash = s.trace.Sum64()
 	s.counters["sim_milliseconds"] = uint64(s.now.Milliseconds())
 	s.counters["sim_events"] = s.sequence
@@ -103,7 +110,8 @@ func Run(options Options) Result {
 	return result
 }
 
-func (s *simulation) runPhases() (err error) {
+// catchFailure returns the failRun or the panic that ends run.
+func (s *simulation) catchFailure(run func()) (err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -113,6 +121,11 @@ func (s *simulation) runPhases() (err error) {
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, cause, debug.Stack())
 		}
 	}()
+	run()
+	return nil
+}
+
+func (s *simulation) runPhases() {
 	s.scenario = drawScenario(s.random, s.options)
 	s.logger.Info("scenario", "value", s.scenario.String())
 	injector := newInjector(s)
@@ -135,7 +148,6 @@ func (s *simulation) runPhases() (err error) {
 	for _, node := range s.nodes {
 		node.collectCounters()
 	}
-	return nil
 }
 
 func (s *simulation) newLogger() *slog.Logger {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,11 +28,11 @@ const (
 // findDefect returns why a region is not whole, or "" if every replica is one of three voters and knows its leader.
 func (s *simulation) findDefect(home *region) string {
 	for _, target := range home.nodes {
-		if target.process == nil || target.pausedUntil > s.now {
+		if !target.isAbsent && (target.process == nil || target.pausedUntil > s.now) {
 			return target.name + " is not running"
 		}
 	}
-	for _, target := range home.servers {
+	for _, target := range slices.Clone(home.servers) {
 		status := s.callNode(target, &wire.Request{Operation: wire.Operation_STATUS}).GetStatus()
 		isWhole := status.GetReady()
 		for _, replica := range status.GetReplicas() {
@@ -83,6 +84,7 @@ func (s *simulation) verifyCluster() {
 		failRun("the regions converged %v after the heal, the limit is %v", elapsed, convergenceLimit)
 	}
 	expected := s.resolveOutcomes()
+	s.operator.waitUntilIdle()
 	for range leaderRotationCount {
 		s.waitUntilWhole()
 		s.compareAuditsAfterHandover(expected)
