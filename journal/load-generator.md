@@ -67,8 +67,38 @@ Retries are limited to 50,000/s and 500,000 queued; further payments wait for th
 `on_time_share` excludes justified refusals, which are known only after the checker's last pass. So the run keeps 8 bytes
 per payment and builds the histograms afterwards, one second at a time, instead of keeping two histograms per second.
 
-## Not built
+## CPU per payment against a real cluster
 
-Several generator machines. The workload can be divided, but the checker's bounds on a read need every write to that
-account on one clock, and a merchant is paid from every part. Merged histograms alone would report unchecked answers, and
-could not tell false refusals from justified ones. One process covers the target rates.
+Against a dev cluster, on 8 of 32 busy cores, `bulk` cost the generator twice what it did against the stub server. The profile
+was mostly cache misses. Three alternating runs of 4 s: 9.9, 9.5 and 9.9 µs per payment before; 5.8, 5.7 and 5.7 µs after.
+The changes were measured together; the shares are from the profile before them.
+
+| Cost | Share | Change |
+| --- | --- | --- |
+| The SDK's deadline scan | 10% | Scan only when a deadline can have passed |
+| The answer callback wrote to the request, cached on another core | 10% | Queue the result beside the request's pointer |
+| The checker's map of pending IDs | 8% | Pages of 64 consecutive writes |
+| Messages built on one core and encoded on another | part of `Submit`'s 15% | Build them on the encoding goroutine |
+| Garbage collection | 6% | A ballast, so that the heap grows by at least 256 MiB between collections |
+
+The profile is now flat: no function has more than 5%.
+
+## Several generators
+
+1,000 nodes need more operations and connections than one process has. The checker's bounds on a read need every write to
+that account on one clock, and a merchant is paid from every part.
+
+| Option | Verdict |
+| --- | --- |
+| Merge histograms only | Answers go unchecked, and false refusals cannot be told from justified ones |
+| Check each part's record by itself | Unsound: credits and debits from other parts are missing |
+| Trust the machines' wall clocks | Skew would be reported as violations |
+| **Send all records to part 0, with intervals widened by the clock error** | Sound. One machine holds the record. |
+
+Across regions the error is a round trip, up to 250 ms, and `retail` reads 100 ms after the payment, so widening alone would
+have disabled the read-your-writes check. A read now names the customer's last confirmed write, which the generator knows to
+precede it, and the checker treats that write as certain whatever the times say.
+
+Part 0 reserves each part's range of the record from its header, so all parts decode concurrently into place, with no second
+copy. `Check` divides the accounts among the cores. Seven processes at 30,000 payments/s against a dev cluster passed with a
+clock error of 0.14 ms.

@@ -25,10 +25,40 @@ the whole client process, including ID minting, garbage collection and the harne
   for gRPC's writer, and the Go scheduler runs the woken sender before the other runnable callers. One `runtime.Gosched`
   tripled the batch size. With one caller its cost is within the noise (p50 226 to 357 µs, against 186 to 321 µs).
 - **Wrong guess: a delay saves client CPU.** It saved none at 256 callers, and cost more at 16 (60 to 75 µs against 39 to
-  41 µs, at a fifth of the rate). It only saves messages, so it is off.
+  41 µs, at a fifth of the rate). It only saves messages. A minimum interval replaced it; see below.
 - **The rate target is met with four cores; the 1 µs target is missed.** In a one-core profile, the harness's callback took 25%,
   garbage collection 17%, decoding results 13%, `Submit` 15%, sending 8% and the deadline scan 5%. Decoding allocates
   five objects per result; a decoder that fills one slab per message is the next step, and was not tried.
+
+## A minimum interval between messages
+
+`BatchDelay` delayed every message. `BatchInterval` delays one only if the last left less than the interval ago, and the
+stream's `Batch-Interval` header makes the node do the same with results. The node sends at once when nothing else is in
+flight, since waiting could then not save a message.
+
+`bench --workload peak --rate 30000 --duration 3s --batch-interval I`, one dev cluster of 15 nodes, three alternating rounds.
+The machine's load average rose to 64 during the third round.
+
+| Interval | Generator CPU, µs per payment | Server CPU, µs per payment | Local p50, ms |
+| --- | --- | --- | --- |
+| 0 | 52, 52, 31 | 419, 450, 265 | 9.8, 9.9, 28 |
+| **1 ms** | 44, 42, 29 | 417, 424, 265 | 11.9, 11.3, 29 |
+| 2 ms | 40, 36, 31 | 402, 390, 300 | 14.0, 11.3, 21 |
+| 4 ms | 33, 37, 25 | 373, 480, 261 | 15.1, 10.6, 28 |
+
+1 ms saves the client 15 to 20% for about 1.7 ms, and bounds a stream at 1,000 messages/s each way; it is the default.
+I expected a clear saving on the servers. It is within the noise here: messages are cheap on loopback, and the generator
+already groups arrivals per 250 µs. Networks where a message costs 65 µs were not measured with this option.
+
+## Other costs
+
+- **Leader table.** Each client polled every node of its region every 2 s, and every 200 ms after a failure. Every node already
+  knows all leaders, so its status lists them and the client asks one node.
+- **Deadline scan.** It visited every pending operation every 20 ms: 10% of the generator's CPU in `bulk`. A node now keeps the
+  earliest deadline and the contexts' `Done` channel, and scans only when one of them fires or there are several channels.
+- **Decoding on the node.** Transfers are decoded into reused messages, with strings that point into one copy of the batch.
+  `BenchmarkExecute/batch=128`, client and server together: 12 to 6 allocations and 808 to 614 bytes per transfer. Its time did
+  not change measurably (1.46, 1.74, 1.94 µs before; 1.50, 2.05, 1.83 µs after, on a loaded machine).
 
 ## Choices
 

@@ -48,7 +48,7 @@ func main() {
 	flags.Uint64Var(&o.workload.Seed, "seed", rand.Uint64(), "seed of the accounts and operations")
 	flags.DurationVar(&o.duration, "duration", 10*time.Second, "length of the load")
 	flags.IntVar(&o.connectionCount, "connections", 32, "connections to the primary for payments and reads")
-	flags.IntVar(&o.concurrency, "concurrency", 10_000, "outstanding payments of a closed-loop workload")
+	flags.IntVar(&o.concurrency, "concurrency", 4000, "outstanding payments of a closed-loop workload")
 	flags.BoolVar(&o.localStandbys, "local-standbys", false, "put both standbys in the primary's region")
 	flags.BoolVar(&o.holdLocks, "hold-locks", false, "wait for the quorum inside each payment's commit, with its row locks held")
 	cobra.CheckErr(command.MarkFlagRequired("bin-dir"))

@@ -18,6 +18,10 @@ const (
 	maxClosedSetSize = 1000
 	// A larger workload's snapshots read the accounts of its first operations, which favours the busy accounts.
 	sampledOperationCount = 32
+	// The verification sends one batch or page at a time, and each can take a round trip between regions.
+	verifiedBatchSize = 20_000
+	// dividedRunHistoryCount limits the listed accounts in a run of several parts.
+	dividedRunHistoryCount = 20
 )
 
 func (r *run) chooseSnapshotAccounts() ([]checker.AccountIndex, error) {
@@ -94,8 +98,10 @@ func (r *run) verifyCluster(ctx context.Context, peers peerGroup, statuses *stat
 	cluster := &verificationCluster{ctx: ctx, run: r}
 	options := checker.VerifyOptions{
 		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
+		BatchSize: verifiedBatchSize,
 	}
 	r.progress.startPhase("verifying", unknownTotal)
+	options.HistoryCount = dividedRunHistoryCount
 	// Convergence is timed first, because the history and the other parts' records can take minutes to arrive.
 	result.converged = r.checker.WaitForEqualBalances(cluster, options)
 	result.convergedAt = r.Now()

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,22 @@ func TestImportWithoutOffsetReproducesTheRecord(t *testing.T) {
 	target.importRecord(t, source, ClockOffset{})
 	source.options, target.options = Options{}, Options{}
 	require.Equal(t, source, target)
+}
+
+func TestExportCoversEveryRecordField(t *testing.T) {
+	const message = "add the new field to ExportChunks, the Importer and newExportedFixture"
+	require.Equal(t, 12, reflect.TypeFor[writeRecord]().NumField(), message)
+	require.Equal(t, 6, reflect.TypeFor[readRecord]().NumField(), message)
+}
+
+func TestParallelCheckFindsTheSameViolations(t *testing.T) {
+	record := newExportedFixture()
+	refusal := record.recordPayment(newTransfer(bob, alice, 5), newAttempt(us, 50, 60), InsufficientFunds)
+	expected := record.Check()
+	record.options.WorkerCount = 3
+	actual := record.Check()
+	require.ElementsMatch(t, expected.Violations, actual.Violations)
+	require.Equal(t, ClassFalseRefusal, record.GetClass(refusal))
 }
 
 func TestClockErrorHidesOnlyWhatItCouldExplain(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 // Cluster is the blocking client that Verify uses. Each call is one attempt; Verify retries.
 type Cluster interface {
-	// Execute sends at most VerifyBatchSize operations to a region concurrently, and returns one result for each, in
+	// Execute sends at most VerifyOptions.BatchSize operations to a region concurrently, and returns one result for each, in
 	// their order. It may overwrite their tags. A nil result means that no answer arrived.
 	Execute(region int, operations []*pb.Operation) []*pb.Result
 	ListEntries(region int, request *pb.ListEntriesRequest) (*pb.ListEntriesResponse, error)
@@ -26,7 +26,7 @@ type Cluster interface {
 	Sleep(duration time.Duration)
 }
 
-// VerifyBatchSize is the limit on operations in one call of Cluster.Execute.
+// VerifyBatchSize is the default of VerifyOptions.BatchSize.
 const VerifyBatchSize = 1000
 
 const (
@@ -47,6 +47,8 @@ type VerifyOptions struct {
 	HistoryCount int
 	// MaxHistoryLength skips the listing of accounts with more entries. Default: no limit.
 	MaxHistoryLength int
+	// BatchSize is the limit on operations in one call of Cluster.Execute.
+	BatchSize int
 	// StepTimeout bounds the retries of one request, and the wait for convergence. Default 30 s.
 	StepTimeout time.Duration
 	Seed        uint64
@@ -130,7 +132,7 @@ func (v *verifier) retryUntil(try func() bool) bool {
 
 // executeAll sends an operation per item, retrying each until its outcome is not Unknown.
 func executeAll[T any](v *verifier, region int, items []T, build func(T) *pb.Operation, handle func(T, Attempt, *pb.Result)) bool {
-	for chunk := range slices.Chunk(items, VerifyBatchSize) {
+	for chunk := range slices.Chunk(items, cmp.Or(v.BatchSize, VerifyBatchSize)) {
 		var lastResult *pb.Result
 		done := v.retryUntil(func() bool {
 			operations := make([]*pb.Operation, len(chunk))
