@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -128,7 +129,7 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 	c := &Client{options: options, staleLeaders: newSignal(), retries: retryQueue{nodeRecovered: newSignal()}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.rotation.Store(rand.Uint32())
-	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate}
+	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate, Regions: maps.Clone(endpoints.Regions)}
 	c.nodes.Store(new([]*node))
 	for _, endpoint := range endpoints.Regions[options.Region].Nodes {
 		if _, err := c.addNode(endpoint.Name, endpoint.GRPC); err != nil {

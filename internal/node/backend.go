@@ -88,7 +88,6 @@ func (s *submission) answer(index int, response *wire.Response) {
 		}
 		s.backend.addCounters(status.Counters)
 		s.backend.auditor.describeAudits(status)
-		status.Counters["configuration_version"] = s.backend.reloader.current.Load().Version
 		if alarm := s.backend.reloader.alarm.Load(); alarm != nil {
 			status.Alarms = append(status.Alarms, *alarm)
 		}

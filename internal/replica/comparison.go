@@ -79,6 +79,7 @@ func (s *shardReplica) compareFingerprint(added nodeFingerprint) {
 		c.mismatches = slices.DeleteFunc(c.mismatches, func(known mismatch) bool { return known == compared })
 		if own.Hash != other.Hash && len(c.mismatches) < maxMismatches {
 			c.mismatches = append(c.mismatches, compared)
+			s.host.counters["replica_differences"]++
 		}
 	}
 	if len(c.fingerprints) == maxFingerprints {

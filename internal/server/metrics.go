@@ -21,13 +21,13 @@ const (
 
 // gaugeHelpTexts lists the entries of NodeStatus.counters that are not totals.
 var gaugeHelpTexts = map[string]string{
-	"heap_bytes":            "Size of the objects on the heap.",
-	"configuration_version": "Version of the running cluster configuration.",
-	"conservation_failed":   "1 if this node's last audit found balances that differ from the net inflow.",
-	"replica_mismatches":    "Number of comparisons with other replicas whose last result was a difference.",
+	"heap_bytes":          "Size of the objects on the heap.",
+	"resident_bytes":      "Resident memory of the process.",
+	"conservation_failed": "1 if this node's last audit found balances that differ from the net inflow.",
+	"replica_mismatches":  "Number of comparisons with other replicas whose last result was a difference.",
 }
 
-// probeStatus returns the node's status for the unauthenticated endpoints.
+// probeStatus returns the node's status for the probes and metrics.
 func (s *service) probeStatus(ctx context.Context) (*pb.NodeStatus, error) {
 	response, err := s.submitAndWait(ctx, &wire.Request{Operation: wire.Operation_STATUS}, probeTimeout)
 	return response.GetStatus(), err
@@ -76,6 +76,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	sendGauge("alarms", "Number of active alarms.", float64(len(nodeStatus.GetAlarms())), nil)
+	sendGauge("configuration_version", "Version of the running configuration.", float64(nodeStatus.GetConfigurationVersion()), nil)
 	for name, value := range nodeStatus.GetCounters() {
 		if help, isGauge := gaugeHelpTexts[name]; isGauge {
 			sendGauge(name, help, float64(value), nil)

@@ -4,7 +4,7 @@ import {formatNumber} from './format.js';
 
 /** @typedef {{label: string, color: string, values: number[]}} Line One value per time; NaN leaves a gap. */
 
-const height = 148;
+const height = 186;
 const margin = {left: 48, right: 14, top: 12, bottom: 20};
 /** The time axis is the shortest of these that holds the data. */
 const spansSeconds = [30, 60, 120, 300];
@@ -12,7 +12,7 @@ const spansSeconds = [30, 60, 120, 300];
 /** @type {(value: number) => number} */
 function roundUpScale(value) {
   const magnitude = 10 ** Math.floor(Math.log10(value));
-  return magnitude * ([1, 2, 3, 4, 6, 8].find((factor) => factor * magnitude >= value) ?? 10);
+  return magnitude * ([1, 1.2, 1.6, 2, 3, 4, 5, 6, 8].find((factor) => factor * magnitude >= value) ?? 10);
 }
 
 /**
