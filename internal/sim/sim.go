@@ -148,6 +148,9 @@ func (s *simulation) runPhases() {
 	for _, node := range s.nodes {
 		node.collectCounters()
 	}
+	if count := s.counters["replica_differences"]; count > 0 {
+		failRun("%d comparisons found replicas that differ at the same applied index", count)
+	}
 }
 
 func (s *simulation) newLogger() *slog.Logger {
