@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
 )
@@ -12,7 +13,9 @@ const (
 	frameOverhead         = 64
 	maxQueuedRequestCount = 1 << 16
 	// maxRequestsPerIteration keeps a backlog of client requests from delaying Raft messages and ticks.
-	maxRequestsPerIteration = 1 << 13
+	maxRequestsPerIteration = 1 << 12
+	// maxQueueDelay is the wait after which a request is turned away, if more are queued than one iteration takes.
+	maxQueueDelay = 200 * time.Millisecond
 )
 
 type frame struct {
@@ -31,6 +34,8 @@ type inputs struct {
 	completions []completion
 	frames      []frame
 	submissions []*submission
+	// isBacklogged means that submissions were left in the queue.
+	isBacklogged bool
 }
 
 // reset keeps the slices' capacity and releases their elements.
@@ -38,7 +43,7 @@ func (i *inputs) reset() {
 	clear(i.completions)
 	clear(i.frames)
 	clear(i.submissions)
-	*i = inputs{i.completions[:0], i.frames[:0], i.submissions[:0]}
+	*i = inputs{completions: i.completions[:0], frames: i.frames[:0], submissions: i.submissions[:0]}
 }
 
 // inbox queues the event loop's inputs. Producers never block, and only the first input after a take signals the loop.
@@ -116,7 +121,7 @@ func (i *inbox) take(batch *inputs) {
 		if takenCount >= maxRequestsPerIteration {
 			i.queued.submissions = append(i.queued.submissions, batch.submissions[index:]...)
 			clear(batch.submissions[index:])
-			batch.submissions = batch.submissions[:index]
+			batch.submissions, batch.isBacklogged = batch.submissions[:index], true
 			i.signalLocked()
 			break
 		}

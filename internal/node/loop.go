@@ -196,6 +196,10 @@ func (l *eventLoop) deliverInputs(host host) error {
 		host.Receive(frame.from, frame.payload)
 	}
 	for _, submission := range l.batch.submissions {
+		if l.batch.isBacklogged && time.Since(submission.startTime) > maxQueueDelay {
+			submission.rejectAll(wire.Code_OVERLOADED, "the request waited over "+maxQueueDelay.String()+" in the node's queue")
+			continue
+		}
 		answer := submission.answer
 		for index, request := range submission.requests {
 			if !submission.states[index].answered.Load() {

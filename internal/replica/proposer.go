@@ -14,13 +14,20 @@ const (
 	maxEntriesInFlight = 4
 	// maxQueuedWrites bounds the writes that a leader has accepted and not yet applied.
 	maxQueuedWrites = 1 << 15
+	// Above minOverloadWrites, new writes are turned away while the oldest has been queued for maxQueueDelay.
+	minOverloadWrites = 1 << 10
+	maxQueueDelay     = 200 * time.Millisecond
+	// remoteBatchDelay is the least time between entries that only other regions' postings call for.
+	remoteBatchDelay = 8 * time.Millisecond
 )
 
 // proposal is one Raft entry, with whoever awaits the result of each of its write and grant commands.
 type proposal struct {
-	entry  []byte
-	writes []*operation
-	grants []*grant
+	entry            []byte
+	writes           []*operation
+	grants           []*grant
+	openTime         time.Duration
+	hasRemoteBatches bool
 }
 
 // proposer packs a shard's commands into Raft entries.
@@ -28,11 +35,10 @@ type proposer struct {
 	*shardLeader
 	// queued are entries that are not yet proposed; only the last may have room.
 	queued, inFlight []proposal
-	// remoteBatches are other regions' postings. They take the room that local commands leave.
+	// remoteBatches are other regions' postings. They join the next entry, or get their own at remoteTime.
 	remoteBatches []remoteBatch
-	// isDue means that remoteBatches must not wait for a local command any longer.
-	isDue      bool
-	writeCount int
+	remoteTime    time.Duration
+	writeCount    int
 	// lastEntrySize predicts the size of the next entry.
 	lastEntrySize int
 	// roundTime is the earliest time for the next partial entry or ReadIndex round.
@@ -47,7 +53,7 @@ type remoteBatch struct {
 // getOpenProposal returns the proposal to which the caller appends one command.
 func (p *proposer) getOpenProposal() *proposal {
 	if len(p.queued) == 0 || len(p.queued[len(p.queued)-1].entry) >= maxEntrySize {
-		p.queued = append(p.queued, proposal{entry: ledger.AppendClock(make([]byte, 0, p.lastEntrySize+64), 0)})
+		p.queued = append(p.queued, proposal{entry: ledger.AppendClock(make([]byte, 0, p.lastEntrySize+64), 0), openTime: p.host.now})
 	}
 	return &p.queued[len(p.queued)-1]
 }
@@ -58,25 +64,31 @@ func (p *proposer) addWrite(operation *operation, write *ledger.Write) {
 	p.writeCount++
 }
 
-func (p *proposer) tick() { p.isDue = true }
+// isOverloaded reports whether a new write would wait too long. A few writes that wait for a slow disk are no overload.
+func (p *proposer) isOverloaded() bool {
+	if p.writeCount < minOverloadWrites || len(p.queued) == 0 {
+		return false
+	}
+	return p.writeCount >= maxQueuedWrites || p.host.now-p.queued[0].openTime > maxQueueDelay
+}
 
 func (p *proposer) flush() {
 	for len(p.inFlight) < maxEntriesInFlight {
-		for len(p.remoteBatches) > 0 && (p.isDue || len(p.queued) > 0) && len(p.queued) <= 1 {
-			open := p.getOpenProposal()
-			open.entry = ledger.AppendReplicate(open.entry, p.remoteBatches[0].origin, p.remoteBatches[0].batch)
-			p.remoteBatches[0], p.remoteBatches = remoteBatch{}, p.remoteBatches[1:]
+		if len(p.queued) == 0 && len(p.remoteBatches) > 0 && (p.group.CanStartReads() || p.host.isDue(p.remoteTime)) {
+			p.getOpenProposal()
 		}
 		if len(p.queued) == 0 {
-			p.isDue = false
 			if p.group.CanStartReads() && p.beginRound() {
 				p.group.StartReads()
 			}
 			return
 		}
-		next := p.queued[0]
+		next := &p.queued[0]
 		if len(next.entry) < maxEntrySize && !p.beginRound() {
 			return
+		}
+		if !next.hasRemoteBatches {
+			p.addRemoteBatches(next)
 		}
 		// The entry starts with a placeholder for the clock.
 		ledger.AppendClock(next.entry[:0], max(p.host.wallTime.getTimestamp(), p.host.observedClock))
@@ -84,8 +96,21 @@ func (p *proposer) flush() {
 			return
 		}
 		p.host.counters["entries_proposed"]++
+		p.inFlight, p.lastEntrySize = append(p.inFlight, *next), min(len(next.entry), maxEntrySize)
 		p.queued[0], p.queued = proposal{}, p.queued[1:]
-		p.inFlight, p.lastEntrySize = append(p.inFlight, next), len(next.entry)
+	}
+}
+
+// addRemoteBatches adds other regions' postings to the next entry. Their room grows with the local commands, so a
+// backlog of them delays local payments little, and an overload of local payments cannot starve them.
+func (p *proposer) addRemoteBatches(next *proposal) {
+	sizeLimit := maxEntrySize + 2*p.host.regionCount*len(next.entry)
+	for ; len(p.remoteBatches) > 0 && len(next.entry) < sizeLimit; next.hasRemoteBatches = true {
+		next.entry = ledger.AppendReplicate(next.entry, p.remoteBatches[0].origin, p.remoteBatches[0].batch)
+		p.remoteBatches[0], p.remoteBatches = remoteBatch{}, p.remoteBatches[1:]
+	}
+	if len(p.remoteBatches) == 0 && next.hasRemoteBatches {
+		p.remoteTime = p.host.now + remoteBatchDelay
 	}
 }
 

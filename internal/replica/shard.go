@@ -132,7 +132,6 @@ func (l *shardLeader) afterApply() {
 }
 
 func (l *shardLeader) tick() {
-	l.proposer.tick()
 	l.credits.tick()
 	l.cuts.tick()
 	l.links.tick()

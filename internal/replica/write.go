@@ -17,9 +17,9 @@ func (o *operation) getWriteID() string { return cmp.Or(o.PaymentId, o.Account) 
 // borrow or pass a barrier if the ledger cannot execute it yet, and wait for its credits.
 func (l *shardLeader) serveWrite(operation *operation) {
 	switch {
-	case l.proposer.writeCount >= maxQueuedWrites:
+	case l.proposer.isOverloaded():
 		l.host.counters["overload_rejections"]++
-		l.replyFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, maxQueuedWrites)
+		l.replyFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.writeCount)
 	case l.host.getOwner(operation.getWriteID()) != l.host.region:
 		l.forwarder.serve(operation)
 	default:
