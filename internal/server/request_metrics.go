@@ -79,7 +79,7 @@ func (m *requestMetrics) observeCompletions(completions []completion, endTime ti
 	for start, end := 0, 1; start < len(completions); start, end = end, end+1 {
 		first := &completions[start]
 		if first.err != nil {
-			m.countRejection(first.err)
+			_ = m.countRejection(first.err)
 			continue
 		}
 		class := classifyRequest(first.request, first.response)
