@@ -85,9 +85,8 @@ type accountTable struct {
 	rowChunks [config.MaxRegions][][]uint64
 	counts    [config.MaxRegions]int
 	// idChunks holds each ID after its length.
-	idChunks [][]byte
-	// keysByHash resolves collisions by probing the following hashes.
-	keysByHash map[uint32]AccountKey
+	idChunks   [][]byte
+	keys       keyIndex
 	wideShares map[shareKey]money.Sum
 	// heldAmounts has no zero values.
 	heldAmounts map[shareKey]money.Sum
@@ -97,7 +96,6 @@ type accountTable struct {
 func newAccountTable(regionCount int) accountTable {
 	return accountTable{
 		rowWords:    rowHeaderWords + regionCount,
-		keysByHash:  map[uint32]AccountKey{},
 		wideShares:  map[shareKey]money.Sum{},
 		heldAmounts: map[shareKey]money.Sum{},
 		freezes:     map[AccountKey]freezeRegister{},
@@ -118,12 +116,7 @@ func (t *accountTable) getID(account row) []byte {
 }
 
 func (t *accountTable) find(accountID []byte) (AccountKey, bool) {
-	for hash := hashAccountID(accountID); ; hash++ {
-		key, found := t.keysByHash[hash]
-		if !found || bytes.Equal(t.getID(t.getRow(key)), accountID) {
-			return key, found
-		}
-	}
+	return t.keys.find(hashAccountID(accountID), func(key AccountKey) bool { return bytes.Equal(t.getID(t.getRow(key)), accountID) })
 }
 
 // getNextKey returns the key that add will assign next.
@@ -149,13 +142,7 @@ func (t *accountTable) add(owner int, accountID []byte, currency money.Currency)
 	account[1] = uint64(shortenIDHash(hash)) << 40
 	account[2] = uint64((len(t.idChunks)-1)*idChunkSize + len(*idChunk))
 	*idChunk = append(append(*idChunk, byte(len(accountID))), accountID...)
-
-	for ; ; hash++ {
-		if _, taken := t.keysByHash[hash]; !taken {
-			t.keysByHash[hash] = key
-			return
-		}
-	}
+	t.keys.insert(hash, key)
 }
 
 // makeChunk preallocates every chunk but the first, so that a small shard stays small.
@@ -235,7 +222,7 @@ func (t *accountTable) mergeFreeze(key AccountKey, account row, update freezeReg
 	}
 }
 
-func (t *accountTable) countAccounts() int { return len(t.keysByHash) }
+func (t *accountTable) countAccounts() int { return t.keys.count }
 
 // accountIterator visits every account once, and tolerates accounts being added between calls.
 type accountIterator struct{ owner, counter int }

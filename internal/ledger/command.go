@@ -119,12 +119,31 @@ func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.
 func (l *Ledger) Apply(entry []byte) error {
 	l.results, l.grants = l.results[:0], l.grants[:0]
 	var write Write
-	for reader := codec.NewReader(entry); reader.HasMore(); {
+	prefetchedCount := 0
+	for reader := codec.NewReader(entry); reader.HasMore(); prefetchedCount-- {
+		if prefetchedCount <= 0 {
+			prefetchedCount = l.prefetchWrites(reader, &write)
+		}
 		if err := l.applyCommand(&reader, &write); err != nil {
 			return fmt.Errorf("shard %d: %w", l.options.Shard, err)
 		}
 	}
 	return nil
+}
+
+func (l *Ledger) readWrite(reader *codec.Reader, write *Write) {
+	write.readFrom(reader)
+	write.Reserve, write.Payees = int64(reader.ReadUvarint(math.MaxInt64)), write.Payees[:0]
+	for range reader.ReadUvarint(math.MaxUint8) {
+		write.Payees = append(write.Payees, Payee{
+			Shard:    int(reader.ReadUvarint(uint64(l.options.ShardCount - 1))),
+			Key:      AccountKey(reader.ReadUvarint(math.MaxUint32)),
+			Currency: money.Currency(reader.ReadUvarint(math.MaxUint16)),
+		})
+	}
+	if write.Kind == KindRefund {
+		write.OriginalAmount = int64(reader.ReadUvarint(math.MaxInt64))
+	}
 }
 
 func (l *Ledger) applyCommand(reader *codec.Reader, write *Write) error {
@@ -133,18 +152,7 @@ func (l *Ledger) applyCommand(reader *codec.Reader, write *Write) error {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
 	case commandWrite:
-		write.readFrom(reader)
-		write.Reserve, write.Payees = int64(reader.ReadUvarint(math.MaxInt64)), write.Payees[:0]
-		for range reader.ReadUvarint(math.MaxUint8) {
-			write.Payees = append(write.Payees, Payee{
-				Shard:    int(reader.ReadUvarint(lastShard)),
-				Key:      AccountKey(reader.ReadUvarint(math.MaxUint32)),
-				Currency: money.Currency(reader.ReadUvarint(math.MaxUint16)),
-			})
-		}
-		if write.Kind == KindRefund {
-			write.OriginalAmount = int64(reader.ReadUvarint(math.MaxInt64))
-		}
+		l.readWrite(reader, write)
 		if reader.Err() == nil {
 			return l.applyWrite(write)
 		}

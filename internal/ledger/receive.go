@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"runtime"
 
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/config"
@@ -34,14 +33,25 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 	received := &l.credits[shard].received
 	records := acceptBatch(*received, batch)
 	*received = received.Advance(records)
-	var record Record
-	return stream.VisitRecords(records, func(payload []byte) error {
-		if err := record.Decode(payload); err != nil {
-			return err
+	var payloads [applyBatchSize][]byte
+	for len(records) > 0 {
+		count := 0
+		for ; count < applyBatchSize && len(records) > 0; count++ {
+			payload, size := stream.SplitRecord(records)
+			if err := l.recordBatch[count].Decode(payload); err != nil {
+				return err
+			}
+			payloads[count], records = payload, records[size:]
 		}
-		l.clock = max(l.clock, record.Timestamp)
-		return l.postEncoded(&record, payload)
-	})
+		l.prefetchAccounts(l.recordBatch[:count])
+		for index, payload := range payloads[:count] {
+			l.clock = max(l.clock, l.recordBatch[index].Timestamp)
+			if err := l.postEncoded(&l.recordBatch[index], payload); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // receivePostings stages the new records in a batch of another region's stream.
@@ -124,8 +134,8 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 	return nil
 }
 
-// applyBatchSize is the number of postings whose accounts are fetched from memory together.
-const applyBatchSize = 32
+// applyBatchSize is the number of postings that are decoded before the first of them is applied.
+const applyBatchSize = PrefetchBatchSize
 
 // applyCovered applies l.covered, in which the postings of origin end at ends[origin].
 //
@@ -161,18 +171,8 @@ func (l *Ledger) applyCovered(ends []int) error {
 	return nil
 }
 
-// prefetchAccounts loads the rows of records with independent reads, whose cache misses overlap.
-func (l *Ledger) prefetchAccounts(records []Record) {
-	var touched uint64
-	for index := range records {
-		if key := records[index].Account; l.accounts.contains(key) {
-			touched |= l.accounts.getRow(key)[0]
-		}
-	}
-	runtime.KeepAlive(touched)
-}
-
-const stagedChunkSize = 32 << 10
+// stagedChunkSize is small, because a cut often needs only the start of its last chunk.
+const stagedChunkSize = 8 << 10
 
 // collectCovered adds to l.covered the postings of origin that are above the applied cut and at or below limit. They
 // all precede the origin's first marker at or past limit, but may be mixed with later postings. net is the net

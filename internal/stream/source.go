@@ -2,6 +2,7 @@ package stream
 
 import (
 	"fmt"
+	"runtime"
 
 	"woodhaven.example/escrowdb/internal/codec"
 )
@@ -39,6 +40,7 @@ func ReadRecords(source Source, offset uint64, sizeLimit int) ([]byte, error) {
 	if err != nil || uint64(len(data)) == remaining {
 		return data, err
 	}
+	prefetch(data)
 	end := 0
 	for _, size := SplitRecord(data); size > 0; _, size = SplitRecord(data[end:]) {
 		end += size
@@ -51,6 +53,16 @@ func ReadRecords(source Source, offset uint64, sizeLimit int) ([]byte, error) {
 		return nil, fmt.Errorf("stream record at offset %d: %w", offset, codec.ErrMalformed)
 	}
 	return source.Read(offset, size)
+}
+
+// prefetch loads data into the cache with independent reads. A walk over its records would wait for each miss in turn.
+func prefetch(data []byte) {
+	const cacheLineSize = 64
+	var touched byte
+	for index := 0; index < len(data); index += cacheLineSize {
+		touched |= data[index]
+	}
+	runtime.KeepAlive(touched)
 }
 
 // Backlog is a Source in memory that drops acknowledged records. Its zero value is an empty stream.

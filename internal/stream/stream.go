@@ -72,6 +72,9 @@ func GetRecordSize(data []byte) int {
 
 // SplitRecord returns the payload and the size of the first record of data. The size is 0 if it is incomplete.
 func SplitRecord(data []byte) (payload []byte, size int) {
+	if len(data) > 0 && data[0] < 0x80 && int(data[0])+1+HashSize <= len(data) {
+		return data[1 : 1+int(data[0])], int(data[0]) + 1 + HashSize
+	}
 	length, lengthSize := binary.Uvarint(data)
 	if lengthSize <= 0 || length > uint64(len(data)) || lengthSize+int(length)+HashSize > len(data) {
 		return nil, 0

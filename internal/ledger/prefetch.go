@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"runtime"
+
+	"woodhaven.example/escrowdb/internal/codec"
+)
+
+// A cache miss costs more than the rest of a posting. The functions here load what the next few commands will need in
+// loops of independent reads, whose misses overlap. They change no state (journal/single-machine-performance.md).
+
+// PrefetchBatchSize is the number of accounts that are fetched from memory together.
+const PrefetchBatchSize = 32
+
+// prefetchAccounts loads the rows of records.
+func (l *Ledger) prefetchAccounts(records []Record) {
+	var touched uint64
+	for index := range records {
+		if key := records[index].Account; l.accounts.contains(key) {
+			touched |= l.accounts.getRow(key)[0]
+		}
+	}
+	runtime.KeepAlive(touched)
+}
+
+// Prefetcher gathers accounts, of any ledgers, that are about to be found by ID. Its zero value is empty.
+type Prefetcher struct {
+	lookups [PrefetchBatchSize]prefetchedLookup
+	count   int
+}
+
+type prefetchedLookup struct {
+	table *accountTable
+	hash  uint32
+	key   AccountKey
+	found bool
+}
+
+// Add gathers an account of l, unless PrefetchBatchSize are gathered already.
+func (p *Prefetcher) Add(l *Ledger, accountID []byte) {
+	if p.count < len(p.lookups) {
+		p.lookups[p.count] = prefetchedLookup{table: &l.accounts, hash: hashAccountID(accountID)}
+		p.count++
+	}
+}
+
+// Load loads the slots, then the rows, then the IDs of the gathered accounts, and empties p.
+func (p *Prefetcher) Load() {
+	lookups, touched := p.lookups[:p.count], uint64(0)
+	for _, lookup := range lookups {
+		touched |= lookup.table.keys.loadHomeSlot(lookup.hash)
+	}
+	for index := range lookups {
+		lookup := &lookups[index]
+		lookup.key, lookup.found = lookup.table.keys.find(lookup.hash, func(AccountKey) bool { return true })
+	}
+	for _, lookup := range lookups {
+		if lookup.found {
+			touched |= lookup.table.getRow(lookup.key)[0]
+		}
+	}
+	for _, lookup := range lookups {
+		if lookup.found {
+			touched |= uint64(len(lookup.table.getID(lookup.table.getRow(lookup.key))))
+		}
+	}
+	runtime.KeepAlive(touched)
+	p.count = 0
+}
+
+// prefetchWrites loads the accounts and index slots of the write commands at the start of reader, and returns the
+// number of commands that it covered. It overwrites write.
+func (l *Ledger) prefetchWrites(reader codec.Reader, write *Write) int {
+	var prefetcher Prefetcher
+	var indexHashes [PrefetchBatchSize]uint64
+	count := 0
+	for ; count < PrefetchBatchSize && reader.ReadUint8() == commandWrite; count++ {
+		l.readWrite(&reader, write)
+		prefetcher.Add(l, write.AccountID)
+		indexHashes[count] = newPaymentKey(shortenIDHash(prefetcher.lookups[count].hash), l.options.Region, write.PaymentName).Hash
+	}
+	l.index.Prefetch(indexHashes[:count])
+	prefetcher.Load()
+	return count
+}
