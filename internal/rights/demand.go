@@ -15,15 +15,17 @@ const (
 	ordinaryReviewDelay = 200 * time.Millisecond
 	// returnDelay is how long a credit outside the owner region stays where it arrived.
 	returnDelay = 5 * time.Second
+	// lateReturnDelay follows returnDelay. After it, a surplus returns even if typical debits do not need it.
+	lateReturnDelay = time.Minute
 	// hintSweepInterval and hintSweepCount check a full table in 100 s.
 	hintSweepInterval = 100 * time.Millisecond
 
-	// minGain is the least fall in the miss rate of an account's next debit that is worth grants.
-	minGain = 0.003
-	// minPrefetchGain is higher, because a prefetch costs a message, a grant, and often a second grant to undo it.
+	// minPrefetchGain is the least fall in the miss rate that is worth a request, a grant, and perhaps one to undo it.
 	minPrefetchGain = 0.03
-	// returnFraction is the part of a balance above which a surplus returns home whatever the gain.
-	returnFraction = 0.125
+	// sweepRate is the assumed share of debits that take most of the balance at home, as a merchant's payout does. It
+	// counts only after lateReturnDelay, and only for a surplus above minReturnFraction of the balance.
+	sweepRate         = 0.3
+	minReturnFraction = 0.1
 	// sampleInterval is the number of ordinary debits per sample of the models.
 	sampleInterval = 4
 	// busySurplusDivisor sizes a busy account's borrow, since more debits will follow before a push arrives.
@@ -48,9 +50,10 @@ type demandPolicy struct {
 	hints   hintTable
 	amounts map[money.Currency]*amountModel
 	travel  travelModel
+	budget  grantBudget
 	reads   readModel
 
-	urgentReviews, busyReviews, ordinaryReviews, returns delayQueue
+	urgentReviews, busyReviews, ordinaryReviews, returns, lateReturns delayQueue
 	// prefetches holds the accounts whose rights a read has asked for, until they return if no debit has followed.
 	prefetches delayQueue
 
@@ -69,7 +72,7 @@ func newDemandPolicy(options Options) *demandPolicy {
 		reads:         readModel{followRate: newAverage(0)},
 		urgentReviews: newDelayQueue(0), busyReviews: newDelayQueue(busyReviewDelay),
 		ordinaryReviews: newDelayQueue(ordinaryReviewDelay), returns: newDelayQueue(returnDelay),
-		prefetches: newDelayQueue(readLifetime),
+		lateReturns: newDelayQueue(lateReturnDelay), prefetches: newDelayQueue(readLifetime),
 	}
 }
 
@@ -105,6 +108,9 @@ func (p *demandPolicy) SetHint(account ledger.AccountKey, hint Hint) bool {
 
 func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
 	account, busy := activity.Account, p.busy.find(activity.Account)
+	if activity.Origin == p.Region {
+		p.budget.recordPosting()
+	}
 	if activity.Change < 0 {
 		if len(p.hints.accounts) > 0 && !activity.IsRefused {
 			p.hints.recordDebit(account, activity.Origin, -activity.Change)
@@ -180,16 +186,20 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	p.busyReviews.visitDue(now, p.review)
 	p.ordinaryReviews.visitDue(now, p.review)
 	p.prefetches.visitDue(now, func(account ledger.AccountKey, home int) { p.returns.add(account, home) })
-	p.returns.visitDue(now, func(account ledger.AccountKey, home int) { p.reviewAccount(account, home, true) })
+	p.returns.visitDue(now, func(account ledger.AccountKey, home int) {
+		p.lateReturns.add(account, home)
+		p.review(account, home)
+	})
+	p.lateReturns.visitDue(now, func(account ledger.AccountKey, home int) { p.reviewAccount(account, home, true) })
 }
 
 func (p *demandPolicy) review(account ledger.AccountKey, visited int) {
 	p.reviewAccount(account, visited, false)
 }
 
-// reviewAccount grants this region's surplus of an account whose latest debit was in the region visited. isReturn means
-// that the surplus has waited here for returnDelay.
-func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isReturn bool) {
+// reviewAccount grants this region's surplus of an account whose latest debit was in the region visited. isLate means
+// that the surplus has waited here for lateReturnDelay.
+func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isLate bool) {
 	if busy := p.busy.find(account); busy != nil {
 		busy.isQueued = false
 		p.reviewBusy(account, busy)
@@ -218,16 +228,17 @@ func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isR
 	if changes[p.Region] == 0 {
 		return
 	}
-	isWorthwhile := isReturn && -changes[p.Region] > returnFraction*balance
+	isClaimed := false
 	for region, claim := range &claims {
-		isWorthwhile = isWorthwhile || shares[region] < claim
+		isClaimed = isClaimed || shares[region] < claim
 	}
-	if !isWorthwhile && claimed == 0 {
-		missRate := next.getMissRate(&shares)
-		shares.add(&changes)
-		isWorthwhile = missRate-next.getMissRate(&shares) >= minGain
+	gain := next.getMissRate(&shares)
+	shares.add(&changes)
+	gain -= next.getMissRate(&shares)
+	if fraction := -changes[p.Region] / balance; isLate && fraction > minReturnFraction {
+		gain += sweepRate * fraction
 	}
-	if isWorthwhile {
+	if isClaimed || p.budget.trySpend(gain) {
 		p.proposeGrant(account, changes, &targets)
 	}
 }

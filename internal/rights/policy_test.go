@@ -65,6 +65,16 @@ func TestCreditReturnsHomeLazily(t *testing.T) {
 	require.Equal(t, Amounts{0: 10_000}, *m.shares[account])
 }
 
+func TestLargeSurplusReturnsLate(t *testing.T) {
+	m := newModel(config.RightsDemand)
+	account := m.openAccount(0, 100_000_000)
+	m.post(account, 3, 100_000_000)
+	m.advanceTo(lateReturnDelay)
+	require.Zero(t, m.grantCount)
+	m.advanceTo(lateReturnDelay + 2*returnDelay)
+	require.Greater(t, m.shares[account][0], int64(100_000_000))
+}
+
 func TestSpentHintIsDropped(t *testing.T) {
 	table := hintTable{byAccount: map[ledger.AccountKey][]Hint{}}
 	table.set(1, Hint{Region: 2, Amount: 100, ExpiryTime: time.Hour})

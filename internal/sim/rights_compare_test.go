@@ -28,7 +28,7 @@ var comparedWorkloads = []struct {
 	accountCount int
 	duration     time.Duration
 }{
-	{"hot", 1000, 60 * time.Second},
+	{"hot", 40_000, 60 * time.Second},
 	{"retail", 40_000, 20 * time.Second},
 	{"peak", 40_000, 30 * time.Second},
 	{"circular", 0, 10 * time.Second},
