@@ -19,6 +19,8 @@ import (
 	"woodhaven.example/escrowdb/internal/devcluster"
 )
 
+const adminTimeout = 12 * time.Hour
+
 // adminSession is the state of one administrative command.
 type adminSession struct {
 	apiFlags
@@ -30,7 +32,7 @@ type adminSession struct {
 // newAdminCommand completes command with the connection flags, and with a RunE that connects and calls run.
 func newAdminCommand(command *cobra.Command, run func(ctx context.Context, session *adminSession, arguments []string) error) *cobra.Command {
 	session := new(adminSession)
-	session.registerConnectionFlags(command, 12*time.Hour, "the `region`")
+	session.registerConnectionFlags(command, adminTimeout, "the `region`")
 	command.Flags().Lookup("timeout").Usage = "time limit of the whole command"
 	cobra.CheckErr(command.Flags().MarkHidden("json"))
 	command.Flags().IntVar(&session.moveLimit, "moves", 1, "`number` of replicas that move at the same time")

@@ -32,15 +32,29 @@ type Operator struct {
 	Cluster *config.Cluster
 	// addresses maps the names of the serving nodes to their gRPC addresses.
 	addresses map[string]string
+	// excludedRegions are being restored, so their nodes are not called.
+	excludedRegions []string
+	// preferredNodeIndex selects the node through which streams are read. It moves on after a failure.
+	preferredNodeIndex int
 }
 
 // Connect fetches the configuration from the nodes of endpoints, whose token needs the admin scope.
 func Connect(ctx context.Context, endpoints *client.Endpoints, logger *log.Logger) (*Operator, error) {
-	o := &Operator{endpoints: endpoints, logger: logger, addresses: map[string]string{}}
-	for _, region := range endpoints.Regions {
+	return ConnectToPeers(ctx, endpoints, nil, logger)
+}
+
+// ConnectToPeers is Connect for a session that never calls the nodes of excludedRegions.
+func ConnectToPeers(ctx context.Context, endpoints *client.Endpoints, excludedRegions []string, logger *log.Logger) (*Operator, error) {
+	o := &Operator{endpoints: endpoints, logger: logger, addresses: map[string]string{}, excludedRegions: excludedRegions}
+	for name, region := range endpoints.Regions {
 		for _, node := range region.Nodes {
-			o.addresses[node.Name] = node.GRPC
+			if !slices.Contains(excludedRegions, name) {
+				o.addresses[node.Name] = node.GRPC
+			}
 		}
+	}
+	if len(o.addresses) == 0 {
+		return nil, errors.New("the endpoints list no node of another region; to restore every region, pass the configuration file")
 	}
 	_, err := o.fetchConfigurations(ctx)
 	return o, err
@@ -111,10 +125,10 @@ func (o *Operator) fetchConfigurations(ctx context.Context) (map[string]*answer[
 // adoptCluster keeps the addresses of the endpoints, which may differ from the configuration's behind a proxy.
 func (o *Operator) adoptCluster(cluster *config.Cluster) {
 	addresses := map[string]string{}
-	for _, node := range cluster.IterateNodes() {
+	for id, node := range cluster.IterateNodes() {
 		if known, found := o.addresses[node.Name]; found {
 			addresses[node.Name] = known
-		} else if node.IsServing() {
+		} else if node.IsServing() && !slices.Contains(o.excludedRegions, cluster.Regions[id.Region()].Name) {
 			addresses[node.Name] = node.GRPCAddress
 		}
 	}

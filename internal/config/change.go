@@ -42,6 +42,8 @@ func (r *Region) checkSuccessor(next *Region) error {
 	switch {
 	case next.Name != r.Name:
 		return fmt.Errorf("name is %q, expected %q", next.Name, r.Name)
+	case next.Restore != r.Restore && (next.Restore.Count <= r.Restore.Count || next.Restore.Version <= r.Restore.Version):
+		return fmt.Errorf("restore is %+v, expected %+v or a later one", next.Restore, r.Restore)
 	case len(next.Nodes) < len(r.Nodes):
 		return fmt.Errorf("nodes has %d entries, expected at least %d: a removed node keeps its entry", len(next.Nodes), len(r.Nodes))
 	}

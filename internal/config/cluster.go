@@ -37,7 +37,8 @@ type Region struct {
 	Name  string `json:"name"`
 	Nodes []Node `json:"nodes"`
 	// Groups is the placement of the shards and then the coordinator. It is empty until the first membership change.
-	Groups []Group `json:"groups,omitempty"`
+	Groups  []Group `json:"groups,omitempty"`
+	Restore Restore `json:"restore,omitzero"`
 }
 
 // Node is one process.

@@ -68,6 +68,9 @@ func (c *Cluster) validateRegion(index int) error {
 	if len(region.Nodes) > MaxNodesPerRegion {
 		return fmt.Errorf("nodes has %d entries, the limit is %d", len(region.Nodes), MaxNodesPerRegion)
 	}
+	if restore := region.Restore; restore.Count > MaxRestoreCount || restore.Version > c.Version {
+		return fmt.Errorf("restore is %+v, expected a count of at most %d and a version of at most %d", restore, MaxRestoreCount, c.Version)
+	}
 	zones := region.groupByZone()
 	nodeCount := 0
 	for _, zone := range zones {

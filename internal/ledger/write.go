@@ -5,6 +5,7 @@ import (
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
 )
 
 // applyWrite decides a write: it loads, checks every refusal, and only then changes state.
@@ -115,15 +116,18 @@ func (l *Ledger) checkWrite(write *Write, key AccountKey, exists bool) Result {
 	return Result{Outcome: ShareTooSmall, Account: key}
 }
 
+// newCredit returns a credit of the debit, capture or refund p, without its account and amount.
+func (p *Posting) newCredit(payerID []byte, timestamp cut.Timestamp) Posting {
+	credit := Posting{Kind: KindCredit, Timestamp: timestamp, PaymentName: p.PaymentName, Detail: payerID, Annotation: p.Annotation}
+	if p.Kind == KindCapture || p.Kind == KindRefund {
+		credit.Derived = append([]byte{byte(p.Kind)}, p.GetRelatedName()...)
+	}
+	return credit
+}
+
 // issueCredits posts or enqueues the credits of the debit that was just posted. They keep its timestamp.
 func (l *Ledger) issueCredits(write *Write) error {
-	credit := Posting{
-		Kind: KindCredit, Timestamp: l.clock, PaymentName: write.PaymentName, Detail: write.AccountID,
-		Annotation: write.Annotation,
-	}
-	if write.Kind == KindCapture || write.Kind == KindRefund {
-		credit.Derived = append([]byte{byte(write.Kind)}, write.GetRelatedName()...)
-	}
+	credit := write.newCredit(write.AccountID, l.clock)
 	var err error
 	payees := write.Payees
 	write.visitPayees(func(_ []byte, amount int64) {

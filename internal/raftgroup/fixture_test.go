@@ -48,7 +48,7 @@ func startCluster(t *testing.T) *testCluster {
 	for _, id := range testPlacement {
 		c.nodes = append(c.nodes, &testNode{
 			cluster: c, id: id, incarnation: 1, counters: map[string]int{},
-			records: [][]byte{NewBootstrapRecord(testPlacement, testJoinVersions, 1)},
+			records: [][]byte{testBootstrap.Encode()},
 		})
 		c.nodes[id].restart()
 	}
@@ -162,3 +162,5 @@ func (n *testNode) SyncFiles(done func([]byte, func()))               { done(nil
 func (n *testNode) FindMissingHistory([]byte) (*wire.LogChunk, error) { return nil, nil }
 func (n *testNode) ReadHistory(*wire.LogChunk, int) ([]byte, error)   { return nil, nil }
 func (n *testNode) ExtendHistory(*wire.LogChunk) bool                 { return false }
+
+var testBootstrap = Bootstrap{Placement: testPlacement, JoinVersions: testJoinVersions, Incarnation: 1, Term: 1}

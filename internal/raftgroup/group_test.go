@@ -110,7 +110,7 @@ func encodeEntryRecord(term uint64, indexes ...uint64) []byte {
 }
 
 func TestLaterRecordReplacesLogSuffix(t *testing.T) {
-	bootstrap := NewBootstrapRecord(testPlacement, testJoinVersions, 1)
+	bootstrap := testBootstrap.Encode()
 	stored, err := DecodeRecords([][]byte{bootstrap, encodeEntryRecord(2, 2, 3, 4), encodeEntryRecord(3, 3)})
 	require.NoError(t, err)
 	require.Len(t, stored.entries, 2)
@@ -122,7 +122,7 @@ func TestLaterRecordReplacesLogSuffix(t *testing.T) {
 }
 
 func FuzzDecodeRecords(f *testing.F) {
-	f.Add(NewBootstrapRecord(testPlacement, testJoinVersions, 1), encodeEntryRecord(2, 2, 3))
+	f.Add(testBootstrap.Encode(), encodeEntryRecord(2, 2, 3))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		stored, err := DecodeRecords([][]byte{first, second})
 		if err != nil {

@@ -19,13 +19,21 @@ type Stored struct {
 	last       *wire.GroupRecord
 }
 
-// NewBootstrapRecord returns the base record of a group of a new cluster, whose nodes all have the given incarnation.
-func NewBootstrapRecord(placement []config.NodeID, joinVersions []uint64, incarnation uint64) []byte {
-	checkpoint := &wire.RaftSnapshot{Index: 1, Term: 1}
-	for index, node := range placement {
-		checkpoint.Voters = append(checkpoint.Voters, newRaftID(node, incarnation, joinVersions[index]))
+// Bootstrap is the start of a group of a new or restored region, whose nodes all have the same incarnation.
+type Bootstrap struct {
+	Placement         []config.NodeID
+	JoinVersions      []uint64
+	Incarnation, Term uint64
+	State, Files      []byte
+}
+
+// Encode returns the group's base record.
+func (b Bootstrap) Encode() []byte {
+	checkpoint := &wire.RaftSnapshot{Index: 1, Term: b.Term, State: b.State}
+	for index, node := range b.Placement {
+		checkpoint.Voters = append(checkpoint.Voters, newRaftID(node, b.Incarnation, b.JoinVersions[index]))
 	}
-	return wire.Marshal(&wire.GroupRecord{Term: 1, Commit: 1, Checkpoint: checkpoint})
+	return wire.Marshal(&wire.GroupRecord{Term: b.Term, Commit: 1, Checkpoint: checkpoint, Files: b.Files})
 }
 
 // DecodeRecords decodes a group's records from its last base record on. With none, the replica is empty, and waits
@@ -56,6 +64,20 @@ func DecodeRecords(records [][]byte) (*Stored, error) {
 
 // GetCheckpoint returns the state machine's state and files at the checkpoint.
 func (s *Stored) GetCheckpoint() (state, files []byte) { return s.checkpoint.GetState(), s.files }
+
+// VisitEntries calls apply with the state machine's entries after the checkpoint, committed or not. It returns the
+// position of the last entry.
+func (s *Stored) VisitEntries(apply func(entry []byte) error) (term, index uint64, err error) {
+	term, index = s.checkpoint.GetTerm(), s.checkpoint.GetIndex()
+	for _, entry := range s.entries {
+		if term, index = entry.Term, entry.Index; raftpb.EntryType(entry.Type) == raftpb.EntryNormal && len(entry.Data) > 0 {
+			if err := apply(entry.Data); err != nil {
+				return 0, 0, fmt.Errorf("apply entry %d: %w", index, err)
+			}
+		}
+	}
+	return term, index, nil
+}
 
 // logStore is the replica's Raft log in memory, from the checkpoint before the last.
 type logStore struct {

@@ -12,7 +12,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
-	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 	"woodhaven.example/escrowdb/internal/witness"
@@ -60,65 +59,8 @@ func newNodeRecord(cluster *config.Cluster, node config.NodeID) *wire.NodeRecord
 	}
 	return &wire.NodeRecord{
 		FormatVersion: formatVersion, ClusterId: cluster.ID, NodeName: cluster.GetNode(node).Name, Layout: xxhash.Sum64String(layout),
+		RestoreVersion: cluster.Regions[node.Region()].Restore.Version,
 	}
-}
-
-// inlineScheduler runs storage work on the calling goroutine.
-type inlineScheduler struct{ tasks []func() error }
-
-func (s *inlineScheduler) Schedule(_ storage.Lane, work func() error, done func()) {
-	s.tasks = append(s.tasks, work, func() error {
-		if done != nil {
-			done()
-		}
-		return nil
-	})
-}
-
-// Format prepares an empty disk as one of a new cluster. It must not be used for a node that has lost its disk.
-func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
-	if slices.ContainsFunc(cluster.Regions, func(region config.Region) bool { return len(region.Groups) > 0 }) {
-		return errors.New("the cluster is not new, since its membership has changed: start the node on an empty data directory instead")
-	}
-	scheduler := new(inlineScheduler)
-	if _, _, err := storage.OpenWAL(fs, scheduler, storage.WALOptions{}); !errors.Is(err, os.ErrNotExist) {
-		return errors.Join(ErrAlreadyFormatted, err)
-	}
-	// The node grows the log to its configured segment size.
-	options := storage.WALOptions{SegmentSize: 64 << 10}
-	if err := storage.FormatWAL(fs, options); err != nil {
-		return err
-	}
-	wal, _, err := storage.OpenWAL(fs, scheduler, options)
-	if err != nil {
-		return err
-	}
-	initial := &wire.DiskPosition{Incarnation: witness.FirstIncarnation}
-	record := newNodeRecord(cluster, node)
-	record.Starts = []*wire.DiskPosition{initial}
-
-	table := new(wire.WitnessTable)
-	for region := range cluster.Regions {
-		groups := cluster.PlaceGroups(region)
-		for index := range cluster.Regions[region].Nodes {
-			if peer := config.NewNodeID(region, index); slices.Contains(witness.ListWitnesses(cluster, groups, peer), node) {
-				table.Records = append(table.Records, &wire.WitnessRecord{Node: uint32(peer), Position: initial})
-			}
-		}
-		for group, placement := range groups {
-			if slices.Contains(placement, node) {
-				record.Replicas = append(record.Replicas, &wire.HostedReplica{Group: uint32(group)})
-				wal.Append(uint32(group), true, raftgroup.NewBootstrapRecord(placement, make([]uint64, len(placement)), witness.FirstIncarnation))
-			}
-		}
-	}
-	wal.Append(nodeRecordKey, true, wire.Marshal(record))
-	wal.Append(witnessTableKey, true, wire.Marshal(table))
-	wal.Flush()
-	for index := 0; index < len(scheduler.tasks) && err == nil; index++ {
-		err = scheduler.tasks[index]()
-	}
-	return err
 }
 
 // openDisk opens the write-ahead log, creating it on an empty disk, and returns the groups' records.

@@ -201,6 +201,10 @@ func (h *Host) receiveRegionMessage(from config.NodeID, message *wire.RegionMess
 	if int(message.Shard) >= len(h.shards) || int(max(message.FromRegion, message.ToRegion)) >= h.regionCount {
 		return
 	}
+	// A message of a fenced disk can also arrive through a node that did not know of the fence.
+	if message.RestoreVersion != h.Cluster.Regions[message.FromRegion].Restore.Version {
+		return
+	}
 	if leader := h.findShardLeader(message.Shard); leader != nil {
 		leader.receiveRegionMessage(message)
 	} else if envelope := h.getLeaderEnvelope(int(message.Shard)); envelope != nil && from.Region() != h.region {

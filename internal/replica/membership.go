@@ -76,7 +76,17 @@ func (h *Host) adoptCluster() error {
 	if cluster.GetNode(h.Node).State == config.NodeRemoved {
 		return ErrRemoved
 	}
-	return nil
+	return h.checkRestore()
+}
+
+// stampVersions marks an outgoing envelope, and the region messages in it that this node does not merely relay.
+func (h *Host) stampVersions(envelope *wire.Envelope) {
+	envelope.ConfigurationVersion = h.Cluster.Version
+	for _, message := range envelope.RegionMessages {
+		if int(message.FromRegion) == h.region {
+			message.RestoreVersion = h.disk.record.RestoreVersion
+		}
+	}
 }
 
 // exchangeConfiguration reports whether the rest of the envelope may be processed.
@@ -99,7 +109,7 @@ func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope
 			reply.Configuration = h.Cluster.Encode()
 		}
 	}
-	return true
+	return envelope.ConfigurationVersion >= h.Cluster.Regions[from.Region()].Restore.Version
 }
 
 func (n groupNode) IsPlacementCurrent() bool { return n.Cluster.Version >= n.membership.newestVersion }

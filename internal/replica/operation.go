@@ -59,6 +59,8 @@ func (l *shardLeader) serve(from caller, call *wire.Call) {
 		l.serveAccountRead(operation, (*shardLeader).replyWithPosition)
 	case wire.Operation_SET_HINT:
 		l.serveAccountRead(operation, (*shardLeader).serveHint)
+	case wire.Operation_READ_STREAM:
+		l.serveStreamRead(operation)
 	case wire.Operation_RESOLVE_PAYEE:
 		l.servePayeeLookup(operation)
 	case wire.Operation_WAIT_FOR_CUT:

@@ -106,7 +106,7 @@ func (h *Host) sendEnvelopes() {
 		if h.startup.check.IsAwaitingAnswer(lane.node) {
 			envelope.Disk = nil
 		}
-		envelope.ConfigurationVersion = h.Cluster.Version
+		h.stampVersions(envelope)
 		h.Network.Send(lane.node, lane.bulk, wire.Marshal(envelope))
 		h.counters["messages_sent"]++
 		lane.envelope, lane.isPending, lane.sendTime = wire.Envelope{}, false, h.now+remoteSpacing

@@ -1039,8 +1039,10 @@ type RegionMessage struct {
 	Calls         []*Call  `protobuf:"bytes,10,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies       []*Reply `protobuf:"bytes,11,rep,name=replies,proto3" json:"replies,omitempty"`
 	Hints         []*Hint  `protobuf:"bytes,15,rep,name=hints,proto3" json:"hints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The configuration version of the sending region's last restore.
+	RestoreVersion uint64 `protobuf:"varint,20,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegionMessage) Reset() {
@@ -1155,6 +1157,13 @@ func (x *RegionMessage) GetHints() []*Hint {
 		return x.Hints
 	}
 	return nil
+}
+
+func (x *RegionMessage) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
 }
 
 // LinkStatus is the heartbeat of a link, and acknowledges replication streams. Masks have one bit per region.
@@ -1785,7 +1794,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xaa\x04\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xd3\x04\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +
@@ -1800,7 +1809,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05calls\x18\n" +
 	" \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12)\n" +
-	"\x05hints\x18\x0f \x03(\v2\x13.escrowdb.wire.HintR\x05hints\"\xc8\x02\n" +
+	"\x05hints\x18\x0f \x03(\v2\x13.escrowdb.wire.HintR\x05hints\x12'\n" +
+	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersion\"\xc8\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +

@@ -49,6 +49,8 @@ const (
 	Operation_STATUS Operation = 10
 	// account, hint (without account).
 	Operation_SET_HINT Operation = 24
+	// stream; returns stream.
+	Operation_READ_STREAM Operation = 28
 	// account; returns payee.
 	Operation_RESOLVE_PAYEE Operation = 32
 	// accounts; returns the shard's position.
@@ -76,6 +78,7 @@ var (
 		9:  "AUDIT",
 		10: "STATUS",
 		24: "SET_HINT",
+		28: "READ_STREAM",
 		32: "RESOLVE_PAYEE",
 		33: "GET_POSITION",
 		34: "WAIT_FOR_CUT",
@@ -95,6 +98,7 @@ var (
 		"AUDIT":         9,
 		"STATUS":        10,
 		"SET_HINT":      24,
+		"READ_STREAM":   28,
 		"RESOLVE_PAYEE": 32,
 		"GET_POSITION":  33,
 		"WAIT_FOR_CUT":  34,
@@ -215,9 +219,10 @@ type Request struct {
 	Accounts  []string `protobuf:"bytes,10,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	PageSize  uint32   `protobuf:"varint,11,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The ordinal of the account's first posting to consider; 0 on the first page.
-	PageStart     uint64    `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
-	Position      *Position `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
-	Hint          *Hint     `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
+	PageStart     uint64                `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
+	Position      *Position             `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
+	Hint          *Hint                 `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
+	Stream        *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +355,13 @@ func (x *Request) GetHint() *Hint {
 	return nil
 }
 
+func (x *Request) GetStream() *v1.ReadStreamRequest {
+	if x != nil {
+		return x.Stream
+	}
+	return nil
+}
+
 // Hint announces an account's debits in a region.
 type Hint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -435,12 +447,13 @@ type Response struct {
 	Payment     *v1.Payment     `protobuf:"bytes,8,opt,name=payment,proto3" json:"payment,omitempty"`
 	Entries     []*v1.Entry     `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	// 0 on the last page.
-	NextPageStart uint64         `protobuf:"varint,10,opt,name=next_page_start,json=nextPageStart,proto3" json:"next_page_start,omitempty"`
-	Audit         *v1.Audit      `protobuf:"bytes,11,opt,name=audit,proto3" json:"audit,omitempty"`
-	Status        *v1.NodeStatus `protobuf:"bytes,12,opt,name=status,proto3" json:"status,omitempty"`
-	Payee         *ResolvedPayee `protobuf:"bytes,13,opt,name=payee,proto3" json:"payee,omitempty"`
-	Position      *Position      `protobuf:"bytes,14,opt,name=position,proto3" json:"position,omitempty"`
-	ShardAudit    *ShardAudit    `protobuf:"bytes,15,opt,name=shard_audit,json=shardAudit,proto3" json:"shard_audit,omitempty"`
+	NextPageStart uint64                 `protobuf:"varint,10,opt,name=next_page_start,json=nextPageStart,proto3" json:"next_page_start,omitempty"`
+	Audit         *v1.Audit              `protobuf:"bytes,11,opt,name=audit,proto3" json:"audit,omitempty"`
+	Status        *v1.NodeStatus         `protobuf:"bytes,12,opt,name=status,proto3" json:"status,omitempty"`
+	Payee         *ResolvedPayee         `protobuf:"bytes,13,opt,name=payee,proto3" json:"payee,omitempty"`
+	Position      *Position              `protobuf:"bytes,14,opt,name=position,proto3" json:"position,omitempty"`
+	ShardAudit    *ShardAudit            `protobuf:"bytes,15,opt,name=shard_audit,json=shardAudit,proto3" json:"shard_audit,omitempty"`
+	Stream        *v1.ReadStreamResponse `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +589,13 @@ func (x *Response) GetPosition() *Position {
 func (x *Response) GetShardAudit() *ShardAudit {
 	if x != nil {
 		return x.ShardAudit
+	}
+	return nil
+}
+
+func (x *Response) GetStream() *v1.ReadStreamResponse {
+	if x != nil {
+		return x.Stream
 	}
 	return nil
 }
@@ -937,7 +957,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\"\xe4\x03\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\"\x9c\x04\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -957,12 +977,13 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"page_start\x18\f \x01(\x04R\tpageStart\x123\n" +
 	"\bposition\x18\r \x01(\v2\x17.escrowdb.wire.PositionR\bposition\x12'\n" +
-	"\x04hint\x18\x1e \x01(\v2\x13.escrowdb.wire.HintR\x04hint\"{\n" +
+	"\x04hint\x18\x1e \x01(\v2\x13.escrowdb.wire.HintR\x04hint\x126\n" +
+	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\"{\n" +
 	"\x04Hint\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
-	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x92\x05\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\xcb\x05\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -980,7 +1001,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05payee\x18\r \x01(\v2\x1c.escrowdb.wire.ResolvedPayeeR\x05payee\x123\n" +
 	"\bposition\x18\x0e \x01(\v2\x17.escrowdb.wire.PositionR\bposition\x12:\n" +
 	"\vshard_audit\x18\x0f \x01(\v2\x19.escrowdb.wire.ShardAuditR\n" +
-	"shardAudit\"\x9e\x01\n" +
+	"shardAudit\x127\n" +
+	"\x06stream\x18( \x01(\v2\x1f.escrowdb.v1.ReadStreamResponseR\x06stream\"\x9e\x01\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -1010,7 +1032,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\x94\x02\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\xa5\x02\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -1025,7 +1047,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"\x06STATUS\x10\n" +
 	"\x12\f\n" +
-	"\bSET_HINT\x10\x18\x12\x11\n" +
+	"\bSET_HINT\x10\x18\x12\x0f\n" +
+	"\vREAD_STREAM\x10\x1c\x12\x11\n" +
 	"\rRESOLVE_PAYEE\x10 \x12\x10\n" +
 	"\fGET_POSITION\x10!\x12\x10\n" +
 	"\fWAIT_FOR_CUT\x10\"\x12\x0f\n" +
@@ -1058,44 +1081,48 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_request_proto_goTypes = []any{
-	(Operation)(0),        // 0: escrowdb.wire.Operation
-	(Code)(0),             // 1: escrowdb.wire.Code
-	(*Request)(nil),       // 2: escrowdb.wire.Request
-	(*Hint)(nil),          // 3: escrowdb.wire.Hint
-	(*Response)(nil),      // 4: escrowdb.wire.Response
-	(*AccountState)(nil),  // 5: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil), // 6: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),      // 7: escrowdb.wire.Position
-	(*CurrencySums)(nil),  // 8: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),    // 9: escrowdb.wire.ShardAudit
-	(*v1.Payee)(nil),      // 10: escrowdb.v1.Payee
-	(v1.Reason)(0),        // 11: escrowdb.v1.Reason
-	(*v1.Payment)(nil),    // 12: escrowdb.v1.Payment
-	(*v1.Entry)(nil),      // 13: escrowdb.v1.Entry
-	(*v1.Audit)(nil),      // 14: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil), // 15: escrowdb.v1.NodeStatus
+	(Operation)(0),                // 0: escrowdb.wire.Operation
+	(Code)(0),                     // 1: escrowdb.wire.Code
+	(*Request)(nil),               // 2: escrowdb.wire.Request
+	(*Hint)(nil),                  // 3: escrowdb.wire.Hint
+	(*Response)(nil),              // 4: escrowdb.wire.Response
+	(*AccountState)(nil),          // 5: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),         // 6: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),              // 7: escrowdb.wire.Position
+	(*CurrencySums)(nil),          // 8: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),            // 9: escrowdb.wire.ShardAudit
+	(*v1.Payee)(nil),              // 10: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 11: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                // 12: escrowdb.v1.Reason
+	(*v1.Payment)(nil),            // 13: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 14: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 15: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 16: escrowdb.v1.NodeStatus
+	(*v1.ReadStreamResponse)(nil), // 17: escrowdb.v1.ReadStreamResponse
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
 	10, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
 	7,  // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
 	3,  // 3: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	1,  // 4: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	11, // 5: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	5,  // 6: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	12, // 7: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	13, // 8: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	14, // 9: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	15, // 10: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	6,  // 11: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	7,  // 12: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	9,  // 13: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	8,  // 14: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 4: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	1,  // 5: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	12, // 6: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	5,  // 7: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	13, // 8: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	14, // 9: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	15, // 10: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	16, // 11: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	6,  // 12: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	7,  // 13: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	9,  // 14: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	17, // 15: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	8,  // 16: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

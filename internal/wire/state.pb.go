@@ -1202,8 +1202,10 @@ type NodeRecord struct {
 	Replicas []*HostedReplica `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The newest configuration that replicas has followed.
 	ConfigurationVersion uint64 `protobuf:"varint,7,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The configuration version of the region's last restore before this disk was created.
+	RestoreVersion uint64 `protobuf:"varint,8,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -1281,6 +1283,13 @@ func (x *NodeRecord) GetReplicas() []*HostedReplica {
 func (x *NodeRecord) GetConfigurationVersion() uint64 {
 	if x != nil {
 		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
 	}
 	return 0
 }
@@ -1536,7 +1545,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fstart_number\x18\x02 \x01(\x04R\vstartNumber\x12\x19\n" +
 	"\bstart_id\x18\x03 \x01(\x06R\astartId\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xab\x02\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xd4\x02\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1546,7 +1555,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06layout\x18\x04 \x01(\x06R\x06layout\x123\n" +
 	"\x06starts\x18\x05 \x03(\v2\x1b.escrowdb.wire.DiskPositionR\x06starts\x128\n" +
 	"\breplicas\x18\x06 \x03(\v2\x1c.escrowdb.wire.HostedReplicaR\breplicas\x123\n" +
-	"\x15configuration_version\x18\a \x01(\x04R\x14configurationVersion\"H\n" +
+	"\x15configuration_version\x18\a \x01(\x04R\x14configurationVersion\x12'\n" +
+	"\x0frestore_version\x18\b \x01(\x04R\x0erestoreVersion\"H\n" +
 	"\rHostedReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
 	"\fjoin_version\x18\x02 \x01(\x04R\vjoinVersion\"F\n" +

@@ -1118,6 +1118,11 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ConfigurationVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationVersion))
 		i--
@@ -1770,6 +1775,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.ConfigurationVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationVersion))
+	}
+	if m.RestoreVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4726,6 +4734,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfigurationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreVersion", wireType)
+			}
+			m.RestoreVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7924,6 +7951,25 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfigurationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreVersion", wireType)
+			}
+			m.RestoreVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,8 +13,13 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// FirstIncarnation is the incarnation of every disk of a new cluster.
-const FirstIncarnation = 1
+// replacementBits is the part of a generation that counts a node's disks between two restores of its region.
+const replacementBits = 10
+
+// GetFirstIncarnation returns the incarnation of every disk of a region that is new, or has just been restored.
+func GetFirstIncarnation(restoreCount uint64) uint64 {
+	return restoreCount<<(incarnationRandomBits+replacementBits) + 1
+}
 
 // Each node also has this many witnesses that share no group with it by design: its successors in the region's list,
 // and one node in each of the following regions.

@@ -1866,6 +1866,130 @@ func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
+type ReadStreamRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The index of the region that made the postings.
+	Origin        uint32 `protobuf:"varint,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStreamRequest) Reset() {
+	*x = ReadStreamRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStreamRequest) ProtoMessage() {}
+
+func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
+func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReadStreamRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadStreamRequest) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *ReadStreamRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type ReadStreamResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty at the end, and where the region lacks the history.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// How much of the stream the shard has accepted, committed or not.
+	EndOffset uint64 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// That of the shard's leader.
+	ConfigurationVersion uint64 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ReadStreamResponse) Reset() {
+	*x = ReadStreamResponse{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStreamResponse) ProtoMessage() {}
+
+func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
+func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ReadStreamResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ReadStreamResponse) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *ReadStreamResponse) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
 type NodeAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1876,7 +2000,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2012,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2025,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -1946,7 +2070,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2082,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2095,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2084,7 +2208,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2220,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2233,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -2233,7 +2357,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2369,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2382,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -2293,7 +2417,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2429,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2442,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -2351,7 +2475,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2487,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2500,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -2466,7 +2590,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2602,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2615,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -2637,7 +2761,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\")\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\tR\acontent\"\x1c\n" +
-	"\x1aApplyConfigurationResponse\"D\n" +
+	"\x1aApplyConfigurationResponse\"Y\n" +
+	"\x11ReadStreamRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"|\n" +
+	"\x12ReadStreamResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\x123\n" +
+	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\"D\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\xd4\x04\n" +
@@ -2716,7 +2849,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\adeposit\x10\x02\x12\x0e\n" +
 	"\n" +
 	"withdrawal\x10\x03\x12\f\n" +
-	"\btransfer\x10\x042\x8c\f\n" +
+	"\btransfer\x10\x042\xdb\f\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -2733,7 +2866,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tGetStatus\x12\x1d.escrowdb.v1.GetStatusRequest\x1a\x17.escrowdb.v1.NodeStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12o\n" +
 	"\x10GetConfiguration\x12$.escrowdb.v1.GetConfigurationRequest\x1a\x1a.escrowdb.v1.Configuration\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/configuration\x12w\n" +
-	"\x12ApplyConfiguration\x12\x1a.escrowdb.v1.Configuration\x1a'.escrowdb.v1.ApplyConfigurationResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/configuration\x12D\n" +
+	"\x12ApplyConfiguration\x12\x1a.escrowdb.v1.Configuration\x1a'.escrowdb.v1.ApplyConfigurationResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/configuration\x12M\n" +
+	"\n" +
+	"ReadStream\x12\x1e.escrowdb.v1.ReadStreamRequest\x1a\x1f.escrowdb.v1.ReadStreamResponse\x12D\n" +
 	"\aExecute\x12\x1b.escrowdb.v1.OperationBatch\x1a\x18.escrowdb.v1.ResultBatch(\x010\x01B7Z5woodhaven.example/escrowdb/api/escrowdb/v1;escrowdbv1b\x06proto3"
 
 var (
@@ -2749,7 +2884,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                        // 0: escrowdb.v1.Status
 	(Reason)(0),                        // 1: escrowdb.v1.Reason
@@ -2780,37 +2915,39 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*GetConfigurationRequest)(nil),    // 26: escrowdb.v1.GetConfigurationRequest
 	(*Configuration)(nil),              // 27: escrowdb.v1.Configuration
 	(*ApplyConfigurationResponse)(nil), // 28: escrowdb.v1.ApplyConfigurationResponse
-	(*NodeAddress)(nil),                // 29: escrowdb.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 30: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                  // 31: escrowdb.v1.Operation
-	(*OperationBatch)(nil),             // 32: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),             // 33: escrowdb.v1.OperationError
-	(*Result)(nil),                     // 34: escrowdb.v1.Result
-	(*ResultBatch)(nil),                // 35: escrowdb.v1.ResultBatch
-	nil,                                // 36: escrowdb.v1.Account.RightsEntry
-	nil,                                // 37: escrowdb.v1.NodeStatus.CountersEntry
-	(*timestamppb.Timestamp)(nil),      // 38: google.protobuf.Timestamp
+	(*ReadStreamRequest)(nil),          // 29: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 30: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                // 31: escrowdb.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 32: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                  // 33: escrowdb.v1.Operation
+	(*OperationBatch)(nil),             // 34: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),             // 35: escrowdb.v1.OperationError
+	(*Result)(nil),                     // 36: escrowdb.v1.Result
+	(*ResultBatch)(nil),                // 37: escrowdb.v1.ResultBatch
+	nil,                                // 38: escrowdb.v1.Account.RightsEntry
+	nil,                                // 39: escrowdb.v1.NodeStatus.CountersEntry
+	(*timestamppb.Timestamp)(nil),      // 40: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
 	0,  // 1: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,  // 2: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	36, // 3: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	38, // 3: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
 	10, // 4: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,  // 5: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,  // 6: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,  // 7: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	6,  // 8: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	38, // 9: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	38, // 10: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	40, // 9: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	40, // 10: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,  // 11: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	6,  // 12: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
 	16, // 13: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
 	20, // 14: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
 	24, // 15: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
 	25, // 16: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	37, // 17: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	29, // 18: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	39, // 17: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	31, // 18: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
 	23, // 19: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
 	3,  // 20: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
 	4,  // 21: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
@@ -2818,12 +2955,12 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	7,  // 23: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
 	9,  // 24: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
 	13, // 25: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	31, // 26: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	33, // 26: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
 	8,  // 27: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
 	10, // 28: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
 	14, // 29: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	33, // 30: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	34, // 31: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	35, // 30: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	36, // 31: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
 	3,  // 32: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
 	9,  // 33: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
 	11, // 34: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
@@ -2837,23 +2974,25 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	22, // 42: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
 	26, // 43: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
 	27, // 44: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	32, // 45: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	8,  // 46: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	10, // 47: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	12, // 48: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	8,  // 49: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	8,  // 50: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	8,  // 51: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	14, // 52: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	17, // 53: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	18, // 54: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	21, // 55: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	30, // 56: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	27, // 57: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	28, // 58: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	35, // 59: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	46, // [46:60] is the sub-list for method output_type
-	32, // [32:46] is the sub-list for method input_type
+	29, // 45: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	34, // 46: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	8,  // 47: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	10, // 48: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	12, // 49: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	8,  // 50: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	8,  // 51: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	8,  // 52: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	14, // 53: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	17, // 54: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	18, // 55: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	21, // 56: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	32, // 57: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	27, // 58: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	28, // 59: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	30, // 60: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	37, // 61: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	47, // [47:62] is the sub-list for method output_type
+	32, // [32:47] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -2864,7 +3003,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	if File_api_escrowdb_v1_ledger_proto != nil {
 		return
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -2872,7 +3011,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_GetAccount)(nil),
 		(*Operation_GetPayment)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -2884,7 +3023,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Ledger_GetStatus_FullMethodName          = "/escrowdb.v1.Ledger/GetStatus"
 	Ledger_GetConfiguration_FullMethodName   = "/escrowdb.v1.Ledger/GetConfiguration"
 	Ledger_ApplyConfiguration_FullMethodName = "/escrowdb.v1.Ledger/ApplyConfiguration"
+	Ledger_ReadStream_FullMethodName         = "/escrowdb.v1.Ledger/ReadStream"
 	Ledger_Execute_FullMethodName            = "/escrowdb.v1.Ledger/Execute"
 )
 
@@ -70,6 +71,8 @@ type LedgerClient interface {
 	GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error)
 	// Stores the next version of the configuration on the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*ApplyConfigurationResponse, error)
+	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
+	ReadStream(ctx context.Context, in *ReadStreamRequest, opts ...grpc.CallOption) (*ReadStreamResponse, error)
 	// Executes batches of operations. Results arrive as they complete, in any order and grouping.
 	Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[OperationBatch, ResultBatch], error)
 }
@@ -212,6 +215,16 @@ func (c *ledgerClient) ApplyConfiguration(ctx context.Context, in *Configuration
 	return out, nil
 }
 
+func (c *ledgerClient) ReadStream(ctx context.Context, in *ReadStreamRequest, opts ...grpc.CallOption) (*ReadStreamResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadStreamResponse)
+	err := c.cc.Invoke(ctx, Ledger_ReadStream_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[OperationBatch, ResultBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[0], Ledger_Execute_FullMethodName, cOpts...)
@@ -260,6 +273,8 @@ type LedgerServer interface {
 	GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error)
 	// Stores the next version of the configuration on the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error)
+	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
+	ReadStream(context.Context, *ReadStreamRequest) (*ReadStreamResponse, error)
 	// Executes batches of operations. Results arrive as they complete, in any order and grouping.
 	Execute(grpc.BidiStreamingServer[OperationBatch, ResultBatch]) error
 	mustEmbedUnimplementedLedgerServer()
@@ -310,6 +325,9 @@ func (UnimplementedLedgerServer) GetConfiguration(context.Context, *GetConfigura
 }
 func (UnimplementedLedgerServer) ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyConfiguration not implemented")
+}
+func (UnimplementedLedgerServer) ReadStream(context.Context, *ReadStreamRequest) (*ReadStreamResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadStream not implemented")
 }
 func (UnimplementedLedgerServer) Execute(grpc.BidiStreamingServer[OperationBatch, ResultBatch]) error {
 	return status.Error(codes.Unimplemented, "method Execute not implemented")
@@ -569,6 +587,24 @@ func _Ledger_ApplyConfiguration_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_ReadStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadStreamRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ReadStream(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ReadStream_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ReadStream(ctx, req.(*ReadStreamRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Execute_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(LedgerServer).Execute(&grpc.GenericServerStream[OperationBatch, ResultBatch]{ServerStream: stream})
 }
@@ -634,6 +670,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApplyConfiguration",
 			Handler:    _Ledger_ApplyConfiguration_Handler,
+		},
+		{
+			MethodName: "ReadStream",
+			Handler:    _Ledger_ReadStream_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1,0 +1,209 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/internal/admin"
+	"woodhaven.example/escrowdb/internal/backup"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/devcluster"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/provision"
+)
+
+type restoreCommand struct {
+	apiFlags
+	admin.Restore
+	configPath     string
+	sourcePaths    []string
+	acceptDataLoss bool
+}
+
+func newRestoreCommand() *cobra.Command {
+	var r restoreCommand
+	command := &cobra.Command{
+		Use:   "restore REGION... --accept-data-loss",
+		Short: "Rebuild regions that lost two or more disks of a group, from the other regions and from archives",
+		Long: `Fences the old disks of each REGION for good, and writes new data directories from the longest surviving copy of
+the history: in the other regions, which must all be up, in backups, and in disks read by "escrowdb salvage".
+Writes that are in none of them are lost. Stop the regions' nodes first. A node that lost only its own disk needs
+no restore. Naming every region returns the whole cluster to a backup.
+
+On a dev cluster it also stops the nodes, salvages their disks, installs the new ones and starts the nodes.`,
+		Args: requireArguments(func(count int) bool { return count > 0 }),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), r.timeout)
+			defer cancel()
+			r.Logger = log.New(command.OutOrStdout(), "", 0)
+			return r.run(ctx, arguments)
+		},
+	}
+	r.registerConnectionFlags(command, adminTimeout, "")
+	flags := command.Flags()
+	flags.Lookup("timeout").Usage = "time limit of the whole command"
+	cobra.CheckErr(errors.Join(flags.MarkHidden("json"), flags.MarkHidden("region")))
+	flags.StringVar(&r.configPath, "config", "", "the newest cluster.json `file`; needed only if every region is restored")
+	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`archive` from backup or salvage; may be repeated")
+	flags.StringVar(&r.OutputDirectory, "output", "", "new `directory` for the data directories, cluster.json and report.json")
+	flags.BoolVar(&r.acceptDataLoss, "accept-data-loss", false, "confirm that writes which survive nowhere are lost")
+	return command
+}
+
+func (r *restoreCommand) run(ctx context.Context, regionNames []string) error {
+	isDev := r.dataDirectory != ""
+	switch {
+	case !r.acceptDataLoss:
+		return errors.New("a restore fences the regions' disks for good, and loses the writes that survive nowhere; pass --accept-data-loss")
+	case r.OutputDirectory == "" && !isDev:
+		return errors.New("--output is missing, expected a directory that does not exist")
+	case isDev:
+		r.configPath = provision.GetConfigPath(r.dataDirectory)
+	}
+	if err := r.connect(ctx, regionNames); err != nil {
+		return err
+	}
+	if err := r.openSources(r.sourcePaths); err != nil {
+		return err
+	}
+	if isDev {
+		if err := r.salvageDevNodes(ctx); err != nil {
+			return err
+		}
+	}
+	report, err := r.Run(ctx)
+	if err != nil {
+		return err
+	}
+	r.printReport(report)
+	if isDev {
+		return r.installDevNodes(ctx)
+	}
+	r.Logger.Printf("Give each node its directory in %s as its data directory, and that cluster.json. Then start them, without --format.", r.OutputDirectory)
+	return nil
+}
+
+// connect sets Cluster and Regions, and Peers unless every region is restored.
+func (r *restoreCommand) connect(ctx context.Context, regionNames []string) (err error) {
+	regionNames = slices.Compact(slices.Sorted(slices.Values(regionNames)))
+	if r.configPath != "" {
+		if r.Cluster, err = config.Load(r.configPath); err != nil {
+			return err
+		}
+	}
+	if r.Cluster == nil || len(regionNames) < len(r.Cluster.Regions) {
+		endpoints, err := r.loadEndpoints()
+		if err != nil {
+			return err
+		}
+		if r.Peers, err = admin.ConnectToPeers(ctx, endpoints, regionNames, r.Logger); err != nil {
+			return err
+		}
+		r.Cluster = r.Peers.Cluster
+	}
+	for _, name := range regionNames {
+		region, found := r.Cluster.FindRegion(name)
+		if !found {
+			return fmt.Errorf("REGION is %q, expected a region of the cluster, such as %q", name, r.Cluster.Regions[0].Name)
+		}
+		r.Regions = append(r.Regions, region)
+	}
+	return nil
+}
+
+// openSources leaves the archives locked until the process exits.
+func (r *restoreCommand) openSources(paths []string) error {
+	for _, path := range paths {
+		archive, err := backup.Open(path, r.Cluster, false)
+		if err != nil {
+			return err
+		}
+		r.Sources = append(r.Sources, archive)
+	}
+	return nil
+}
+
+func (r *restoreCommand) printReport(report *admin.RestoreReport) {
+	for _, warning := range report.Warnings {
+		r.Logger.Printf("Warning: %s", warning)
+	}
+	for _, region := range report.Regions {
+		counts := map[ledger.RepairKind]int{}
+		for _, repair := range region.Repairs {
+			counts[repair.Kind]++
+		}
+		r.Logger.Printf("%s has every write until %s. Later ones may be lost.", region.Region, region.CompleteUntil.Format(time.RFC3339Nano))
+		r.Logger.Printf("  Completed from their other half: %d credits, %d debits", counts[ledger.RepairCredit], counts[ledger.RepairDebit])
+		r.Logger.Printf("  To reconcile: %d funding deposits, %d suspense accounts, %d voided holds",
+			counts[ledger.RepairFunding], counts[ledger.RepairSuspense], counts[ledger.RepairVoid])
+	}
+	r.Logger.Printf("The details are in %s.", filepath.Join(r.OutputDirectory, "report.json"))
+}
+
+func (r *restoreCommand) listNodeNames() (names []string) {
+	for id, node := range r.Cluster.IterateNodes() {
+		if slices.Contains(r.Regions, id.Region()) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// salvageDevNodes stops the regions' nodes, and adds what their disks have to the sources.
+func (r *restoreCommand) salvageDevNodes(ctx context.Context) error {
+	workDirectory, err := os.MkdirTemp(r.dataDirectory, "restore-")
+	if err != nil {
+		return err
+	}
+	if r.OutputDirectory == "" {
+		r.OutputDirectory = filepath.Join(workDirectory, "output")
+	}
+	for _, name := range r.listNodeNames() {
+		if err := devcluster.SendFault(ctx, r.dataDirectory, "stop", name); err != nil {
+			return err
+		}
+	}
+	for _, name := range r.listNodeNames() {
+		archivePath := filepath.Join(workDirectory, name)
+		if err := salvageDisk(r.Cluster, filepath.Join(r.dataDirectory, name), archivePath); err != nil {
+			r.Logger.Printf("Not using the disk of %s: %v", name, err)
+		} else if err := r.openSources([]string{archivePath}); err != nil {
+			return err
+		}
+	}
+	r.Sources = slices.DeleteFunc(r.Sources, func(source *backup.Archive) bool { return source.GetSize() == 0 })
+	return nil
+}
+
+func (r *restoreCommand) installDevNodes(ctx context.Context) error {
+	if r.Peers == nil {
+		if err := r.Cluster.Save(r.configPath); err != nil {
+			return err
+		}
+	}
+	for _, name := range r.listNodeNames() {
+		path, restoredPath := filepath.Join(r.dataDirectory, name), filepath.Join(r.OutputDirectory, name)
+		if err := os.Rename(path, restoredPath+".fenced"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := os.Rename(restoredPath, path); err != nil {
+			return err
+		}
+	}
+	for _, name := range r.listNodeNames() {
+		if err := devcluster.SendFault(ctx, r.dataDirectory, "start", name); err != nil {
+			return err
+		}
+	}
+	r.Logger.Printf("Started the restored nodes. The fenced disks are in %s.", r.OutputDirectory)
+	return nil
+}

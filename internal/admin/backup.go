@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/backup"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+const (
+	// stallTimeout is how long a fetch waits for records that a shard has announced but does not return.
+	stallTimeout = 3 * time.Second
+	// unavailableTimeout is how long a fetch is repeated without progress.
+	unavailableTimeout = 30 * time.Second
+)
+
+// streamFetch copies one stream from a region, up to its end at the start of the fetch.
+type streamFetch struct {
+	request pb.ReadStreamRequest
+	// minimumVersion is the configuration that the shard's leader must run.
+	minimumVersion uint64
+	endOffset      uint64
+}
+
+func (f *streamFetch) read(ctx context.Context, node pb.LedgerClient, offset uint64) ([]byte, error) {
+	for deadline := time.Now().Add(stallTimeout); offset < f.endOffset && time.Now().Before(deadline); time.Sleep(pollInterval / 10) {
+		f.request.Offset = offset
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		response, err := node.ReadStream(callContext, &f.request)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		if version := response.GetConfigurationVersion(); version < f.minimumVersion {
+			return nil, fmt.Errorf("the shard's leader runs configuration version %d, not %d", version, f.minimumVersion)
+		}
+		f.endOffset = min(f.endOffset, response.GetEndOffset())
+		if data := response.GetData(); len(data) > 0 && offset < f.endOffset {
+			return data[:min(uint64(len(data)), f.endOffset-offset)], nil
+		}
+	}
+	return nil, nil
+}
+
+// fetchStream extends a stream of archive from a region, and returns the end offset of that region's copy. The archive
+// stays shorter if the region lacks a part of the history.
+func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, region, shard, origin int) (uint64, error) {
+	fetch := &streamFetch{
+		request: pb.ReadStreamRequest{Shard: uint32(shard), Origin: uint32(origin)}, endOffset: math.MaxUint64,
+		minimumVersion: o.Cluster.Regions[origin].Restore.Version,
+	}
+	names, summary := o.listServingNodes(region), &archive.Shards[shard].Streams[origin]
+	progressTime := time.Now()
+	err := o.waitUntil(ctx, func() (string, error) {
+		name, startOffset := names[o.preferredNodeIndex%len(names)], summary.End.Offset
+		var callError error
+		err := client.CallNode(ctx, o.endpoints, o.addresses[name], func(ctx context.Context, node pb.LedgerClient) error {
+			return archive.Extend(shard, origin, func(offset uint64) (data []byte, _ error) {
+				data, callError = fetch.read(ctx, node, offset)
+				return data, callError
+			})
+		})
+		if summary.End.Offset > startOffset {
+			progressTime = time.Now()
+		}
+		if callError == nil || time.Since(progressTime) > unavailableTimeout {
+			return "", err
+		}
+		o.preferredNodeIndex++
+		return fmt.Sprintf("read shard %d through %s: %v", shard, name, callError), nil
+	})
+	if err != nil {
+		err = fmt.Errorf("fetch origin %s on shard %d from %s: %w", o.Cluster.Regions[origin].Name, shard, o.Cluster.Regions[region].Name, err)
+	}
+	return fetch.endOffset, err
+}
+
+// Backup extends archive until it contains a cut with every write that the region confirmed before the call.
+func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region int) error {
+	var required uint64
+	for pass := 0; ; pass++ {
+		// A shard's own stream comes first, so that the others contain what its markers refer to.
+		err := archive.ForEachStream(func(shard, step int) error {
+			origin := (region + step) % len(o.Cluster.Regions)
+			summary := &archive.Shards[shard].Streams[origin]
+			endOffset, err := o.fetchStream(ctx, archive, region, shard, origin)
+			switch {
+			case errors.Is(err, stream.ErrFork) || err == nil && step == 0 && endOffset < summary.End.Offset:
+				return errors.Join(fmt.Errorf("%s is damaged, or holds records that a restore discarded; use a new directory", archive.Directory), err)
+			case err == nil && summary.End.Offset < endOffset:
+				return fmt.Errorf("shard %d is still fetching the history of %s after a partition; repeat the backup later", shard, o.Cluster.Regions[origin].Name)
+			case pass == 0 && step == 0:
+				required = max(required, summary.Latest)
+			}
+			if pass == 0 && step == len(o.Cluster.Regions)-1 {
+				o.logger.Printf("[%d/%d] The archive has %d bytes", shard+1, len(archive.Shards), archive.GetSize())
+			}
+			return err
+		})
+		if err != nil {
+			return errors.Join(err, archive.Save())
+		}
+		if marker := archive.GetOldestMarker(region); marker.Vector[region] >= required {
+			archive.Cut = &marker
+			return archive.Save()
+		}
+	}
+}

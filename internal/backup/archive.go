@@ -1,0 +1,248 @@
+// Package backup stores copies of a region's replication streams, and rebuilds data directories from them.
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+const (
+	formatVersion = 1
+	manifestName  = "manifest.json"
+	chunkSize     = 1 << 20
+)
+
+// Archive is a directory with a prefix of the stream of each origin on each shard. Streams are append-only and carry a
+// running checksum, so an archive is extended in place and verified whenever it is read. Only the manifest, which is
+// replaced atomically, says how much of each file counts.
+type Archive struct {
+	Manifest
+	Directory string
+	lock      *os.File
+}
+
+// Manifest describes an Archive.
+type Manifest struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	// Cut is set in a backup: a consistent state that the streams contain.
+	Cut    *cut.Cut        `json:"cut,omitempty"`
+	Shards []ShardManifest `json:"shards"`
+}
+
+// ShardManifest describes the streams of one shard.
+type ShardManifest struct {
+	// Streams is indexed by origin.
+	Streams []ledger.StreamSummary `json:"streams"`
+	// Term and Index are set in a salvaged archive: those of the replica's last Raft entry.
+	Term  uint64 `json:"term,omitempty"`
+	Index uint64 `json:"index,omitempty"`
+}
+
+// Source returns the bytes of a stream from offset, or none at its end. They may end inside a record.
+type Source func(offset uint64) ([]byte, error)
+
+// Open opens an archive of cluster, and locks it until Close. With create, a missing or empty directory becomes one.
+func Open(directory string, cluster *config.Cluster, create bool) (_ *Archive, err error) {
+	if create {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	a := &Archive{Directory: directory}
+	if a.lock, err = os.Open(directory); err != nil {
+		return nil, err
+	}
+	mode := syscall.LOCK_SH
+	if create {
+		mode = syscall.LOCK_EX
+	}
+	if err = syscall.Flock(int(a.lock.Fd()), mode|syscall.LOCK_NB); err != nil {
+		err = fmt.Errorf("it is in use by another process: %w", err)
+	} else {
+		err = a.loadManifest(cluster, create)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("archive %s: %w", directory, err), a.Close())
+	}
+	return a, nil
+}
+
+func (a *Archive) loadManifest(cluster *config.Cluster, create bool) error {
+	content, err := os.ReadFile(filepath.Join(a.Directory, manifestName))
+	if create && errors.Is(err, fs.ErrNotExist) {
+		if names, _ := a.lock.Readdirnames(1); len(names) > 0 {
+			return fmt.Errorf("it contains %s but no %s, expected an archive or an empty directory", names[0], manifestName)
+		}
+		a.Manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ID, Shards: make([]ShardManifest, cluster.ShardCount)}
+		for shard := range a.Shards {
+			a.Shards[shard].Streams = make([]ledger.StreamSummary, len(cluster.Regions))
+		}
+		return a.Save()
+	}
+	if err == nil {
+		err = json.Unmarshal(content, &a.Manifest)
+	}
+	hasOtherOrigins := func(shard ShardManifest) bool { return len(shard.Streams) != len(cluster.Regions) }
+	switch {
+	case err != nil:
+		return err
+	case a.FormatVersion != formatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", a.FormatVersion, formatVersion)
+	case a.ClusterID != cluster.ID:
+		return fmt.Errorf("cluster_id is %q, expected %q", a.ClusterID, cluster.ID)
+	case len(a.Shards) != cluster.ShardCount || slices.ContainsFunc(a.Shards, hasOtherOrigins):
+		return fmt.Errorf("expected %d shards of %d streams", cluster.ShardCount, len(cluster.Regions))
+	}
+	return nil
+}
+
+// Close releases the lock.
+func (a *Archive) Close() error { return a.lock.Close() }
+
+// Save makes the extensions so far count.
+func (a *Archive) Save() error {
+	content, err := json.Marshal(a.Manifest)
+	if err != nil {
+		return err
+	}
+	// The names of the stream files must be durable before a manifest refers to them.
+	if err := config.SyncDirectory(a.Directory); err != nil {
+		return err
+	}
+	return config.WriteFile(filepath.Join(a.Directory, manifestName), content)
+}
+
+// GetSize returns the total length of the streams.
+func (a *Archive) GetSize() (size uint64) {
+	for _, shard := range a.Shards {
+		for _, summary := range shard.Streams {
+			size += summary.End.Offset
+		}
+	}
+	return size
+}
+
+// GetOldestMarker returns the newest cut of origin that all shards contain.
+func (a *Archive) GetOldestMarker(origin int) cut.Cut {
+	oldest := a.Shards[0].Streams[origin].Marker
+	for _, shard := range a.Shards {
+		if marker := shard.Streams[origin].Marker; marker.Number < oldest.Number {
+			oldest = marker
+		}
+	}
+	return oldest
+}
+
+func (a *Archive) getPath(shard, origin int) string {
+	return filepath.Join(a.Directory, fmt.Sprintf("shard-%d.origin-%d", shard, origin))
+}
+
+// Extend appends what source has past the end of a stream. The error wraps stream.ErrFork if that does not continue it.
+func (a *Archive) Extend(shard, origin int, source Source) (err error) {
+	summary := &a.Shards[shard].Streams[origin]
+	file, err := os.OpenFile(a.getPath(shard, origin), os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+	if info, err := file.Stat(); err != nil || uint64(info.Size()) < summary.End.Offset {
+		return errors.Join(fmt.Errorf("%s is shorter than the %d bytes in %s", file.Name(), summary.End.Offset, manifestName), err)
+	}
+	return readRecords(source, summary, len(a.Shards[shard].Streams), func(records []byte) error {
+		_, err := file.WriteAt(records, int64(summary.End.Offset)-int64(len(records)))
+		return err
+	})
+}
+
+// readRecords calls visit with the verified records that follow summary in source, after adding them to summary.
+func readRecords(source Source, summary *ledger.StreamSummary, regionCount int, visit func(records []byte) error) error {
+	var pending []byte
+	for {
+		data, err := source(summary.End.Offset + uint64(len(pending)))
+		if err != nil || len(data) == 0 && len(pending) == 0 {
+			return err
+		}
+		pending = append(pending, data...)
+		size, err := summary.Extend(pending, regionCount)
+		if size > 0 {
+			if err := visit(pending[:size]); err != nil {
+				return err
+			}
+		}
+		if err == nil && len(data) == 0 {
+			err = stream.ErrFork
+		}
+		if err != nil {
+			return fmt.Errorf("record at offset %d: %w", summary.End.Offset, err)
+		}
+		pending = slices.Clone(pending[size:])
+	}
+}
+
+// GetSource returns a stream of the archive.
+func (a *Archive) GetSource(shard, origin int) Source {
+	return func(offset uint64) (data []byte, err error) {
+		length := a.Shards[shard].Streams[origin].End.Offset
+		if offset >= length {
+			return nil, nil
+		}
+		file, err := os.Open(a.getPath(shard, origin))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		data = make([]byte, min(chunkSize, length-offset))
+		if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("%s is shorter than the %d bytes in %s", file.Name(), length, manifestName)
+		} else if err != nil {
+			return nil, err
+		}
+		return data, nil
+	}
+}
+
+// VisitRecords calls visit with consecutive verified records of a stream.
+func (a *Archive) VisitRecords(shard, origin int, visit func(records []byte) error) error {
+	var summary ledger.StreamSummary
+	err := readRecords(a.GetSource(shard, origin), &summary, len(a.Shards[shard].Streams), visit)
+	if err == nil && summary != a.Shards[shard].Streams[origin] {
+		err = errors.New("its content does not match " + manifestName)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", a.getPath(shard, origin), err)
+	}
+	return nil
+}
+
+// ForEachStream calls visit with every shard and origin, until it fails.
+func (a *Archive) ForEachStream(visit func(shard, origin int) error) error {
+	for shard := range a.Shards {
+		for origin := range a.Shards[shard].Streams {
+			if err := visit(shard, origin); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Verify reads every stream, and checks it against its running checksum and the manifest.
+func (a *Archive) Verify() error {
+	return a.ForEachStream(func(shard, origin int) error { return a.VisitRecords(shard, origin, func([]byte) error { return nil }) })
+}
+
+// GetConfigPath returns where a backup keeps the cluster's configuration.
+func (a *Archive) GetConfigPath() string { return filepath.Join(a.Directory, "cluster.json") }

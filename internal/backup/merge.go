@@ -1,0 +1,86 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/replica"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// Salvage fills an empty archive with the streams on the disk of a stopped node.
+func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster) error {
+	if a.GetSize() > 0 {
+		return fmt.Errorf("archive %s is not empty", a.Directory)
+	}
+	err := replica.SalvageShards(disk, cluster, func(shard replica.SalvagedShard) error {
+		a.Shards[shard.Shard].Term, a.Shards[shard.Shard].Index = shard.Term, shard.Index
+		for origin := range cluster.Regions {
+			err := a.Extend(shard.Shard, origin, func(offset uint64) ([]byte, error) { return shard.ReadStream(origin, offset, chunkSize) })
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	// The shards before a damaged one are still usable.
+	return errors.Join(err, a.Save())
+}
+
+// Merge extends each stream with what sources have beyond it, and returns a warning for each copy that differs.
+// Backups hold committed records only, so they come first. Salvaged replicas follow in the order in which they would
+// win an election, since a stale one may end with entries that were overwritten.
+func (a *Archive) Merge(sources []*Archive) (warnings []string, err error) {
+	err = a.ForEachStream(func(shard, origin int) error {
+		getRank := func(source *Archive) uint64 { return cmp.Or(source.Shards[shard].Term, math.MaxUint64) }
+		for _, source := range slices.SortedStableFunc(slices.Values(sources), func(x, y *Archive) int {
+			return cmp.Or(cmp.Compare(getRank(y), getRank(x)), cmp.Compare(y.Shards[shard].Index, x.Shards[shard].Index))
+		}) {
+			if err := a.Extend(shard, origin, source.GetSource(shard, origin)); errors.Is(err, stream.ErrFork) {
+				warnings = append(warnings, fmt.Sprintf("the rest of %s is ignored: %v", source.getPath(shard, origin), err))
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return warnings, err
+}
+
+// TrimFrom fills an empty archive with exactly the state at the cut of backup. It changes offsets, so it is only for a
+// cluster in which every region is restored.
+func (a *Archive) TrimFrom(backup *Archive) error {
+	last := *backup.Cut
+	for _, shard := range backup.Shards {
+		for _, summary := range shard.Streams {
+			last.Number = max(last.Number, summary.Marker.Number+1)
+		}
+	}
+	return a.ForEachStream(func(shard, origin int) error {
+		trimmer := ledger.StreamTrimmer{Origin: origin, RegionCount: len(a.Shards[shard].Streams), Cut: last}
+		var kept []byte
+		flush := func() error {
+			return a.Extend(shard, origin, func(uint64) (data []byte, _ error) {
+				data, kept = kept, nil
+				return data, nil
+			})
+		}
+		err := backup.VisitRecords(shard, origin, func(records []byte) (err error) {
+			if kept, err = trimmer.Trim(kept, records); err == nil && len(kept) >= 64*chunkSize {
+				err = flush()
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		kept = append(kept, trimmer.Finish()...)
+		return flush()
+	})
+}

@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// ReadStream returns at most sizeLimit bytes of the stream of origin from offset, which need not be a record boundary.
+// It returns none past the end, or where the history is still missing.
+func (l *Ledger) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, error) {
+	if offset >= l.GetReceiveCursor(origin).Offset {
+		return nil, nil
+	}
+	span := l.GetSpan(origin, offset)
+	if offset < span.Start().Offset || offset >= span.End().Offset {
+		return nil, nil
+	}
+	return span.Read(offset, int(min(span.End().Offset-offset, uint64(sizeLimit))))
+}
+
+// StreamSummary describes a prefix of one origin's stream on one shard.
+type StreamSummary struct {
+	End stream.Cursor
+	// Latest is the highest timestamp of a posting, and Marker the last cut.
+	Latest cut.Timestamp
+	Marker cut.Cut
+}
+
+// Extend adds the whole records at the start of data, and returns their size. It returns stream.ErrFork for a record
+// whose running hash does not continue the prefix.
+func (s *StreamSummary) Extend(data []byte, regionCount int) (size int, err error) {
+	var expected []byte
+	for {
+		payload, recordSize := stream.SplitRecord(data[size:])
+		if recordSize == 0 {
+			return size, nil
+		}
+		record := data[size:][:recordSize]
+		if expected = s.End.AppendRecord(expected[:0], payload); string(expected) != string(record) {
+			return size, stream.ErrFork
+		}
+		switch {
+		case len(payload) < headerSize:
+			return size, codec.ErrMalformed
+		case isMarker(payload):
+			marker, err := decodeMarker(payload, regionCount)
+			if err != nil {
+				return size, err
+			}
+			s.Marker = marker
+		default:
+			s.Latest = max(s.Latest, GetTimestamp(payload))
+		}
+		s.End, size = s.End.Advance(record), size+recordSize
+	}
+}
+
+// StreamTrimmer rewrites a stream to hold exactly the postings of a cut, for a cluster in which no region survives.
+//
+// It keeps the records before the first one that the cut does not cover, at their offsets. A shard's own timestamps
+// rise, so the only covered postings after that are credits, to which nothing refers by offset.
+type StreamTrimmer struct {
+	Origin, RegionCount int
+	Cut                 cut.Cut
+
+	end        stream.Cursor
+	isPastKept bool
+}
+
+// Trim appends to output what it keeps of the next records.
+func (t *StreamTrimmer) Trim(output, records []byte) ([]byte, error) {
+	err := stream.VisitRecords(records, func(payload []byte) error {
+		isKept := GetTimestamp(payload) <= t.Cut.Vector[t.Origin]
+		if isMarker(payload) {
+			marker, err := decodeMarker(payload, t.RegionCount)
+			if err != nil {
+				return err
+			}
+			isKept = !t.isPastKept && t.Cut.Vector.Covers(&marker.Vector)
+		}
+		if t.isPastKept = t.isPastKept || !isKept; isKept {
+			output = t.appendRecord(output, payload)
+		}
+		return nil
+	})
+	return output, err
+}
+
+// Finish returns the last record, which is the marker of the cut.
+func (t *StreamTrimmer) Finish() []byte {
+	return t.appendRecord(nil, appendMarker(nil, &t.Cut, t.Origin, t.RegionCount))
+}
+
+func (t *StreamTrimmer) appendRecord(output, payload []byte) []byte {
+	start := len(output)
+	output = t.end.AppendRecord(output, payload)
+	t.end = t.end.Advance(output[start:])
+	return output
+}

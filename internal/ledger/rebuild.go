@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// Rebuilder reconstructs all shards of a region from the streams that survive.
+//
+// A region's own stream lists its postings and its cuts in the order that the shard applied them, so replaying it over
+// the other origins' streams reproduces the shard, and any prefix is a state that the shard really had. But the
+// shards' prefixes end at different times. Up to the floor, the last cut in every prefix, each transfer has both
+// halves. Above it, Repair appends the missing ones. Nothing that survives is dropped or rewritten, since a peer may
+// hold it, and since its money may have left the ledger.
+type Rebuilder struct {
+	// Shards holds an empty ledger for each shard of the region.
+	Shards []*Ledger
+	// Floor is the oldest of the last markers of the region's own streams.
+	Floor cut.Cut
+	// NamePrefix, such as "restore-1", starts the names of the payments and accounts that Repair creates.
+	NamePrefix string
+	RegionName string
+
+	// cuts holds the cuts after Floor, oldest first.
+	cuts []cut.Cut
+	// credits and holds are the region's postings above Floor. expectedCredits are those that its debits there imply.
+	credits, expectedCredits, holds []tailPosting
+	repairs                         []Repair
+}
+
+// tailPosting is a credit or a hold, with the IDs of the accounts that it links.
+type tailPosting struct {
+	Posting
+	payerID, payeeID string
+}
+
+// ReplayRecords adds the next records of a stream to a shard. The other origins' streams must precede the region's own.
+func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
+	l := r.Shards[shard]
+	start := l.GetReceiveCursor(origin)
+	var err error
+	if origin != l.options.Region {
+		err = l.Apply(AppendReplicate(nil, origin, stream.Batch{Start: start, Records: records}))
+	} else {
+		err = stream.VisitRecords(records, func(payload []byte) error { return r.replayOwnRecord(l, payload) })
+	}
+	if err == nil && l.GetReceiveCursor(origin) != start.Advance(records) {
+		err = fmt.Errorf("%w: the replay of origin %d differs from its stream after offset %d", ErrInvariant, origin, start.Offset)
+	}
+	return err
+}
+
+func (r *Rebuilder) replayOwnRecord(l *Ledger, payload []byte) error {
+	if isMarker(payload) {
+		marker, err := decodeMarker(payload, len(l.origins))
+		if err != nil {
+			return err
+		}
+		if marker.Number > r.GetLastCut().Number {
+			r.cuts = append(r.cuts, marker)
+		}
+		// The numbers skip in a stream from a StreamTrimmer.
+		l.cut.Number = marker.Number - 1
+		return l.applyCut(&marker)
+	}
+	var record Record
+	if err := record.Decode(payload); err != nil {
+		return err
+	}
+	l.clock = max(l.clock, record.Timestamp)
+	if err := l.postEncoded(&record, payload); err != nil || record.IsRefused() || record.Timestamp <= r.Floor.Vector[l.options.Region] {
+		return err
+	}
+	var posting Posting
+	if err := posting.Decode(bytes.Clone(payload)); err != nil {
+		return err
+	}
+	accountID := string(l.accounts.getID(l.accounts.getRow(posting.Account)))
+	if posting.Kind == KindCredit {
+		r.credits = append(r.credits, tailPosting{posting, string(posting.Detail), accountID})
+	}
+	posting.visitPayees(func(payeeID []byte, amount int64) {
+		if posting.Kind == KindHold {
+			r.holds = append(r.holds, tailPosting{posting, accountID, string(payeeID)})
+			return
+		}
+		credit := posting.newCredit([]byte(accountID), posting.Timestamp)
+		credit.Amount = amount
+		r.expectedCredits = append(r.expectedCredits, tailPosting{credit, accountID, string(payeeID)})
+	})
+	return nil
+}
+
+// GetLastCut returns the newest cut of any shard. After Repair, every shard has applied it.
+func (r *Rebuilder) GetLastCut() cut.Cut {
+	if len(r.cuts) == 0 {
+		return r.Floor
+	}
+	return r.cuts[len(r.cuts)-1]
+}
+
+// applyCutsBefore applies the surviving cuts whose components are all below timestamp to the shards that lack them.
+// A posting at timestamp can have depended on those only.
+func (r *Rebuilder) applyCutsBefore(timestamp cut.Timestamp) error {
+	for _, l := range r.Shards {
+		for index := l.cut.Number - r.Floor.Number; index < uint64(len(r.cuts)) && slices.Max(r.cuts[index].Vector[:]) < timestamp; index++ {
+			if err := l.applyCut(&r.cuts[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

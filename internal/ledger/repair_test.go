@@ -1,0 +1,161 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+)
+
+// repairRegion is a region of two shards. The payer is on shard 0 and the payee on shard 1.
+type repairRegion struct {
+	t      *testing.T
+	shards []*Ledger
+	// survivingLengths is, by shard, the length at which the stream is lost, or nil.
+	survivingLengths [2]*uint64
+	clock            uint64
+}
+
+var repairAccountIDs = [2]string{findAccountOnShard(0), findAccountOnShard(1)}
+
+func findAccountOnShard(shard int) string {
+	for index := 0; ; index++ {
+		if accountID := fmt.Sprintf("us.account-%d", index); ids.GetShard(accountID, 2) == shard {
+			return accountID
+		}
+	}
+}
+
+func openRepairShards(t *testing.T) (shards []*Ledger) {
+	for shard := range 2 {
+		opened, err := Open(Options{RegionCount: 1, Shard: shard, ShardCount: 2, FS: memfs.New(), Scheduler: new(memfs.Scheduler)}, nil, nil)
+		require.NoError(t, err)
+		shards = append(shards, opened)
+	}
+	return shards
+}
+
+// execute confirms a write on the account of shard, and delivers its credit.
+func (r *repairRegion) execute(shard int, kind Kind, name string, amount int64) {
+	usd, other := money.PackCurrency("USD"), 1-shard
+	write := Write{Posting: Posting{Kind: kind, AccountID: []byte(repairAccountIDs[shard]), PaymentName: []byte(name), Amount: amount}}
+	payees := []*escrowdbv1.Payee{{To: repairAccountIDs[other], Amount: amount}}
+	if kind.namesPayees() {
+		key, _ := r.shards[other].FindAccount([]byte(repairAccountIDs[other]))
+		write.Payees, write.OriginalAmount = []Payee{{Shard: other, Key: key, Currency: usd}}, 100
+	}
+	write.Detail = map[Kind][]byte{
+		KindOpening: AppendOpeningDetail(nil, usd, []int64{amount}), KindDebit: AppendPayeeList(nil, payees),
+		KindHold: AppendHoldDetail(nil, time.Hour, payees), KindCapture: AppendCaptureDetail(nil, "hold", false),
+		KindRefund: AppendRefundDetail(nil, "original", payees),
+	}[kind]
+	r.clock += 100
+	require.NoError(r.t, r.shards[shard].Apply(AppendWrite(AppendClock(nil, r.clock), &write)))
+	results, _ := r.shards[shard].GetResults()
+	require.Equal(r.t, Decided, results[0].Outcome)
+	require.Zero(r.t, results[0].Refusal)
+	require.NoError(r.t, r.shards[other].Apply(AppendCredits(nil, shard, r.shards[shard].GetCreditBacklog(other).Batch)))
+}
+
+func (r *repairRegion) openAccounts() {
+	r.execute(0, KindOpening, "", 100)
+	r.execute(1, KindOpening, "", 0)
+}
+
+// loseRest loses whatever shard posts from now on.
+func (r *repairRegion) loseRest(shard int) {
+	r.survivingLengths[shard] = new(r.shards[shard].GetReceiveCursor(0).Offset)
+}
+
+func TestRepairCompletesHalfPayments(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		run      func(r *repairRegion)
+		expected []RepairKind
+		// available and held are those of the payer, and -1 if it does not exist.
+		available, held int64
+	}{
+		"nothing lost": {func(r *repairRegion) { r.openAccounts(); r.execute(0, KindDebit, "a", 30) }, nil, 70, 0},
+		"lost credit":  {func(r *repairRegion) { r.openAccounts(); r.loseRest(1); r.execute(0, KindDebit, "a", 30) }, []RepairKind{RepairCredit}, 70, 0},
+		"lost debit":   {func(r *repairRegion) { r.openAccounts(); r.loseRest(0); r.execute(0, KindDebit, "a", 30) }, []RepairKind{RepairDebit}, 70, 0},
+		"lost credit that funds a lost debit": {func(r *repairRegion) {
+			r.execute(0, KindOpening, "", 0)
+			r.execute(1, KindOpening, "", 50)
+			r.loseRest(0)
+			r.execute(1, KindDebit, "a", 50)
+			r.execute(0, KindDebit, "b", 45)
+		}, []RepairKind{RepairCredit, RepairDebit}, 5, 0},
+		"lost deposit": {func(r *repairRegion) {
+			r.openAccounts()
+			r.loseRest(0)
+			r.execute(0, KindDeposit, "a", 50)
+			r.execute(0, KindDebit, "b", 120)
+		}, []RepairKind{RepairFunding, RepairDebit}, 0, 0},
+		"lost payer": {func(r *repairRegion) { r.loseRest(0); r.openAccounts(); r.execute(0, KindDebit, "a", 30) },
+			[]RepairKind{RepairSuspense, RepairFunding, RepairDebit}, -1, -1},
+		"lost payee": {func(r *repairRegion) { r.loseRest(1); r.openAccounts(); r.execute(0, KindDebit, "a", 30) },
+			[]RepairKind{RepairSuspense, RepairCredit}, 70, 0},
+		"lost payee of a hold": {func(r *repairRegion) { r.loseRest(1); r.openAccounts(); r.execute(0, KindHold, "hold", 30) },
+			[]RepairKind{RepairVoid}, 100, 0},
+		"lost capture": {func(r *repairRegion) {
+			r.openAccounts()
+			r.execute(0, KindHold, "hold", 100)
+			r.loseRest(0)
+			r.execute(0, KindCapture, "a", 60)
+		}, []RepairKind{RepairDebit}, 0, 40},
+		"lost refund": {func(r *repairRegion) { r.openAccounts(); r.loseRest(0); r.execute(0, KindRefund, "a", 30) }, []RepairKind{RepairDebit}, 70, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			region := &repairRegion{t: t, shards: openRepairShards(t)}
+			testCase.run(region)
+			rebuilder := &Rebuilder{Shards: openRepairShards(t), RegionName: "us", NamePrefix: "restore-1"}
+			for shard, original := range region.shards {
+				records, err := original.ReadStream(0, 0, 1<<20)
+				require.NoError(t, err)
+				if length := region.survivingLengths[shard]; length != nil {
+					records = records[:*length]
+				}
+				require.NoError(t, rebuilder.ReplayRecords(shard, 0, records))
+			}
+			repairs, err := rebuilder.Repair()
+			require.NoError(t, err)
+			var kinds []RepairKind
+			for _, repair := range repairs {
+				kinds = append(kinds, repair.Kind)
+			}
+			require.Equal(t, testCase.expected, kinds)
+
+			available, held := int64(-1), int64(-1)
+			if key, found := rebuilder.Shards[0].FindAccount([]byte(repairAccountIDs[0])); found {
+				account := rebuilder.Shards[0].GetAccount(key)
+				available, held = account.GetAvailable().Clamp(), account.Held.Clamp()
+			}
+			require.Equal(t, [2]int64{testCase.available, testCase.held}, [2]int64{available, held})
+			for timestamp := uint64(50); timestamp < region.clock+100; timestamp += 100 {
+				requireConservationAt(t, rebuilder.Shards, timestamp)
+			}
+		})
+	}
+}
+
+func requireConservationAt(t *testing.T, shards []*Ledger, timestamp uint64) {
+	var difference int64
+	for _, shard := range shards {
+		var snapshot Snapshot
+		snapshot.Cut[0] = timestamp
+		audit, err := shard.StartAudit(snapshot).Continue(1 << 20)
+		require.NoError(t, err)
+		for _, total := range audit.Totals {
+			var balanceSum, netInflow int64
+			_, err := fmt.Sscan(total.BalanceSum+" "+total.NetInflow, &balanceSum, &netInflow)
+			require.NoError(t, err)
+			difference += balanceSum - netInflow
+		}
+	}
+	require.Zero(t, difference, "at timestamp %d", timestamp)
+}

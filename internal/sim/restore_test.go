@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/backup"
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+var restoreSeedCount = flag.Uint64("restore-seeds", 2, "number of seeds of each restore test")
+
+// restoreRun is a simulation under load in which regions are lost.
+type restoreRun struct {
+	*simulation
+	t *testing.T
+}
+
+func forEachRestoreSeed(t *testing.T, test func(r restoreRun)) {
+	for seed := range *restoreSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := restoreRun{newSimulation(Options{Seed: seed}), t}
+			require.NoError(t, r.catchFailure(func() {
+				r.scenario = drawScenario(r.random, r.options)
+				r.startCluster()
+				traffic := r.newTraffic()
+				r.checker = checker.New(checker.Options{
+					Regions: r.scenario.topology.Regions, GetAccountID: traffic.getAccountID, DeadlineSlack: deadlineSlack, Exclusive: true,
+				})
+				r.waitUntilWhole()
+				r.client.openAccounts(traffic.listOpenings())
+				r.client.isLoading = true
+				traffic.start()
+				r.runFor(500*time.Millisecond + r.random.drawUniform(time.Second))
+				test(r)
+			}))
+		})
+	}
+}
+
+func (r restoreRun) newArchive() *backup.Archive {
+	archive, err := backup.Open(filepath.Join(r.t.TempDir(), "archive"), r.cluster, true)
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { require.NoError(r.t, archive.Close()) })
+	return archive
+}
+
+// fetchStream copies a stream up to its end at the first answer.
+func (r restoreRun) fetchStream(archive *backup.Archive, region, shard, origin int) {
+	endOffset := uint64(1<<64 - 1)
+	require.NoError(r.t, archive.Extend(shard, origin, func(offset uint64) ([]byte, error) {
+		for deadline := r.now + recoveryTimeout; offset < endOffset && r.now < deadline; r.runFor(statusPollInterval) {
+			request := &pb.ReadStreamRequest{Shard: uint32(shard), Origin: uint32(origin), Offset: offset}
+			if response := r.callNode(r.drawServer(region), &wire.Request{Operation: wire.Operation_READ_STREAM, Stream: request}).GetStream(); response != nil {
+				if endOffset = min(endOffset, response.EndOffset); len(response.Data) > 0 && offset < endOffset {
+					return response.Data[:min(uint64(len(response.Data)), endOffset-offset)], nil
+				}
+			}
+		}
+		return nil, nil
+	}))
+}
+
+// loseRegion cuts the nodes of region 0 off from the other regions one by one, so that its shards' streams end at
+// different times there, and then cuts their power.
+func (r restoreRun) loseRegion() {
+	var blocked []*link
+	for _, lost := range r.regions[0].nodes {
+		for _, other := range r.nodes[len(r.regions[0].nodes):] {
+			blocked = append(blocked, &r.network.links[lost.index][other.index])
+			blocked[len(blocked)-1].blocked++
+		}
+		r.runFor(r.random.drawUniform(80 * time.Millisecond))
+	}
+	for _, lost := range r.regions[0].nodes {
+		lost.cutPower()
+	}
+	for _, path := range blocked {
+		path.blocked--
+	}
+}
+
+// restoreRegion restores region 0 from its peers and the disks of survivors.
+func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
+	var sources []*backup.Archive
+	for _, survivor := range survivors {
+		sources = append(sources, r.newArchive())
+		require.NoError(r.t, sources[len(sources)-1].Salvage(survivor.disk, r.cluster))
+	}
+	next := r.cluster.NewSuccessor()
+	next.MarkRestored(0)
+	r.cluster = next
+	for _, peer := range r.nodes[len(r.regions[0].nodes):] {
+		peer.process.enqueueInput(func() { peer.process.host.SetCluster(next); peer.cluster = next })
+	}
+	r.runFor(statusPollInterval)
+	merged := r.newArchive()
+	require.NoError(r.t, merged.ForEachStream(func(shard, origin int) error {
+		for peer := 1; peer < len(r.regions); peer++ {
+			if origin == 0 || origin == peer {
+				r.fetchStream(merged, peer, shard, origin)
+			}
+		}
+		return nil
+	}))
+	warnings, err := merged.Merge(sources)
+	require.NoError(r.t, err)
+	require.Empty(r.t, warnings)
+	return r.rebuildRegion(merged, 0)
+}
+
+func (r restoreRun) rebuildRegion(merged *backup.Archive, region int) *backup.RegionReport {
+	report, err := merged.Rebuild(r.cluster, region, memfs.New(), func(id config.NodeID) (storage.FS, error) {
+		target := r.regions[region].nodes[id.Index()]
+		target.disk, target.cluster = memfs.New(), r.cluster
+		r.scheduleAfter(r.random.drawUniform(100*time.Millisecond), target.startProcess)
+		return target.disk, nil
+	})
+	require.NoError(r.t, err)
+	return report
+}
+
+// requireConsistency ends the load, and requires equal audits that conserve money. It allows lost payments.
+func (r restoreRun) requireConsistency() {
+	r.waitUntilWhole()
+	r.runFor(time.Second)
+	r.client.isLoading = false
+	r.client.waitForCalls()
+	for _, total := range r.waitForConvergence().GetTotals() {
+		require.Equal(r.t, total.GetNetInflow(), total.GetBalanceSum())
+	}
+	for _, violation := range r.checker.Check().Violations {
+		require.NotContains(r.t, []checker.Rule{checker.RuleConservation, checker.RuleNegative, checker.RuleConvergence}, violation.Rule, violation.String())
+	}
+}
+
+func TestRestoreFromPeersConservesMoney(t *testing.T) {
+	forEachRestoreSeed(t, func(r restoreRun) {
+		r.loseRegion()
+		counts := map[string]int{}
+		for _, repair := range r.restoreRegion(nil).Repairs {
+			counts[string(repair.Kind)]++
+		}
+		r.t.Log("repairs:", counts)
+		r.requireConsistency()
+	})
+}
+
+// Every commit is on a majority, so with all disks but one the checker must find every promise kept.
+func TestRestoreFromSalvagedMajorityLosesNothing(t *testing.T) {
+	forEachRestoreSeed(t, func(r restoreRun) {
+		r.loseRegion()
+		lost := r.drawServer(0)
+		r.restoreRegion(slices.DeleteFunc(slices.Clone(r.regions[0].servers), func(other *node) bool { return other == lost }))
+		r.waitUntilWhole()
+		r.runFor(time.Second)
+		r.client.isLoading = false
+		r.verifyCluster()
+		require.Empty(r.t, r.checker.Check().Violations)
+	})
+}
+
+func TestRestoreOfEveryRegionReturnsToTheBackupCut(t *testing.T) {
+	forEachRestoreSeed(t, func(r restoreRun) {
+		archive, trimmed := r.newArchive(), r.newArchive()
+		require.NoError(r.t, archive.ForEachStream(func(shard, origin int) error {
+			r.fetchStream(archive, 0, shard, origin)
+			return nil
+		}))
+		archive.Cut = new(archive.GetOldestMarker(0))
+		require.NoError(r.t, trimmed.TrimFrom(archive))
+		r.cluster = r.cluster.NewSuccessor()
+		for region := range r.regions {
+			r.cluster.MarkRestored(region)
+		}
+		for _, target := range r.nodes {
+			target.cutPower()
+		}
+		for region := range r.regions {
+			require.Empty(r.t, r.rebuildRegion(trimmed, region).Repairs)
+		}
+		r.requireConsistency()
+	})
+}
+
+func TestRestoreFencesAnOldDisk(t *testing.T) {
+	forEachRestoreSeed(t, func(r restoreRun) {
+		r.loseRegion()
+		target := r.drawServer(0)
+		oldDisk, oldCluster := target.disk, target.cluster
+		r.restoreRegion(nil)
+		r.waitUntilWhole()
+		target.killProcess()
+		target.disk, target.cluster = oldDisk, oldCluster
+		target.startProcess()
+		require.ErrorContains(r.t, r.catchFailure(func() { r.runFor(5 * time.Second) }), "it is fenced")
+	})
+}
