@@ -60,7 +60,7 @@ func (r *replication) sendBackfill(peer, origin int) error {
 	return r.sendRecords(peer, sender, &span, cursor, backfillLimits, batchTemplate{origin: origin, isBackfill: true})
 }
 
-func (r *replication) receiveBackfillBatch(origin int, encoded *wire.StreamBatch) error {
+func (r *replication) receiveBackfillBatch(origin int, batch stream.Batch) error {
 	backfill, missing := &r.incoming[origin].backfill, r.ledger.GetMissingHistory(origin)
 	if missing.Size == 0 {
 		return nil
@@ -68,7 +68,7 @@ func (r *replication) receiveBackfillBatch(origin int, encoded *wire.StreamBatch
 	if backfill.received.Offset <= missing.Start.Offset {
 		backfill.received = missing.Start
 	}
-	records, err := backfill.received.Accept(stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records})
+	records, err := backfill.received.Accept(batch)
 	if errors.Is(err, stream.ErrGap) {
 		backfill.hasGap = true
 		return nil

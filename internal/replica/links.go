@@ -173,10 +173,10 @@ func (t *linkTable) receiveStatus(region int, status *wire.LinkStatus) {
 	if isOld || leader.Region() != region || t.host.Cluster.GetNode(leader) == nil || len(status.Cursors) != len(t.peers) {
 		return
 	}
-	wasDirect := t.isDirect(region)
+	wasHeard, wasDirect := t.isHeard(region), t.isDirect(region)
 	peer.status, peer.heardTime = status, t.host.now
 	isNewLink := status.Term != previous.GetTerm() || wasDirect != t.isDirect(region)
-	if isNewLink {
+	if isNewLink || !wasHeard {
 		peer.nextStatusTime = 0
 	}
 	t.replication.receiveStatus(region, previous, isNewLink)

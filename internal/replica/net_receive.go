@@ -25,6 +25,9 @@ type incomingNet struct {
 	size      uint64
 	hasGap    bool
 	startTime time.Duration
+	// tail holds the batches that follow the range until the net change is staged, and tailEnd is the cursor after them.
+	tail    []stream.Batch
+	tailEnd stream.Cursor
 
 	// builder and encoder are set if the range starts before the end of this shard's stream, to subtract the overlap.
 	builder *ledger.NetBuilder
@@ -34,8 +37,8 @@ type incomingNet struct {
 	proposeTime time.Duration
 }
 
-func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatch) error {
-	incoming, batch := &r.incoming[origin], stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records}
+func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatch, batch stream.Batch) error {
+	incoming := &r.incoming[origin]
 	if incoming.net == nil || incoming.net.id != encoded.NetId {
 		if peer != incoming.source {
 			return nil
@@ -60,6 +63,21 @@ func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatc
 	return nil
 }
 
+// holdTail reports whether batch follows the net change, and if so keeps what is new in it until that is staged. The
+// sender's window bounds the volume.
+func (n *incomingNet) holdTail(batch stream.Batch) bool {
+	if n == nil || !n.received.IsComplete || batch.Start.Offset < n.received.RangeEnd.Offset {
+		return false
+	}
+	if len(n.tail) == 0 {
+		n.tailEnd = n.received.RangeEnd
+	}
+	if records, _ := n.tailEnd.Accept(batch); len(records) >= stream.HashSize {
+		n.tail, n.tailEnd = append(n.tail, stream.Batch{Start: n.tailEnd, Records: records}), n.tailEnd.Advance(records)
+	}
+	return true
+}
+
 // stageNet does one step toward committing the incoming net change of origin, and reports whether it did any work.
 func (r *replication) stageNet(origin int) (bool, error) {
 	incoming := &r.incoming[origin]
@@ -68,6 +86,9 @@ func (r *replication) stageNet(origin int) (bool, error) {
 		return false, nil
 	}
 	if net.received.RangeEnd.Offset <= r.ledger.GetReceiveCursor(origin).Offset {
+		for _, batch := range net.tail {
+			r.receiveLiveBatch(net.source, origin, batch)
+		}
 		incoming.net = nil
 		return false, nil
 	}
@@ -96,19 +117,22 @@ func (r *replication) stageNet(origin int) (bool, error) {
 }
 
 // subtractOverlap does one step of removing the records before offset from net.
-func (r *replication) subtractOverlap(origin int, net *incomingNet, offset uint64) (err error) {
+func (r *replication) subtractOverlap(origin int, net *incomingNet, offset uint64) error {
 	net.encoder, net.proposed = nil, stream.Cursor{}
 	if net.builder == nil {
-		if net.builder, err = r.ledger.NewNetBuilderFrom(origin, &net.received); err != nil {
+		builder, err := r.ledger.NewNetBuilderFrom(origin, &net.received)
+		if err != nil {
 			return err
 		}
+		net.builder = builder
 		r.host.counters["nets_with_overlap"]++
 	}
 	if err := net.builder.MoveStart(offset); err != nil {
 		return err
 	}
 	budget := scanStepFactor * r.host.Tuning.NetBatchSize
-	if err = net.builder.Continue(&budget); err == nil && net.builder.IsIdle() {
+	err := net.builder.Continue(&budget)
+	if err == nil && net.builder.IsIdle() {
 		net.encoder = net.builder.NewEncoder()
 	}
 	return err

@@ -25,6 +25,9 @@ type outgoingNet struct {
 	encoder *ledger.NetEncoder
 	id      uint64
 	sender  stream.Sender
+	// tail sends the records that follow the range right behind it, which saves a round trip.
+	tail     stream.Sender
+	tailTime time.Duration
 }
 
 // needsNet decides between a net change and plain records, for a subscriber at cursor. A stream that has started to
@@ -35,7 +38,7 @@ func (r *replication) needsNet(outgoing *outgoingStream, origin int, cursor stre
 		if cursor.Offset < encoder.RangeEnd.Offset {
 			return true
 		}
-		outgoing.net, outgoing.isFlowing = outgoingNet{}, true
+		outgoing.live, outgoing.net, outgoing.isFlowing = outgoing.net.tail, outgoingNet{}, true
 	}
 	span := r.ledger.GetSpan(origin, cursor.Offset)
 	if cursor.Offset < limit && (span.End().Offset <= cursor.Offset || (!outgoing.isFlowing && limit-cursor.Offset >= r.host.Tuning.NetThreshold)) {
@@ -148,7 +151,13 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 	if net.encoder.IsComplete {
 		template.netSize = net.encoder.End().Offset
 	}
-	return r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, r.getNetLimits(), template)
+	err := r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, r.getNetLimits(), template)
+	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.Net) || r.host.now < net.tailTime {
+		return err
+	}
+	span := r.ledger.GetSpan(origin, net.encoder.RangeEnd.Offset)
+	net.tailTime = r.host.now + r.host.Tuning.CutInterval
+	return r.sendRecords(peer, &net.tail, &span, net.encoder.RangeEnd, replicationLimits, batchTemplate{origin: origin})
 }
 
 func (r *replication) getNetLimits() stream.Limits {

@@ -166,7 +166,7 @@ func (r *replication) receiveStatus(peer int, previous *wire.LinkStatus, isNewLi
 		outgoing := &r.outgoing[peer][origin]
 		isDiscarded := r.getPeerCursor(peer, origin).Offset < outgoing.live.GetAcknowledged()
 		if isNewLink || isDiscarded || !hasRegion(previous.GetSubscriptionMask(), origin) {
-			outgoing.live, outgoing.net.sender = stream.Sender{}, stream.Sender{}
+			outgoing.live, outgoing.net.sender, outgoing.net.tail = stream.Sender{}, stream.Sender{}, stream.Sender{}
 			outgoing.isFlowing, outgoing.subscribeTime = false, r.host.now
 		} else if hasRegion(status.GapMask, origin) {
 			outgoing.live.ReportGap(replicationLimits, r.host.now)
@@ -253,6 +253,7 @@ func (r *replication) handleStreamError(peer, origin int, err error) {
 
 func (r *replication) raiseForkAlarm(peer, origin int) {
 	regions := r.host.Cluster.Regions
+	r.host.counters["stream_forks"]++
 	r.host.raiseAlarm(fmt.Sprintf("shard %d: the stream of origin %s differs from the copy in %s, and is stopped",
 		r.shard, regions[origin].Name, regions[peer].Name))
 }
@@ -262,19 +263,19 @@ func (r *replication) receiveBatch(peer int, encoded *wire.StreamBatch) {
 	if origin >= len(r.incoming) || origin == r.host.region {
 		return
 	}
-	switch {
+	switch batch := (stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records}); {
 	case encoded.NetId != 0:
-		r.handleStreamError(peer, origin, r.receiveNetBatch(peer, origin, encoded))
+		r.handleStreamError(peer, origin, r.receiveNetBatch(peer, origin, encoded, batch))
 	case encoded.IsBackfill:
-		r.handleStreamError(peer, origin, r.receiveBackfillBatch(origin, encoded))
-	default:
-		r.receiveLiveBatch(peer, origin, encoded)
+		r.handleStreamError(peer, origin, r.receiveBackfillBatch(origin, batch))
+	case !r.incoming[origin].net.holdTail(batch):
+		r.receiveLiveBatch(peer, origin, batch)
 	}
 }
 
-func (r *replication) receiveLiveBatch(peer, origin int, encoded *wire.StreamBatch) {
+func (r *replication) receiveLiveBatch(peer, origin int, batch stream.Batch) {
 	incoming := &r.incoming[origin]
-	records, err := incoming.proposed.Accept(stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records})
+	records, err := incoming.proposed.Accept(batch)
 	if err == nil {
 		err = ledger.ValidateRecords(records, r.host.regionCount)
 	}

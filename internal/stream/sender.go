@@ -25,6 +25,9 @@ func NewSender(offset uint64) Sender { return Sender{acknowledged: offset, next:
 // GetAcknowledged returns the offset before which the receiver has committed everything.
 func (s *Sender) GetAcknowledged() uint64 { return s.acknowledged }
 
+// HasSentAll reports whether every record of source is acknowledged or in flight.
+func (s *Sender) HasSentAll(source Source) bool { return s.next >= source.End().Offset }
+
 // Acknowledge records the receiver's committed cursor. A cursor past the end of source cannot be verified, and is
 // ignored. It returns ErrFork if the cursor does not belong to source.
 func (s *Sender) Acknowledge(source Source, cursor Cursor, now time.Duration) error {
