@@ -194,7 +194,7 @@ func (l *Ledger) foldAccount(key AccountKey) {
 	}
 }
 
-const blocksPerStep = 512
+const blocksPerStep = 128
 
 func (l *Ledger) continueFold() error {
 	pending := &l.folds[0]

@@ -129,7 +129,7 @@ func (b *NetBuilder) planScans(start, end uint64, sign int64) {
 const (
 	scanChunkSize = 64 << 10
 	// netByteCost is the cost of summing a byte of a net change, in bytes of postings.
-	netByteCost = 8
+	netByteCost = 4
 )
 
 // Continue sums about *budget bytes of postings, and subtracts them from *budget.

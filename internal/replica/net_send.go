@@ -13,8 +13,8 @@ const (
 	// link to the origin, which has one ready, may come up a little later than the link to the relay.
 	relayNetDelay = 400 * time.Millisecond
 	// scanStepFactor times Tuning.NetBatchSize is the volume of postings that a leader sums per tick. With the
-	// default that takes about 2 ms.
-	scanStepFactor = 16
+	// default that takes 1 to 3 ms.
+	scanStepFactor = 8
 )
 
 // outgoingNet is the net change of one origin for one peer. It is summed while the peer lags, and encoded and sent
