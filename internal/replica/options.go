@@ -91,7 +91,7 @@ func (t Tuning) applyDefaults() Tuning {
 	t.CutInterval = cmp.Or(t.CutInterval, 20*time.Millisecond)
 	t.RoundInterval = cmp.Or(t.RoundInterval, time.Millisecond)
 	t.SpacingPerPeer = cmp.Or(t.SpacingPerPeer, 300*time.Microsecond)
-	t.NetThreshold = cmp.Or(t.NetThreshold, 1<<60)
+	t.NetThreshold = cmp.Or(t.NetThreshold, 512<<10)
 	t.NetBatchSize = cmp.Or(t.NetBatchSize, 64<<10)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
 	t.ImageArrivals = cmp.Or(t.ImageArrivals, 1<<20)
