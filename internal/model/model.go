@@ -225,7 +225,8 @@ func (w *world) requireConvergence(isolated int) {
 }
 
 func (w *world) settleShard(target *shard, isolated, round int) {
-	for target.deliverCredit() || target.applyCut() {
+	for isBusy := true; isBusy; {
+		isBusy = target.deliverCredit() || target.applyCut()
 	}
 	for _, other := range w.regions {
 		peer := other.shards[target.index]

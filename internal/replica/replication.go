@@ -26,6 +26,8 @@ type replication struct {
 	// turn is the origin whose net change or backfill was last proposed.
 	turn            int
 	appliedNetCount int
+	// hasApplied means that an entry has been applied since the last tick.
+	hasApplied bool
 }
 
 type incomingStream struct {
@@ -165,12 +167,13 @@ func (r *replication) receiveStatus(peer int, previous *wire.LinkStatus, isNewLi
 	for origin := range r.incoming {
 		outgoing := &r.outgoing[peer][origin]
 		isDiscarded := r.getPeerCursor(peer, origin).Offset < outgoing.live.GetAcknowledged()
-		if isNewLink || isDiscarded || !hasRegion(previous.GetSubscriptionMask(), origin) {
+		switch {
+		case isNewLink || isDiscarded || !hasRegion(previous.GetSubscriptionMask(), origin):
 			outgoing.live, outgoing.net.sender, outgoing.net.tail = stream.Sender{}, stream.Sender{}, stream.Sender{}
 			outgoing.isFlowing, outgoing.subscribeTime = false, r.host.now
-		} else if hasRegion(status.GapMask, origin) {
+		case hasRegion(status.GapMask, origin):
 			outgoing.live.ReportGap(replicationLimits, r.host.now)
-		} else if r.getPeerCatchUp(peer, origin).GetHasNetGap() {
+		case r.getPeerCatchUp(peer, origin).GetHasNetGap():
 			outgoing.net.sender.ReportGap(replicationLimits, r.host.now)
 		}
 		if origin != r.host.region && !hasRegion(status.SubscriptionMask, origin) {
@@ -292,6 +295,7 @@ func (r *replication) receiveLiveBatch(peer, origin int, batch stream.Batch) {
 }
 
 func (r *replication) afterApply() {
+	r.hasApplied = true
 	for origin := range r.incoming {
 		if incoming := &r.incoming[origin]; origin != r.host.region {
 			if r.followLedger(origin); incoming.committed >= incoming.acknowledged+earlyAckBytes {
@@ -306,13 +310,15 @@ func (r *replication) afterApply() {
 	}
 }
 
-// tick works on the outgoing net changes, and proposes one batch of a net change or else of backfill, unless the
-// proposer has a queue. The origins take turns.
+// tick works on the outgoing net changes, and proposes one batch of a net change or else of backfill. The origins take
+// turns. While the proposer has a queue, backfill pauses, and net changes get at most one batch per entry.
 func (r *replication) tick() {
 	r.continueNets()
-	if !r.proposer.hasRoom() {
+	hasRoom := r.proposer.hasRoom()
+	if !hasRoom && !r.hasApplied {
 		return
 	}
+	r.hasApplied = false
 	for range r.incoming {
 		r.turn = (r.turn + 1) % len(r.incoming)
 		worked, err := r.stageNet(r.turn)
@@ -321,7 +327,7 @@ func (r *replication) tick() {
 		}
 	}
 	for range r.incoming {
-		if r.turn = (r.turn + 1) % len(r.incoming); r.proposeBackfill(r.turn) {
+		if r.turn = (r.turn + 1) % len(r.incoming); hasRoom && r.proposeBackfill(r.turn) {
 			return
 		}
 	}
