@@ -48,6 +48,16 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.Deposit, option: *write}
     - {method: escrowdb.v1.Ledger.Withdraw, option: *write}
     - {method: escrowdb.v1.Ledger.Transfer, option: *write}
+    - {method: escrowdb.v1.Ledger.CreateHold, option: *write}
+    - {method: escrowdb.v1.Ledger.CaptureHold, option: *write}
+    - {method: escrowdb.v1.Ledger.VoidHold, option: *write}
+    - {method: escrowdb.v1.Ledger.Refund, option: *write}
+    - {method: escrowdb.v1.Ledger.FreezeAccount, option: *write}
+    - {method: escrowdb.v1.Ledger.UnfreezeAccount, option: *write}
+    - {method: escrowdb.v1.Ledger.GetHold, option: *read}
+    - {method: escrowdb.v1.Ledger.GetStatement, option: *read}
+    - {method: escrowdb.v1.Ledger.GetBalance, option: *read}
+    - {method: escrowdb.v1.Ledger.ListChanges, option: *read}
     - {method: escrowdb.v1.Ledger.BatchGetAccounts, option: *read}
     - {method: escrowdb.v1.Ledger.GetPayment, option: *read}
     - {method: escrowdb.v1.Ledger.ListEntries, option: *read}

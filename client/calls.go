@@ -21,6 +21,9 @@ type callOptions struct {
 	SubmitOptions
 	id        string
 	localOnly bool
+	keepOpen  bool
+	reference string
+	metadata  map[string]string
 }
 
 func collectOptions(options []CallOption) callOptions {
@@ -37,6 +40,17 @@ func WithID(id string) CallOption { return func(o *callOptions) { o.id = id } }
 // WithLocalOnly refuses a debit at once, with rights_unavailable, instead of waiting for another region.
 func WithLocalOnly() CallOption { return func(o *callOptions) { o.localOnly = true } }
 
+// WithReference stores free text of at most 256 bytes with a payment or an account. It is part of the write's body.
+func WithReference(reference string) CallOption {
+	return func(o *callOptions) { o.reference = reference }
+}
+
+// WithMetadata stores at most 16 entries of 1,024 bytes in total with a payment or an account. It is part of the
+// write's body.
+func WithMetadata(metadata map[string]string) CallOption {
+	return func(o *callOptions) { o.metadata = metadata }
+}
+
 // WithConsistencyToken sends token instead of the client's token. With "", the call sends none.
 func WithConsistencyToken(token string) CallOption {
 	return func(o *callOptions) { o.ConsistencyToken, o.OmitClientToken = token, true }
@@ -46,8 +60,10 @@ func WithConsistencyToken(token string) CallOption {
 func (c *Client) CreateAccount(
 	ctx context.Context, id, currency string, openingBalance int64, options ...CallOption,
 ) (*escrowdbv1.WriteResponse, error) {
+	collected := collectOptions(options)
 	request := &escrowdbv1.CreateAccountRequest{Id: id, Currency: currency, OpeningBalance: openingBalance}
-	result, err := c.execute(ctx, collectOptions(options), &escrowdbv1.Operation{
+	request.Reference, request.Metadata = collected.reference, collected.metadata
+	result, err := c.execute(ctx, collected, &escrowdbv1.Operation{
 		Request: &escrowdbv1.Operation_CreateAccount{CreateAccount: request},
 	})
 	return result.GetWrite(), err
@@ -57,6 +73,7 @@ func (c *Client) CreateAccount(
 func (c *Client) Deposit(ctx context.Context, accountID string, amount int64, options ...CallOption) (*escrowdbv1.WriteResponse, error) {
 	collected := collectOptions(options)
 	request := &escrowdbv1.DepositRequest{AccountId: accountID, Id: collected.id, Amount: amount}
+	request.Reference, request.Metadata = collected.reference, collected.metadata
 	result, err := c.execute(ctx, collected, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_Deposit{Deposit: request}})
 	return result.GetWrite(), err
 }
@@ -65,6 +82,7 @@ func (c *Client) Deposit(ctx context.Context, accountID string, amount int64, op
 func (c *Client) Withdraw(ctx context.Context, accountID string, amount int64, options ...CallOption) (*escrowdbv1.WriteResponse, error) {
 	collected := collectOptions(options)
 	request := &escrowdbv1.WithdrawRequest{AccountId: accountID, Id: collected.id, Amount: amount, LocalOnly: collected.localOnly}
+	request.Reference, request.Metadata = collected.reference, collected.metadata
 	result, err := c.execute(ctx, collected, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_Withdraw{Withdraw: request}})
 	return result.GetWrite(), err
 }
@@ -88,6 +106,7 @@ func (c *Client) executeTransfer(
 ) (*escrowdbv1.WriteResponse, error) {
 	collected := collectOptions(options)
 	request.Id, request.LocalOnly = collected.id, collected.localOnly
+	request.Reference, request.Metadata = collected.reference, collected.metadata
 	result, err := c.execute(ctx, collected, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_Transfer{Transfer: request}})
 	return result.GetWrite(), err
 }

@@ -171,10 +171,12 @@ func (c *Client) GetRegion() string { return c.options.Region }
 
 // MintID returns a new payment ID that the client's region owns. Store it before the write to be able to retry
 // after a crash.
-func (c *Client) MintID() string { return c.mintIDAt(time.Now()) }
+func (c *Client) MintID() string { return ids.MintOrdered(c.options.Region, time.Now(), rand.Uint64) }
 
-func (c *Client) mintIDAt(now time.Time) string {
-	return ids.MintOrdered(c.options.Region, now, rand.Uint64)
+// MintFollowUpID returns a new ID for a capture or void of the hold relatedID, or for a refund of the payment relatedID.
+func MintFollowUpID(relatedID string) string {
+	owner, _ := ids.Split(relatedID)
+	return ids.MintOrdered(owner, time.Now(), rand.Uint64)
 }
 
 // signal wakes one goroutine. Notifications that arrive before it wakes count as one.

@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ids"
 )
 
 // SubmitOptions applies to all operations of one [Client.Submit].
@@ -72,7 +75,7 @@ type operation struct {
 
 // Submit starts operations and returns without waiting. It is the core of the blocking methods, for bulk use.
 //
-// A deposit, withdrawal or transfer with an empty ID gets a minted one, written into the caller's message. Submit
+// A payment with an empty ID gets a minted one, written into the caller's message. Submit
 // keeps no reference to the messages. The operations are independent, and execute in any order.
 //
 // done is called exactly once per operation, with its index in operations and either a result, which is never an
@@ -128,6 +131,8 @@ func (c *Client) reserveCapacity(count int) error {
 // assignID mints the ID of a payment that has none. It returns the account whose shard executes request.
 func (c *Client) assignID(request *escrowdbv1.Operation, now time.Time) (accountID, writeID string) {
 	var paymentID *string
+	// A capture, void or refund belongs to the region that owns relatedID.
+	var relatedID string
 	switch {
 	case request.GetTransfer() != nil:
 		accountID, paymentID = request.GetTransfer().GetAccountId(), &request.GetTransfer().Id
@@ -135,6 +140,21 @@ func (c *Client) assignID(request *escrowdbv1.Operation, now time.Time) (account
 		accountID, paymentID = request.GetDeposit().GetAccountId(), &request.GetDeposit().Id
 	case request.GetWithdraw() != nil:
 		accountID, paymentID = request.GetWithdraw().GetAccountId(), &request.GetWithdraw().Id
+	case request.GetCreateHold() != nil:
+		accountID, paymentID = request.GetCreateHold().GetAccountId(), &request.GetCreateHold().Id
+	case request.GetCaptureHold() != nil:
+		accountID, paymentID = request.GetCaptureHold().GetAccountId(), &request.GetCaptureHold().Id
+		relatedID = request.GetCaptureHold().GetHoldId()
+	case request.GetVoidHold() != nil:
+		accountID, paymentID = request.GetVoidHold().GetAccountId(), &request.GetVoidHold().Id
+		relatedID = request.GetVoidHold().GetHoldId()
+	case request.GetRefund() != nil:
+		accountID, paymentID = request.GetRefund().GetAccountId(), &request.GetRefund().Id
+		relatedID = request.GetRefund().GetPaymentId()
+	case request.GetFreezeAccount() != nil:
+		accountID, paymentID = request.GetFreezeAccount().GetAccountId(), &request.GetFreezeAccount().Id
+	case request.GetUnfreezeAccount() != nil:
+		accountID, paymentID = request.GetUnfreezeAccount().GetAccountId(), &request.GetUnfreezeAccount().Id
 	case request.GetCreateAccount() != nil:
 		return request.GetCreateAccount().GetId(), request.GetCreateAccount().GetId()
 	case request.GetGetPayment() != nil:
@@ -143,7 +163,8 @@ func (c *Client) assignID(request *escrowdbv1.Operation, now time.Time) (account
 		return request.GetGetAccount().GetId(), ""
 	}
 	if *paymentID == "" {
-		*paymentID = c.mintIDAt(now)
+		owner, _ := ids.Split(relatedID)
+		*paymentID = ids.MintOrdered(cmp.Or(owner, c.options.Region), now, rand.Uint64)
 	}
 	return accountID, *paymentID
 }

@@ -12,22 +12,29 @@ import (
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/money"
 )
 
 func newAccountCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "account",
-		Short: "Open and read accounts",
+		Short: "Open, read and freeze accounts",
 		// Without these two, cobra answers an unknown subcommand with the help text and exit status 0.
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newAccountCreateCommand(), newAccountGetCommand(), newAccountEntriesCommand(), newAccountHintCommand())
+	command.AddCommand(
+		newStatementCommand(), newBalanceCommand(),
+		newFreezeCommand("freeze", "Make an account refuse new debits", (*client.Client).FreezeAccount),
+		newFreezeCommand("unfreeze", "Lift a freeze", (*client.Client).UnfreezeAccount),
+	)
 	return command
 }
 
 func newAccountCreateCommand() *cobra.Command {
 	var flags apiFlags
+	var annotation annotationFlags
 	var currency, openingBalance string
 	command := &cobra.Command{
 		Use:     "create ACCOUNT --currency CODE",
@@ -35,17 +42,22 @@ func newAccountCreateCommand() *cobra.Command {
 		Example: "  escrowdb account create us.alice --currency USD --opening-balance 10000",
 		Args:    requireArgumentCount(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			amount, err := parseMinorUnits("--opening-balance", openingBalance, 0)
+			amount, err := money.ParseAmount("--opening-balance", openingBalance, 0)
+			if err != nil {
+				return err
+			}
+			options, err := annotation.buildOptions()
 			if err != nil {
 				return err
 			}
 			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
-				response, err := ledger.CreateAccount(command.Context(), arguments[0], currency, amount)
+				response, err := ledger.CreateAccount(command.Context(), arguments[0], currency, amount, options...)
 				return flags.reportWrite(command, response, err, "run the same command again")
 			})
 		},
 	}
 	flags.registerFlags(command)
+	annotation.registerAnnotationFlags(command)
 	command.Flags().StringVar(&currency, "currency", "", "currency `code` of three upper-case letters (required)")
 	command.Flags().StringVar(&openingBalance, "opening-balance", "0", "opening balance in minor `units`")
 	cobra.CheckErr(command.MarkFlagRequired("currency"))
@@ -87,6 +99,9 @@ func buildAccountTable(accounts ...*escrowdbv1.Account) outputTable {
 		var rights []string
 		for _, region := range slices.Sorted(maps.Keys(account.GetRights())) {
 			rights = append(rights, region+"="+account.GetRights()[region])
+		}
+		if account.GetFrozen() {
+			rights = append(rights, "(frozen)")
 		}
 		table.addRow(account.GetId(), account.GetCurrency(), account.GetBalance(), account.GetHeld(), account.GetAvailable(),
 			strings.Join(rights, " "))

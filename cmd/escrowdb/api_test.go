@@ -16,6 +16,7 @@ import (
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
+	"woodhaven.example/escrowdb/internal/money"
 )
 
 // scriptedCluster has one scripted node in each of the regions us and eu.
@@ -61,7 +62,14 @@ func TestWriteCommandsSelectRegionAndRequest(t *testing.T) {
 		}
 	})
 	for _, test := range []struct{ line, region, expected string }{
-		{"account create eu.a --currency EUR --opening-balance 7", "eu", `"create_account":{"id":"eu.a","currency":"EUR","opening_balance":"7"}`},
+		{"account create eu.a --currency EUR --opening-balance 7", "eu", `"create_account":{"id":"eu.a","currency":"EUR","opening_balance":"7",`},
+		{"account create eu.a --currency EUR --reference r --metadata k=a=b", "eu", `"reference":"r","metadata":{"k":"a=b"}`},
+		{"hold create us.a eu.b 5 --expires-in 10m", "us", `"to":"eu.b","amount":"5","timeout":"600s"`},
+		{"hold capture us.a eu.h 5 --keep-open --region us", "us", `"hold_id":"eu.h","id":"eu.`},
+		{"hold void us.a eu.h", "eu", `"void_hold":{"account_id":"us.a","hold_id":"eu.h","id":"eu.`},
+		{"refund us.b us.a eu.p 5 --id eu.r", "eu", `"account_id":"us.b","id":"eu.r","payer":"us.a","payment_id":"eu.p","amount":"5"`},
+		{"account freeze us.a", "us", `"freeze_account":{"account_id":"us.a","id":"us.`},
+		{"account unfreeze us.a", "us", `"unfreeze_account":{"account_id":"us.a","id":"us.`},
 		{"deposit eu.a 5", "eu", `"deposit":{"account_id":"eu.a","id":"eu.`},
 		{"deposit eu.a 5 --region us", "us", `"deposit":{"account_id":"eu.a","id":"us.`},
 		{"withdraw eu.a 5 --id us.k1 --local-only", "us", `"id":"us.k1","amount":"5","local_only":true`},
@@ -209,7 +217,7 @@ func FuzzParseMinorUnits(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		amount, err := parseMinorUnits("AMOUNT", text, 1)
+		amount, err := money.ParseAmount("AMOUNT", text, 1)
 		if err != nil {
 			require.ErrorContains(t, err, fmt.Sprintf("AMOUNT is %q", text))
 			return

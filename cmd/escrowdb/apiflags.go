@@ -31,10 +31,15 @@ type apiFlags struct {
 
 // registerConnectionFlags adds the flags that select a cluster and an output format.
 func (f *apiFlags) registerConnectionFlags(command *cobra.Command, defaultTimeout time.Duration, regionUsage string) {
+	f.registerClusterFlags(command, defaultTimeout)
+	command.Flags().StringVar(&f.region, "region", "", regionUsage)
+}
+
+// registerClusterFlags is registerConnectionFlags for a command that always calls every region.
+func (f *apiFlags) registerClusterFlags(command *cobra.Command, defaultTimeout time.Duration) {
 	flags := command.Flags()
 	flags.StringVar(&f.endpointsPath, "endpoints", "", "endpoints `file` of the cluster (default $"+endpointsVariable+")")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "data `directory` of a running development cluster, instead of --endpoints")
-	flags.StringVar(&f.region, "region", "", regionUsage)
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "time limit of a call, retries included")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON instead of a table")
 	command.MarkFlagsMutuallyExclusive("endpoints", "data-dir")

@@ -4,25 +4,49 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/ids"
 )
 
-// paymentFlags are the flags of deposit, withdraw and transfer.
+// annotationFlags are the flags of every write.
+type annotationFlags struct {
+	reference string
+	metadata  []string
+}
+
+func (f *annotationFlags) registerAnnotationFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.reference, "reference", "", "free `text` to store, at most 256 bytes")
+	command.Flags().StringArrayVar(&f.metadata, "metadata", nil, "`key=value` to store; may be repeated")
+}
+
+func (f *annotationFlags) buildOptions() ([]client.CallOption, error) {
+	metadata := map[string]string{}
+	for _, pair := range f.metadata {
+		key, value, found := strings.Cut(pair, "=")
+		if _, isRepeated := metadata[key]; !found || isRepeated {
+			return nil, fmt.Errorf("--metadata is %q, expected key=value with a new key", pair)
+		}
+		metadata[key] = value
+	}
+	return []client.CallOption{client.WithReference(f.reference), client.WithMetadata(metadata)}, nil
+}
+
+// paymentFlags are the flags of every write but an opening.
 type paymentFlags struct {
 	apiFlags
+	annotationFlags
 	id        string
 	localOnly bool
 }
 
 func (f *paymentFlags) registerPaymentFlags(command *cobra.Command) {
 	f.registerFlags(command)
+	f.registerAnnotationFlags(command)
 	command.Flags().StringVar(&f.id, "id", "", "`ID` of the payment, <region>.<name>; repeating it never pays twice (default: a new ID)")
 }
 
@@ -31,18 +55,33 @@ func (f *paymentFlags) registerDebitFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.localOnly, "local-only", false, "refuse at once instead of waiting for another region's rights")
 }
 
+// sendFunction calls one write method of the SDK.
+type sendFunction = func(*client.Client, []client.CallOption) (*escrowdbv1.WriteResponse, error)
+
+// runFollowUp is runPayment for a capture, void or refund, whose ID has the prefix of relatedID.
+func (f *paymentFlags) runFollowUp(command *cobra.Command, relatedID string, send sendFunction) error {
+	if _, name := ids.Split(relatedID); name == "" {
+		return fmt.Errorf("ID %q: expected <region>.<name>", relatedID)
+	}
+	if !command.Flags().Changed("id") {
+		f.id = client.MintFollowUpID(relatedID)
+	}
+	return f.runPayment(command, relatedID, send)
+}
+
 // runPayment sends a payment on accountID and reports its outcome.
-func (f *paymentFlags) runPayment(
-	command *cobra.Command, accountID string,
-	send func(*client.Client, []client.CallOption) (*escrowdbv1.WriteResponse, error),
-) error {
+func (f *paymentFlags) runPayment(command *cobra.Command, accountID string, send sendFunction) error {
+	options, err := f.buildOptions()
+	if err != nil {
+		return err
+	}
 	if command.Flags().Changed("id") && f.id == "" {
 		// An unset shell variable must not turn a retry into a second payment.
 		return errors.New(`--id is "", expected <region>.<name>; omit the flag for a new ID`)
 	}
 	return f.runWithClient(cmp.Or(f.id, accountID), func(ledger *client.Client) error {
 		id := cmp.Or(f.id, ledger.MintID())
-		options := []client.CallOption{client.WithID(id)}
+		options = append(options, client.WithID(id))
 		if f.localOnly {
 			options = append(options, client.WithLocalOnly())
 		}
@@ -65,23 +104,15 @@ func (f *apiFlags) reportWrite(command *cobra.Command, response *escrowdbv1.Writ
 		return err
 	}
 	table.addRow(response.GetId(), response.GetStatus(), formatReason(response.GetReason()), response.GetConsistencyToken())
-	if err := f.printOutput(command.OutOrStdout(), apiJSON{response}, table); err != nil {
+	regions := outputTable{{"APPLIED IN", "PENDING IN"}}
+	if progress := response.GetRegions(); progress != nil {
+		regions.addRow(strings.Join(progress.GetApplied(), " "), strings.Join(progress.GetPending(), " "))
+	}
+	if err := f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions); err != nil {
 		return err
 	}
 	if response.GetStatus() != client.Confirmed {
 		return fmt.Errorf("%s was %s: %s", response.GetId(), response.GetStatus(), response.GetReason())
 	}
 	return nil
-}
-
-// parseMinorUnits parses the decimal digits of an amount that is at least minimum.
-func parseMinorUnits(field, text string, minimum int64) (int64, error) {
-	if strings.ContainsAny(text, ".,") {
-		return 0, fmt.Errorf("%s is %q, expected a whole number of minor units without separators, such as 1250 for USD 12.50", field, text)
-	}
-	amount, err := strconv.ParseUint(text, 10, 63)
-	if err != nil || int64(amount) < minimum {
-		return 0, fmt.Errorf("%s is %q, expected a whole number of minor units from %d to %d", field, text, minimum, int64(math.MaxInt64))
-	}
-	return int64(amount), nil
 }

@@ -8,6 +8,7 @@ import (
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/server"
 )
 
@@ -22,7 +23,7 @@ func newAccountHintCommand() *cobra.Command {
   escrowdb account hint us.payroll ap --amount 900000000 --duration 1h`,
 		Args: requireArgumentCount(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			amount, err := parseMinorUnits("--amount", amountText, 0)
+			amount, err := money.ParseAmount("--amount", amountText, 0)
 			if err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/money"
 )
 
 func newTransferCommand() *cobra.Command {
@@ -19,7 +20,7 @@ func newTransferCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			var payees []*escrowdbv1.Payee
 			for pair := range slices.Chunk(arguments[1:], 2) {
-				amount, err := parseMinorUnits("AMOUNT for "+pair[0], pair[1], 1)
+				amount, err := money.ParseAmount("AMOUNT for "+pair[0], pair[1], 1)
 				if err != nil {
 					return err
 				}

@@ -5,6 +5,7 @@ import (
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/money"
 )
 
 func newWithdrawCommand() *cobra.Command {
@@ -15,7 +16,7 @@ func newWithdrawCommand() *cobra.Command {
 		Example: "  escrowdb withdraw us.alice 1250",
 		Args:    requireArgumentCount(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			amount, err := parseMinorUnits("AMOUNT", arguments[1], 1)
+			amount, err := money.ParseAmount("AMOUNT", arguments[1], 1)
 			if err != nil {
 				return err
 			}

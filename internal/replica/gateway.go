@@ -30,6 +30,8 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:
 		read := &snapshotRead{host: h, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
 		read.start()
+	case request.Operation == wire.Operation_LIST_CHANGES:
+		h.readFeed(request, deadline, func(response *wire.Response) { done(index, response) })
 	case request.Operation == wire.Operation_READ_STREAM:
 		h.router.call(int(request.Stream.GetShard()), request, deadline, index, done)
 	default:

@@ -29,6 +29,8 @@ type operation struct {
 	// payees is set for a transfer whose payees all exist. It uses payeeStorage if it fits.
 	payees       []ledger.Payee
 	payeeStorage [1]ledger.Payee
+	// originalAmount is what the payment that a refund follows gave the account.
+	originalAmount int64
 	// response is withheld while uncommittedCredits is positive.
 	response           *wire.Response
 	uncommittedCredits int
@@ -47,7 +49,9 @@ func (l *shardLeader) serve(from caller, call *wire.Call) {
 		deadline: l.host.now + time.Duration(call.TimeoutMs)*time.Millisecond,
 	}
 	switch operation.Operation {
-	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER:
+	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER,
+		wire.Operation_HOLD, wire.Operation_CAPTURE, wire.Operation_VOID, wire.Operation_REFUND,
+		wire.Operation_FREEZE, wire.Operation_UNFREEZE:
 		l.serveWrite(operation)
 	case wire.Operation_GET_PAYMENT:
 		l.servePaymentLookup(operation)
@@ -55,6 +59,12 @@ func (l *shardLeader) serve(from caller, call *wire.Call) {
 		l.serveAccountRead(operation, (*shardLeader).replyWithAccount)
 	case wire.Operation_LIST_ENTRIES:
 		l.serveAccountRead(operation, (*shardLeader).replyWithEntries)
+	case wire.Operation_GET_HOLD:
+		l.serveAccountRead(operation, (*shardLeader).replyWithHold)
+	case wire.Operation_GET_STATEMENT:
+		l.serveAccountRead(operation, (*shardLeader).startStatement)
+	case wire.Operation_READ_ARRIVALS:
+		l.serveAccountRead(operation, (*shardLeader).replyWithArrivals)
 	case wire.Operation_GET_POSITION:
 		l.serveAccountRead(operation, (*shardLeader).replyWithPosition)
 	case wire.Operation_SET_HINT:
@@ -75,6 +85,9 @@ func (l *shardLeader) serve(from caller, call *wire.Call) {
 }
 
 func (l *shardLeader) reply(operation *operation, response *wire.Response) {
+	if l.freezes.withholdReply(operation, response) {
+		return
+	}
 	response.CrossRegion = response.CrossRegion || operation.crossRegion
 	if operation.caller.isRegion {
 		message := l.links.getMessage(operation.caller.region)

@@ -2,11 +2,7 @@ package replica
 
 import (
 	"slices"
-	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -58,18 +54,6 @@ func (l *shardLeader) requireAccounts(operation *operation, accountIDs []string,
 // serveAfterCut calls respond once the applied cut covers required and is at or past the operation's position.
 func (l *shardLeader) serveAfterCut(operation *operation, required []cut.Timestamp, respond continuation) {
 	l.cuts.await(operation, cut.NewVector(required), operation.Position.GetCutNumber(), func() { respond(l, operation) })
-}
-
-func (l *shardLeader) describeAccount(accountID string, account *ledger.Account) *wire.AccountState {
-	balance := account.GetBalance().String()
-	state := &wire.AccountState{
-		Id: accountID, Currency: account.Currency.String(), Balance: balance, Held: "0", Available: balance,
-		Shares: make([]string, l.host.regionCount),
-	}
-	for region := range state.Shares {
-		state.Shares[region] = account.Shares[region].String()
-	}
-	return state
 }
 
 func (l *shardLeader) replyWithAccount(operation *operation) {
@@ -167,50 +151,10 @@ func (l *shardLeader) servePaymentLookup(operation *operation) {
 	})
 }
 
-var paymentKinds = map[ledger.Kind]escrowdbv1.PaymentKind{
-	ledger.KindOpening:    escrowdbv1.PaymentKind_opening,
-	ledger.KindDeposit:    escrowdbv1.PaymentKind_deposit,
-	ledger.KindWithdrawal: escrowdbv1.PaymentKind_withdrawal,
-	ledger.KindDebit:      escrowdbv1.PaymentKind_transfer,
-	ledger.KindCredit:     escrowdbv1.PaymentKind_transfer,
-}
-
-func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
-	return timestamppb.New(time.Unix(0, int64(timestamp)))
-}
-
-func describePayment(operation *operation, record *ledger.Record) *escrowdbv1.Payment {
-	payment := &escrowdbv1.Payment{
-		Id: operation.PaymentId, AccountId: operation.Account, Status: escrowdbv1.Status_confirmed, Reason: record.Refusal,
-		Kind: paymentKinds[record.Kind], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.Timestamp),
-	}
-	if record.IsRefused() {
-		payment.Status = escrowdbv1.Status_refused
-	}
-	return payment
-}
-
-func (l *shardLeader) describeEntry(record *ledger.Record) *escrowdbv1.Entry {
-	entry := &escrowdbv1.Entry{
-		PaymentId: l.host.Cluster.Regions[record.Origin()].Name + "." + string(record.PaymentName),
-		Amount:    record.GetBalanceChange(), Time: describeTime(record.Timestamp), Kind: paymentKinds[record.Kind],
-		Payees: record.GetPayees(),
-	}
-	switch {
-	case record.Kind == ledger.KindOpening:
-		entry.PaymentId = string(record.AccountID)
-	case record.Kind == ledger.KindCredit:
-		entry.Counterparty = string(record.Detail)
-	case len(entry.Payees) == 1:
-		entry.Counterparty = entry.Payees[0].To
-	}
-	return entry
-}
-
 // maxPostingsPerPage bounds the work for one page of an account whose postings are mostly grants.
 const maxPostingsPerPage = 8192
 
-// replyWithEntries lists the postings that change the balance, which leaves out grants. The page ends at the next
+// replyWithEntries lists the postings that change the balance, which leaves out grants and holds. The page ends at the next
 // entry, so that the last page is the one with the last entry.
 func (l *shardLeader) replyWithEntries(operation *operation) {
 	if !l.requireHistory(operation) {
@@ -224,7 +168,7 @@ func (l *shardLeader) replyWithEntries(operation *operation) {
 			break
 		}
 		for index := range records {
-			isEntry := records[index].Kind != ledger.KindGrant
+			isEntry := records[index].IsEntry()
 			if (isEntry && len(response.Entries) == pageSize) || next-first == maxPostingsPerPage {
 				response.NextPageStart = next
 				break

@@ -89,6 +89,9 @@ type shardLeader struct {
 	lending     lending
 	placer      *placer
 	forwarder   forwarder
+	expiry      holdExpiry
+	freezes     freezeTracker
+	statements  statementRunner
 	audits      []runningAudit
 	noticeTime  time.Duration
 
@@ -109,6 +112,9 @@ func newShardLeader(replica *shardReplica) *shardLeader {
 	l.lending = newLending(l)
 	l.placer = newPlacer(l)
 	l.forwarder = newForwarder(l)
+	l.expiry = holdExpiry{shardLeader: l}
+	l.freezes = freezeTracker{shardLeader: l}
+	l.statements = statementRunner{shardLeader: l}
 	return l
 }
 
@@ -122,6 +128,7 @@ func (l *shardLeader) afterApply() {
 	for index, grant := range applied.grants {
 		l.lending.finishGrant(grant, grantResults[index])
 	}
+	l.expiry.afterApply()
 	l.credits.afterApply()
 	l.replication.afterApply()
 	if l.cuts.afterApply() {
@@ -140,6 +147,9 @@ func (l *shardLeader) tick() {
 	l.borrowing.tick()
 	l.lending.tick()
 	l.forwarder.tick()
+	l.expiry.tick()
+	l.freezes.tick()
+	l.statements.tick()
 	l.continueAudits()
 }
 

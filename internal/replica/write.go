@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"time"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
@@ -22,6 +23,10 @@ func (l *shardLeader) serveWrite(operation *operation) {
 		l.replyFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.writeCount)
 	case l.host.getOwner(operation.getWriteID()) != l.host.region:
 		l.forwarder.serve(operation)
+	case operation.Operation == wire.Operation_CAPTURE:
+		l.proposeCapture(operation)
+	case operation.Operation == wire.Operation_REFUND:
+		l.resolveOriginal(operation)
 	default:
 		l.resolvePayees(operation)
 	}
@@ -31,8 +36,8 @@ func (l *shardLeader) serveWrite(operation *operation) {
 func (l *shardLeader) buildWrite(operation *operation) *ledger.Write {
 	_, paymentName := ids.Split(operation.PaymentId)
 	write := &l.write
-	*write = ledger.Write{Payees: operation.payees, Posting: ledger.Posting{
-		Amount: operation.Amount, LocalOnly: operation.LocalOnly,
+	*write = ledger.Write{Payees: operation.payees, OriginalAmount: operation.originalAmount, Posting: ledger.Posting{
+		Amount: operation.Amount, LocalOnly: operation.LocalOnly, Annotation: operation.Terms.GetAnnotation(),
 		AccountID:   append(write.AccountID[:0], operation.Account...),
 		PaymentName: append(write.PaymentName[:0], paymentName...),
 	}}
@@ -46,6 +51,20 @@ func (l *shardLeader) buildWrite(operation *operation) *ledger.Write {
 		write.Kind = ledger.KindDeposit
 	case wire.Operation_WITHDRAW:
 		write.Kind = ledger.KindWithdrawal
+	case wire.Operation_HOLD:
+		timeout := time.Duration(operation.Terms.GetHoldTimeout())
+		write.Kind, l.detailBuffer = ledger.KindHold, ledger.AppendHoldDetail(l.detailBuffer, timeout, operation.Payees)
+	case wire.Operation_CAPTURE:
+		keepOpen := operation.Terms.GetKeepOpen()
+		write.Kind, l.detailBuffer = ledger.KindCapture, ledger.AppendCaptureDetail(l.detailBuffer, operation.getRelatedName(), keepOpen)
+	case wire.Operation_VOID:
+		write.Kind, l.detailBuffer = ledger.KindVoid, ledger.AppendVoidDetail(l.detailBuffer, operation.getRelatedName())
+	case wire.Operation_REFUND:
+		write.Kind, l.detailBuffer = ledger.KindRefund, ledger.AppendRefundDetail(l.detailBuffer, operation.getRelatedName(), operation.Payees)
+	case wire.Operation_FREEZE:
+		write.Kind = ledger.KindFreeze
+	case wire.Operation_UNFREEZE:
+		write.Kind = ledger.KindUnfreeze
 	default:
 		write.Kind, l.detailBuffer = ledger.KindDebit, ledger.AppendPayeeList(l.detailBuffer, operation.Payees)
 	}
@@ -84,9 +103,14 @@ func (l *shardLeader) finishWrite(operation *operation, result *ledger.Result) {
 	l.borrowing.release(operation)
 	switch result.Outcome {
 	case ledger.Decided:
-		l.credits.replyAfterCredits(operation, &wire.Response{
-			Reason: result.Refusal, Origin: uint32(l.host.region), Timestamp: result.Timestamp,
-		})
+		response := &wire.Response{Reason: result.Refusal, Origin: uint32(l.host.region), Timestamp: result.Timestamp}
+		if len(result.PayeeID) > 0 {
+			l.setCapturePayee(operation, result.PayeeID, response)
+		} else if operation.Operation == wire.Operation_HOLD {
+			// A hold credits nobody.
+			operation.payees = nil
+		}
+		l.credits.replyAfterCredits(operation, response)
 	case ledger.Conflict:
 		l.replyConflict(operation)
 	case ledger.AccountUnknown:
@@ -114,7 +138,7 @@ func (l *shardLeader) findOutcome(operation *operation) *wire.Response {
 	}
 	response := &wire.Response{Reason: record.Refusal, Origin: uint32(record.Origin()), Timestamp: record.Timestamp}
 	if operation.Operation == wire.Operation_GET_PAYMENT {
-		response.Payment = describePayment(operation, &record)
+		response.Payment = l.describePayment(&record)
 	} else if !record.HasSameBody(&l.buildWrite(operation).Posting) {
 		return wire.NewFailure(wire.Code_CONFLICT, "")
 	}

@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -47,6 +48,18 @@ func (c *Converter) ConvertOperation(source *pb.Operation, target *wire.Request)
 		return c.ConvertWithdraw(request.Withdraw, target)
 	case *pb.Operation_Transfer:
 		return c.ConvertTransfer(request.Transfer, target)
+	case *pb.Operation_CreateHold:
+		return c.ConvertCreateHold(request.CreateHold, target)
+	case *pb.Operation_CaptureHold:
+		return c.ConvertCaptureHold(request.CaptureHold, target)
+	case *pb.Operation_VoidHold:
+		return c.ConvertVoidHold(request.VoidHold, target)
+	case *pb.Operation_Refund:
+		return c.ConvertRefund(request.Refund, target)
+	case *pb.Operation_FreezeAccount:
+		return c.ConvertFreezeAccount(request.FreezeAccount, target)
+	case *pb.Operation_UnfreezeAccount:
+		return c.ConvertUnfreezeAccount(request.UnfreezeAccount, target)
 	case *pb.Operation_GetAccount:
 		return c.ConvertGetAccount(request.GetAccount, target)
 	case *pb.Operation_GetPayment:
@@ -63,27 +76,27 @@ func (c *Converter) ConvertCreateAccount(source *pb.CreateAccountRequest, target
 	if err := c.validateID("id", target.Account); err != nil {
 		return err
 	}
-	if len(target.Currency) != 3 || strings.Trim(target.Currency, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") != "" {
+	if !money.IsCurrencyCode(target.Currency) {
 		return newFieldError("currency", target.Currency, "expected three upper-case letters")
 	}
 	if target.Amount < 0 {
 		return newFieldError("opening_balance", target.Amount, "must not be negative")
 	}
-	return nil
+	return convertAnnotation(source, target)
 }
 
 // ConvertDeposit converts to a DEPOSIT request.
 func (c *Converter) ConvertDeposit(source *pb.DepositRequest, target *wire.Request) error {
 	target.Operation = wire.Operation_DEPOSIT
 	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
-	return c.validatePayment(target)
+	return c.validatePayment(source, target)
 }
 
 // ConvertWithdraw converts to a WITHDRAW request.
 func (c *Converter) ConvertWithdraw(source *pb.WithdrawRequest, target *wire.Request) error {
 	target.Operation, target.LocalOnly = wire.Operation_WITHDRAW, source.GetLocalOnly()
 	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
-	return c.validatePayment(target)
+	return c.validatePayment(source, target)
 }
 
 // ConvertTransfer converts to a TRANSFER request. For a source with `to`, it fills target.Payees in place if the caller
@@ -96,7 +109,7 @@ func (c *Converter) ConvertTransfer(source *pb.TransferRequest, target *wire.Req
 			target.Payees = []*pb.Payee{{}}
 		}
 		target.Payees[0].To, target.Payees[0].Amount = source.GetTo(), source.GetAmount()
-		if err := c.validatePayment(target); err != nil {
+		if err := c.validatePayment(source, target); err != nil {
 			return err
 		}
 		return c.validatePayee(target.Account, target.Payees[0])
@@ -116,7 +129,7 @@ func (c *Converter) ConvertTransfer(source *pb.TransferRequest, target *wire.Req
 		}
 		target.Amount += payee.Amount
 	}
-	return c.validatePayment(target)
+	return c.validatePayment(source, target)
 }
 
 // ConvertGetAccount converts to a GET_ACCOUNT request.
@@ -155,15 +168,10 @@ func (c *Converter) ConvertListEntries(source *pb.ListEntriesRequest, target *wi
 	if err := c.validateID("account_id", target.Account); err != nil {
 		return err
 	}
-	switch pageSize := source.GetPageSize(); {
-	case pageSize < 0 || pageSize > MaxPageSize:
-		return newFieldError("page_size", pageSize, "expected 1 to %d, or 0 for the default", MaxPageSize)
-	case pageSize == 0:
-		target.PageSize = DefaultPageSize
-	default:
-		target.PageSize = uint32(pageSize)
-	}
 	var err error
+	if target.PageSize, err = convertPageSize(source.GetPageSize(), DefaultPageSize, MaxPageSize); err != nil {
+		return err
+	}
 	target.PageStart, err = c.parsePageToken(target.Account, source.GetPageToken())
 	return err
 }
@@ -184,11 +192,19 @@ func (c *Converter) ConvertGetStatus(message *pb.GetStatusRequest, target *wire.
 	return nil
 }
 
-func (c *Converter) validatePayment(request *wire.Request) error {
+// validateWrite checks the IDs of request, and adds the reference and metadata of source to it.
+func (c *Converter) validateWrite(source annotated, request *wire.Request) error {
 	if err := c.validateID("account_id", request.Account); err != nil {
 		return err
 	}
 	if err := c.validateID("id", request.PaymentId); err != nil {
+		return err
+	}
+	return convertAnnotation(source, request)
+}
+
+func (c *Converter) validatePayment(source annotated, request *wire.Request) error {
+	if err := c.validateWrite(source, request); err != nil {
 		return err
 	}
 	return validateAmount(request.Amount)

@@ -44,6 +44,9 @@ func newHTTPServer(service *service, tlsConfig *tls.Config, logger *slog.Logger)
 	if err := pb.RegisterLedgerHandlerServer(context.Background(), gateway, service); err != nil {
 		return nil, fmt.Errorf("register JSON routes: %w", err)
 	}
+	if err := gateway.HandlePath(http.MethodGet, statementCSVPath, service.serveStatementCSV); err != nil {
+		return nil, fmt.Errorf("register %s: %w", statementCSVPath, err)
+	}
 	mux := http.NewServeMux()
 	mux.Handle("/", gateway)
 	for _, route := range service.listRoutes(tlsConfig, logger) {
@@ -79,7 +82,7 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			writeError(writer, status.Errorf(codes.InvalidArgument, "read request body: %v", err))
 			return
 		}
-		if err := validateBodyAccount(body, pathParameters["account_id"]); err != nil {
+		if err := validateBodyIDs(body, pathParameters); err != nil {
 			writeError(writer, err)
 			return
 		}

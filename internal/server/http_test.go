@@ -35,7 +35,8 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 	formatWrite := func(id string) string {
 		return fmt.Sprintf(`{"id":%q,"status":"confirmed","reason":"","consistency_token":%q,"cross_region":false}`, id, tokenText)
 	}
-	account := `{"id":"us.a.b","currency":"USD","balance":"7","held":"0","available":"7","rights":{"us":"7","eu":"0"}}`
+	account := `{"id":"us.a.b","currency":"USD","balance":"7","held":"0","available":"7","rights":{"us":"7","eu":"0"},` +
+		`"frozen":false,"reference":"","metadata":{}}`
 	for _, test := range []struct {
 		route, body      string
 		expectedRequest  *wire.Request
@@ -61,7 +62,8 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 		{"GET /v1/accounts/us.a/payments/eu.k.1", "",
 			&wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: "us.a", PaymentId: "eu.k.1"},
 			`{"id":"eu.k.1","status":"confirmed","reason":"","consistency_token":"` + tokenText +
-				`","account_id":"","kind":"deposit","amount":"5","payees":[],"time":null}`},
+				`","account_id":"","kind":"deposit","amount":"5","payees":[],"time":null,` +
+				`"related_id":"","currency":"","reference":"","metadata":{}}`},
 		{"GET /v1/accounts/us.a/entries?page_size=&page_token=", "",
 			&wire.Request{Operation: wire.Operation_LIST_ENTRIES, Account: "us.a", PageSize: DefaultPageSize},
 			`{"entries":[],"next_page_token":""}`},

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -37,8 +38,9 @@ func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
 		return nil, err
 	}
 	compact.WriteByte('\n')
-	// A protobuf enum value cannot be named "". The pattern cannot occur inside a string, where quotes are escaped.
-	return bytes.ReplaceAll(compact.Bytes(), []byte(`"reason":"none"`), []byte(`"reason":""`)), nil
+	// A protobuf enum value cannot be named "". The pattern cannot occur inside a string, where quotes are escaped, nor
+	// in metadata, whose keys are sorted.
+	return bytes.ReplaceAll(compact.Bytes(), []byte(`"status":"confirmed","reason":"none"`), []byte(`"status":"confirmed","reason":""`)), nil
 }
 
 // NewDecoder returns a decoder that reads all of reader as one message.
@@ -117,20 +119,26 @@ func validateValue(path string, value any, field protoreflect.FieldDescriptor) e
 	return nil
 }
 
-// validateBodyAccount rejects an account_id in body that differs from the one in the path. The gateway would discard it.
-func validateBodyAccount(body []byte, pathAccount string) error {
-	if pathAccount == "" || len(body) == 0 {
+// validateBodyIDs rejects an account_id or hold_id in body that differs from the one in the path. The gateway would
+// discard it.
+func validateBodyIDs(body []byte, pathParameters map[string]string) error {
+	if len(pathParameters) == 0 || len(body) == 0 {
 		return nil
 	}
 	var fields struct {
-		SnakeCase string `json:"account_id"`
-		CamelCase string `json:"accountId"`
+		SnakeCaseAccount string `json:"account_id"`
+		CamelCaseAccount string `json:"accountId"`
+		SnakeCaseHold    string `json:"hold_id"`
+		CamelCaseHold    string `json:"holdId"`
 	}
 	// The route's decoder reports malformed JSON.
 	_ = json.Unmarshal(body, &fields)
-	for _, account := range []string{fields.SnakeCase, fields.CamelCase} {
-		if account != "" && account != pathAccount {
-			return newFieldError("account_id", account, "the path names account %s", quoteValue(pathAccount))
+	for _, field := range [...]struct{ noun, name, value string }{
+		{"account", "account_id", cmp.Or(fields.SnakeCaseAccount, fields.CamelCaseAccount)},
+		{"hold", "hold_id", cmp.Or(fields.SnakeCaseHold, fields.CamelCaseHold)},
+	} {
+		if expected := pathParameters[field.name]; expected != "" && field.value != "" && field.value != expected {
+			return newFieldError(field.name, field.value, "the path names %s %s", field.noun, quoteValue(expected))
 		}
 	}
 	return nil

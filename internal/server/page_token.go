@@ -8,35 +8,47 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// A page token is URL-safe base64 of the region's index (1 byte), page_start (8 bytes), and a hash (8 bytes) of both
-// with the cluster's ID and the account's ID.
-const pageTokenSize = 17
+// A page token or feed cursor is URL-safe base64 of the region's index (1 byte), a payload, and a hash of both with
+// the cluster's ID and the token's scope, which describes what it pages through.
+const tokenHashSize = 8
+
+func (c *Converter) formatToken(payload []byte, scope string) string {
+	data := append([]byte{byte(c.region)}, payload...)
+	hash := xxhash.Sum64(fmt.Appendf(nil, "%s/%s/%s", data, c.cluster.ID, scope))
+	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(data, hash))
+}
+
+func (c *Converter) parseToken(field, text, scope string) (payload []byte, err error) {
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(data) <= 1+tokenHashSize || int(data[0]) >= len(c.cluster.Regions) {
+		return nil, newFieldError(field, text, "expected the next_%s of an earlier response", field)
+	}
+	if region := int(data[0]); region != c.region {
+		return nil, newFieldError(field, text, "it is valid in region %s only, and this is region %s",
+			c.cluster.Regions[region].Name, c.cluster.Regions[c.region].Name)
+	}
+	payload = data[1 : len(data)-tokenHashSize]
+	if text != c.formatToken(payload, scope) {
+		return nil, newFieldError(field, text, "it was not issued for %s", scope)
+	}
+	return payload, nil
+}
+
+func getEntriesScope(account string) string { return fmt.Sprintf("account %q", account) }
 
 // formatPageToken returns "" for pageStart 0, which follows the last page.
 func (c *Converter) formatPageToken(account string, pageStart uint64) string {
 	if pageStart == 0 {
 		return ""
 	}
-	data := binary.LittleEndian.AppendUint64([]byte{byte(c.region)}, pageStart)
-	hash := xxhash.Sum64(fmt.Appendf(nil, "%s/%s/%s", data, c.cluster.ID, account))
-	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(data, hash))
+	return c.formatToken(binary.AppendUvarint(nil, pageStart), getEntriesScope(account))
 }
 
 func (c *Converter) parsePageToken(account, text string) (pageStart uint64, err error) {
 	if text == "" {
 		return 0, nil
 	}
-	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(data) != pageTokenSize || int(data[0]) >= len(c.cluster.Regions) {
-		return 0, newFieldError("page_token", text, "expected the next_page_token of an earlier response")
-	}
-	if region := int(data[0]); region != c.region {
-		return 0, newFieldError("page_token", text, "it is valid in region %s only, and this is region %s",
-			c.cluster.Regions[region].Name, c.cluster.Regions[c.region].Name)
-	}
-	pageStart = binary.LittleEndian.Uint64(data[1:])
-	if text != c.formatPageToken(account, pageStart) {
-		return 0, newFieldError("page_token", text, "it was not issued for account %q", account)
-	}
-	return pageStart, nil
+	payload, err := c.parseToken("page_token", text, getEntriesScope(account))
+	pageStart, _ = binary.Uvarint(payload)
+	return pageStart, err
 }

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/annotation"
 	"woodhaven.example/escrowdb/internal/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -53,8 +54,9 @@ func (c *Converter) renderAccountState(state *wire.AccountState) *pb.Account {
 	for region, share := range state.Shares {
 		rights[c.cluster.Regions[region].Name] = share
 	}
+	reference, metadata := annotation.Decode(state.Annotation)
 	return &pb.Account{
-		Id: state.Id, Currency: state.Currency,
+		Id: state.Id, Currency: state.Currency, Frozen: state.Frozen, Reference: reference, Metadata: metadata,
 		Balance: state.Balance, Held: state.Held, Available: state.Available, Rights: rights,
 	}
 }
@@ -67,6 +69,7 @@ func fillWriteResponse(request *wire.Request, response *wire.Response, result *p
 		Reason:           response.Reason,
 		ConsistencyToken: formatResponseToken(request, response),
 		CrossRegion:      response.CrossRegion,
+		Regions:          response.Regions,
 	}
 	if request.Operation == wire.Operation_OPEN {
 		result.Id = request.Account

@@ -47,6 +47,23 @@ const (
 	Operation_AUDIT Operation = 9
 	// Returns status.
 	Operation_STATUS Operation = 10
+	// account, payment_id, payees (one), amount, local_only, terms.hold_timeout.
+	Operation_HOLD Operation = 11
+	// account, payment_id, amount, terms.related_id, terms.keep_open.
+	Operation_CAPTURE Operation = 12
+	// account, payment_id, terms.related_id.
+	Operation_VOID Operation = 13
+	// account, payment_id, payees (the original payer), amount, local_only, terms.related_id.
+	Operation_REFUND Operation = 14
+	// account, payment_id; both return regions.
+	Operation_FREEZE   Operation = 15
+	Operation_UNFREEZE Operation = 16
+	// account, terms.related_id; returns hold.
+	Operation_GET_HOLD Operation = 17
+	// account, statement, page_size (0 for balances only); returns statement.
+	Operation_GET_STATEMENT Operation = 18
+	// position.feed_positions (none for the start), page_size (0 to skip to the end); returns feed.
+	Operation_LIST_CHANGES Operation = 19
 	// account, hint (without account).
 	Operation_SET_HINT Operation = 24
 	// stream; returns stream.
@@ -61,6 +78,8 @@ const (
 	Operation_READ_AT_CUT Operation = 35
 	// position; returns shard_audit.
 	Operation_AUDIT_AT_CUT Operation = 36
+	// page_start, page_size; returns feed.
+	Operation_READ_ARRIVALS Operation = 40
 )
 
 // Enum value maps for Operation.
@@ -77,6 +96,15 @@ var (
 		8:  "LIST_ENTRIES",
 		9:  "AUDIT",
 		10: "STATUS",
+		11: "HOLD",
+		12: "CAPTURE",
+		13: "VOID",
+		14: "REFUND",
+		15: "FREEZE",
+		16: "UNFREEZE",
+		17: "GET_HOLD",
+		18: "GET_STATEMENT",
+		19: "LIST_CHANGES",
 		24: "SET_HINT",
 		28: "READ_STREAM",
 		32: "RESOLVE_PAYEE",
@@ -84,6 +112,7 @@ var (
 		34: "WAIT_FOR_CUT",
 		35: "READ_AT_CUT",
 		36: "AUDIT_AT_CUT",
+		40: "READ_ARRIVALS",
 	}
 	Operation_value = map[string]int32{
 		"UNSPECIFIED":   0,
@@ -97,6 +126,15 @@ var (
 		"LIST_ENTRIES":  8,
 		"AUDIT":         9,
 		"STATUS":        10,
+		"HOLD":          11,
+		"CAPTURE":       12,
+		"VOID":          13,
+		"REFUND":        14,
+		"FREEZE":        15,
+		"UNFREEZE":      16,
+		"GET_HOLD":      17,
+		"GET_STATEMENT": 18,
+		"LIST_CHANGES":  19,
 		"SET_HINT":      24,
 		"READ_STREAM":   28,
 		"RESOLVE_PAYEE": 32,
@@ -104,6 +142,7 @@ var (
 		"WAIT_FOR_CUT":  34,
 		"READ_AT_CUT":   35,
 		"AUDIT_AT_CUT":  36,
+		"READ_ARRIVALS": 40,
 	}
 )
 
@@ -221,6 +260,8 @@ type Request struct {
 	// The ordinal of the account's first posting to consider; 0 on the first page.
 	PageStart     uint64                `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
 	Position      *Position             `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
+	Terms         *Terms                `protobuf:"bytes,14,opt,name=terms,proto3" json:"terms,omitempty"`
+	Statement     *StatementQuery       `protobuf:"bytes,15,opt,name=statement,proto3" json:"statement,omitempty"`
 	Hint          *Hint                 `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
 	Stream        *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -348,6 +389,20 @@ func (x *Request) GetPosition() *Position {
 	return nil
 }
 
+func (x *Request) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Request) GetStatement() *StatementQuery {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
 func (x *Request) GetHint() *Hint {
 	if x != nil {
 		return x.Hint
@@ -432,6 +487,287 @@ func (x *Hint) GetDurationSeconds() uint32 {
 	return 0
 }
 
+// Terms holds the fields that a plain payment lacks.
+type Terms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encoded reference and metadata of any write.
+	Annotation []byte `protobuf:"bytes,1,opt,name=annotation,proto3" json:"annotation,omitempty"`
+	// The ID of the hold, or of the payment to refund.
+	RelatedId string `protobuf:"bytes,2,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
+	KeepOpen  bool   `protobuf:"varint,3,opt,name=keep_open,json=keepOpen,proto3" json:"keep_open,omitempty"`
+	// In nanoseconds.
+	HoldTimeout   int64 `protobuf:"varint,4,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_internal_wire_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Terms) GetAnnotation() []byte {
+	if x != nil {
+		return x.Annotation
+	}
+	return nil
+}
+
+func (x *Terms) GetRelatedId() string {
+	if x != nil {
+		return x.RelatedId
+	}
+	return ""
+}
+
+func (x *Terms) GetKeepOpen() bool {
+	if x != nil {
+		return x.KeepOpen
+	}
+	return false
+}
+
+func (x *Terms) GetHoldTimeout() int64 {
+	if x != nil {
+		return x.HoldTimeout
+	}
+	return 0
+}
+
+// StatementQuery mirrors ledger.StatementQuery. The first page has only start and end, where 0 means now.
+type StatementQuery struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Start          uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End            uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	PostingCount   uint64                 `protobuf:"varint,3,opt,name=posting_count,json=postingCount,proto3" json:"posting_count,omitempty"`
+	FirstTimestamp uint64                 `protobuf:"varint,4,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
+	FirstOrigin    uint32                 `protobuf:"varint,5,opt,name=first_origin,json=firstOrigin,proto3" json:"first_origin,omitempty"`
+	FirstOffset    uint64                 `protobuf:"varint,6,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	Final          bool                   `protobuf:"varint,7,opt,name=final,proto3" json:"final,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StatementQuery) Reset() {
+	*x = StatementQuery{}
+	mi := &file_internal_wire_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementQuery) ProtoMessage() {}
+
+func (x *StatementQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
+func (*StatementQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StatementQuery) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *StatementQuery) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *StatementQuery) GetPostingCount() uint64 {
+	if x != nil {
+		return x.PostingCount
+	}
+	return 0
+}
+
+func (x *StatementQuery) GetFirstTimestamp() uint64 {
+	if x != nil {
+		return x.FirstTimestamp
+	}
+	return 0
+}
+
+func (x *StatementQuery) GetFirstOrigin() uint32 {
+	if x != nil {
+		return x.FirstOrigin
+	}
+	return 0
+}
+
+func (x *StatementQuery) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *StatementQuery) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+type StatementPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without next_page_token.
+	Statement *v1.Statement `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
+	// Absent on the last page.
+	Next          *StatementQuery `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatementPage) Reset() {
+	*x = StatementPage{}
+	mi := &file_internal_wire_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementPage) ProtoMessage() {}
+
+func (x *StatementPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementPage.ProtoReflect.Descriptor instead.
+func (*StatementPage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StatementPage) GetStatement() *v1.Statement {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+func (x *StatementPage) GetNext() *StatementQuery {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type FeedPage struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Payments []*v1.Payment          `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	// From a shard: the arrival index of each payment, and then the next index to read. From a gateway: the next index
+	// of each shard.
+	Positions     []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	HasMore       bool     `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPage) Reset() {
+	*x = FeedPage{}
+	mi := &file_internal_wire_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPage) ProtoMessage() {}
+
+func (x *FeedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
+func (*FeedPage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FeedPage) GetPayments() []*v1.Payment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+func (x *FeedPage) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *FeedPage) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=escrowdb.wire.Code" json:"code,omitempty"`
@@ -453,6 +789,10 @@ type Response struct {
 	Payee         *ResolvedPayee         `protobuf:"bytes,13,opt,name=payee,proto3" json:"payee,omitempty"`
 	Position      *Position              `protobuf:"bytes,14,opt,name=position,proto3" json:"position,omitempty"`
 	ShardAudit    *ShardAudit            `protobuf:"bytes,15,opt,name=shard_audit,json=shardAudit,proto3" json:"shard_audit,omitempty"`
+	Hold          *v1.Hold               `protobuf:"bytes,20,opt,name=hold,proto3" json:"hold,omitempty"`
+	Regions       *v1.RegionProgress     `protobuf:"bytes,21,opt,name=regions,proto3" json:"regions,omitempty"`
+	Statement     *StatementPage         `protobuf:"bytes,22,opt,name=statement,proto3" json:"statement,omitempty"`
+	Feed          *FeedPage              `protobuf:"bytes,23,opt,name=feed,proto3" json:"feed,omitempty"`
 	Stream        *v1.ReadStreamResponse `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -460,7 +800,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +812,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +825,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Response) GetCode() Code {
@@ -593,6 +933,34 @@ func (x *Response) GetShardAudit() *ShardAudit {
 	return nil
 }
 
+func (x *Response) GetHold() *v1.Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *Response) GetRegions() *v1.RegionProgress {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *Response) GetStatement() *StatementPage {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+func (x *Response) GetFeed() *FeedPage {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
 func (x *Response) GetStream() *v1.ReadStreamResponse {
 	if x != nil {
 		return x.Stream
@@ -610,13 +978,15 @@ type AccountState struct {
 	Available string                 `protobuf:"bytes,5,opt,name=available,proto3" json:"available,omitempty"`
 	// Indexed by region.
 	Shares        []string `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
+	Frozen        bool     `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Annotation    []byte   `protobuf:"bytes,8,opt,name=annotation,proto3" json:"annotation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountState) Reset() {
 	*x = AccountState{}
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +998,7 @@ func (x *AccountState) String() string {
 func (*AccountState) ProtoMessage() {}
 
 func (x *AccountState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +1011,7 @@ func (x *AccountState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountState.ProtoReflect.Descriptor instead.
 func (*AccountState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AccountState) GetId() string {
@@ -686,6 +1056,20 @@ func (x *AccountState) GetShares() []string {
 	return nil
 }
 
+func (x *AccountState) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *AccountState) GetAnnotation() []byte {
+	if x != nil {
+		return x.Annotation
+	}
+	return nil
+}
+
 type ResolvedPayee struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      uint32                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -698,7 +1082,7 @@ type ResolvedPayee struct {
 
 func (x *ResolvedPayee) Reset() {
 	*x = ResolvedPayee{}
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +1094,7 @@ func (x *ResolvedPayee) String() string {
 func (*ResolvedPayee) ProtoMessage() {}
 
 func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +1107,7 @@ func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedPayee.ProtoReflect.Descriptor instead.
 func (*ResolvedPayee) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResolvedPayee) GetKey() uint32 {
@@ -755,13 +1139,15 @@ type Position struct {
 	// The highest timestamp of the region's own postings on the shard.
 	LatestTimestamp uint64 `protobuf:"fixed64,3,opt,name=latest_timestamp,json=latestTimestamp,proto3" json:"latest_timestamp,omitempty"`
 	ArrivalCount    uint64 `protobuf:"varint,4,opt,name=arrival_count,json=arrivalCount,proto3" json:"arrival_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// By shard: the next arrival index of the change feed.
+	FeedPositions []uint64 `protobuf:"varint,8,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +1159,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +1172,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Position) GetCutNumber() uint64 {
@@ -817,6 +1203,13 @@ func (x *Position) GetArrivalCount() uint64 {
 	return 0
 }
 
+func (x *Position) GetFeedPositions() []uint64 {
+	if x != nil {
+		return x.FeedPositions
+	}
+	return nil
+}
+
 type CurrencySums struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Currency      string                 `protobuf:"bytes,1,opt,name=currency,proto3" json:"currency,omitempty"`
@@ -828,7 +1221,7 @@ type CurrencySums struct {
 
 func (x *CurrencySums) Reset() {
 	*x = CurrencySums{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +1233,7 @@ func (x *CurrencySums) String() string {
 func (*CurrencySums) ProtoMessage() {}
 
 func (x *CurrencySums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1246,7 @@ func (x *CurrencySums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencySums.ProtoReflect.Descriptor instead.
 func (*CurrencySums) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CurrencySums) GetCurrency() string {
@@ -890,7 +1283,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1295,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1308,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardAudit) GetTotals() []*CurrencySums {
@@ -957,7 +1350,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\"\x9c\x04\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\"\x85\x05\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -976,14 +1369,39 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\tpage_size\x18\v \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_start\x18\f \x01(\x04R\tpageStart\x123\n" +
-	"\bposition\x18\r \x01(\v2\x17.escrowdb.wire.PositionR\bposition\x12'\n" +
+	"\bposition\x18\r \x01(\v2\x17.escrowdb.wire.PositionR\bposition\x12*\n" +
+	"\x05terms\x18\x0e \x01(\v2\x14.escrowdb.wire.TermsR\x05terms\x12;\n" +
+	"\tstatement\x18\x0f \x01(\v2\x1d.escrowdb.wire.StatementQueryR\tstatement\x12'\n" +
 	"\x04hint\x18\x1e \x01(\v2\x13.escrowdb.wire.HintR\x04hint\x126\n" +
 	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\"{\n" +
 	"\x04Hint\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
-	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\xcb\x05\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x86\x01\n" +
+	"\x05Terms\x12\x1e\n" +
+	"\n" +
+	"annotation\x18\x01 \x01(\fR\n" +
+	"annotation\x12\x1d\n" +
+	"\n" +
+	"related_id\x18\x02 \x01(\tR\trelatedId\x12\x1b\n" +
+	"\tkeep_open\x18\x03 \x01(\bR\bkeepOpen\x12!\n" +
+	"\fhold_timeout\x18\x04 \x01(\x03R\vholdTimeout\"\xe2\x01\n" +
+	"\x0eStatementQuery\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
+	"\rposting_count\x18\x03 \x01(\x04R\fpostingCount\x12'\n" +
+	"\x0ffirst_timestamp\x18\x04 \x01(\x04R\x0efirstTimestamp\x12!\n" +
+	"\ffirst_origin\x18\x05 \x01(\rR\vfirstOrigin\x12!\n" +
+	"\ffirst_offset\x18\x06 \x01(\x04R\vfirstOffset\x12\x14\n" +
+	"\x05final\x18\a \x01(\bR\x05final\"x\n" +
+	"\rStatementPage\x124\n" +
+	"\tstatement\x18\x01 \x01(\v2\x16.escrowdb.v1.StatementR\tstatement\x121\n" +
+	"\x04next\x18\x02 \x01(\v2\x1d.escrowdb.wire.StatementQueryR\x04next\"u\n" +
+	"\bFeedPage\x120\n" +
+	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x92\a\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -1001,25 +1419,34 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05payee\x18\r \x01(\v2\x1c.escrowdb.wire.ResolvedPayeeR\x05payee\x123\n" +
 	"\bposition\x18\x0e \x01(\v2\x17.escrowdb.wire.PositionR\bposition\x12:\n" +
 	"\vshard_audit\x18\x0f \x01(\v2\x19.escrowdb.wire.ShardAuditR\n" +
-	"shardAudit\x127\n" +
-	"\x06stream\x18( \x01(\v2\x1f.escrowdb.v1.ReadStreamResponseR\x06stream\"\x9e\x01\n" +
+	"shardAudit\x12%\n" +
+	"\x04hold\x18\x14 \x01(\v2\x11.escrowdb.v1.HoldR\x04hold\x125\n" +
+	"\aregions\x18\x15 \x01(\v2\x1b.escrowdb.v1.RegionProgressR\aregions\x12:\n" +
+	"\tstatement\x18\x16 \x01(\v2\x1c.escrowdb.wire.StatementPageR\tstatement\x12+\n" +
+	"\x04feed\x18\x17 \x01(\v2\x17.escrowdb.wire.FeedPageR\x04feed\x127\n" +
+	"\x06stream\x18( \x01(\v2\x1f.escrowdb.v1.ReadStreamResponseR\x06stream\"\xd6\x01\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\tR\abalance\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\tR\x04held\x12\x1c\n" +
 	"\tavailable\x18\x05 \x01(\tR\tavailable\x12\x16\n" +
-	"\x06shares\x18\x06 \x03(\tR\x06shares\"S\n" +
+	"\x06shares\x18\x06 \x03(\tR\x06shares\x12\x16\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\x12\x1e\n" +
+	"\n" +
+	"annotation\x18\b \x01(\fR\n" +
+	"annotation\"S\n" +
 	"\rResolvedPayee\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\x06R\x05clock\"\x8b\x01\n" +
+	"\x05clock\x18\x03 \x01(\x06R\x05clock\"\xb2\x01\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
 	"cut_number\x18\x01 \x01(\x04R\tcutNumber\x12\x10\n" +
 	"\x03cut\x18\x02 \x03(\x06R\x03cut\x12)\n" +
 	"\x10latest_timestamp\x18\x03 \x01(\x06R\x0flatestTimestamp\x12#\n" +
-	"\rarrival_count\x18\x04 \x01(\x04R\farrivalCount\"j\n" +
+	"\rarrival_count\x18\x04 \x01(\x04R\farrivalCount\x12%\n" +
+	"\x0efeed_positions\x18\b \x03(\x04R\rfeedPositions\"j\n" +
 	"\fCurrencySums\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x1f\n" +
 	"\vbalance_sum\x18\x02 \x01(\tR\n" +
@@ -1032,7 +1459,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\xa5\x02\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\xb2\x03\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -1046,14 +1473,26 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05AUDIT\x10\t\x12\n" +
 	"\n" +
 	"\x06STATUS\x10\n" +
-	"\x12\f\n" +
+	"\x12\b\n" +
+	"\x04HOLD\x10\v\x12\v\n" +
+	"\aCAPTURE\x10\f\x12\b\n" +
+	"\x04VOID\x10\r\x12\n" +
+	"\n" +
+	"\x06REFUND\x10\x0e\x12\n" +
+	"\n" +
+	"\x06FREEZE\x10\x0f\x12\f\n" +
+	"\bUNFREEZE\x10\x10\x12\f\n" +
+	"\bGET_HOLD\x10\x11\x12\x11\n" +
+	"\rGET_STATEMENT\x10\x12\x12\x10\n" +
+	"\fLIST_CHANGES\x10\x13\x12\f\n" +
 	"\bSET_HINT\x10\x18\x12\x0f\n" +
 	"\vREAD_STREAM\x10\x1c\x12\x11\n" +
 	"\rRESOLVE_PAYEE\x10 \x12\x10\n" +
 	"\fGET_POSITION\x10!\x12\x10\n" +
 	"\fWAIT_FOR_CUT\x10\"\x12\x0f\n" +
 	"\vREAD_AT_CUT\x10#\x12\x10\n" +
-	"\fAUDIT_AT_CUT\x10$*v\n" +
+	"\fAUDIT_AT_CUT\x10$\x12\x11\n" +
+	"\rREAD_ARRIVALS\x10(*v\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\r\n" +
@@ -1079,50 +1518,66 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),                // 0: escrowdb.wire.Operation
 	(Code)(0),                     // 1: escrowdb.wire.Code
 	(*Request)(nil),               // 2: escrowdb.wire.Request
 	(*Hint)(nil),                  // 3: escrowdb.wire.Hint
-	(*Response)(nil),              // 4: escrowdb.wire.Response
-	(*AccountState)(nil),          // 5: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),         // 6: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),              // 7: escrowdb.wire.Position
-	(*CurrencySums)(nil),          // 8: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),            // 9: escrowdb.wire.ShardAudit
-	(*v1.Payee)(nil),              // 10: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),  // 11: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                // 12: escrowdb.v1.Reason
-	(*v1.Payment)(nil),            // 13: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 14: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 15: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 16: escrowdb.v1.NodeStatus
-	(*v1.ReadStreamResponse)(nil), // 17: escrowdb.v1.ReadStreamResponse
+	(*Terms)(nil),                 // 4: escrowdb.wire.Terms
+	(*StatementQuery)(nil),        // 5: escrowdb.wire.StatementQuery
+	(*StatementPage)(nil),         // 6: escrowdb.wire.StatementPage
+	(*FeedPage)(nil),              // 7: escrowdb.wire.FeedPage
+	(*Response)(nil),              // 8: escrowdb.wire.Response
+	(*AccountState)(nil),          // 9: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),         // 10: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),              // 11: escrowdb.wire.Position
+	(*CurrencySums)(nil),          // 12: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),            // 13: escrowdb.wire.ShardAudit
+	(*v1.Payee)(nil),              // 14: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 15: escrowdb.v1.ReadStreamRequest
+	(*v1.Statement)(nil),          // 16: escrowdb.v1.Statement
+	(*v1.Payment)(nil),            // 17: escrowdb.v1.Payment
+	(v1.Reason)(0),                // 18: escrowdb.v1.Reason
+	(*v1.Entry)(nil),              // 19: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 20: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 21: escrowdb.v1.NodeStatus
+	(*v1.Hold)(nil),               // 22: escrowdb.v1.Hold
+	(*v1.RegionProgress)(nil),     // 23: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 24: escrowdb.v1.ReadStreamResponse
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	10, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
-	7,  // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
-	3,  // 3: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	11, // 4: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
-	1,  // 5: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	12, // 6: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	5,  // 7: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	13, // 8: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	14, // 9: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	15, // 10: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	16, // 11: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	6,  // 12: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	7,  // 13: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	9,  // 14: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	17, // 15: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	8,  // 16: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	11, // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
+	4,  // 3: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
+	5,  // 4: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
+	3,  // 5: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
+	15, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	16, // 7: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	5,  // 8: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	17, // 9: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
+	1,  // 10: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	18, // 11: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	9,  // 12: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	17, // 13: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	19, // 14: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	20, // 15: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	21, // 16: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	10, // 17: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	11, // 18: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	13, // 19: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	22, // 20: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	23, // 21: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	6,  // 22: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	7,  // 23: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	24, // 24: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	12, // 25: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1136,7 +1591,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

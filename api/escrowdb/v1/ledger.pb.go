@@ -10,6 +10,7 @@ import (
 	_ "google.golang.org/genproto/googleapis/api/annotations"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -163,16 +164,30 @@ const (
 	PaymentKind_deposit          PaymentKind = 2
 	PaymentKind_withdrawal       PaymentKind = 3
 	PaymentKind_transfer         PaymentKind = 4
+	PaymentKind_hold             PaymentKind = 5
+	PaymentKind_capture          PaymentKind = 6
+	PaymentKind_hold_void        PaymentKind = 7
+	PaymentKind_hold_expiry      PaymentKind = 8
+	PaymentKind_refund           PaymentKind = 9
+	PaymentKind_freeze           PaymentKind = 10
+	PaymentKind_unfreeze         PaymentKind = 11
 )
 
 // Enum value maps for PaymentKind.
 var (
 	PaymentKind_name = map[int32]string{
-		0: "kind_unspecified",
-		1: "opening",
-		2: "deposit",
-		3: "withdrawal",
-		4: "transfer",
+		0:  "kind_unspecified",
+		1:  "opening",
+		2:  "deposit",
+		3:  "withdrawal",
+		4:  "transfer",
+		5:  "hold",
+		6:  "capture",
+		7:  "hold_void",
+		8:  "hold_expiry",
+		9:  "refund",
+		10: "freeze",
+		11: "unfreeze",
 	}
 	PaymentKind_value = map[string]int32{
 		"kind_unspecified": 0,
@@ -180,6 +195,13 @@ var (
 		"deposit":          2,
 		"withdrawal":       3,
 		"transfer":         4,
+		"hold":             5,
+		"capture":          6,
+		"hold_void":        7,
+		"hold_expiry":      8,
+		"refund":           9,
+		"freeze":           10,
+		"unfreeze":         11,
 	}
 )
 
@@ -210,14 +232,74 @@ func (PaymentKind) EnumDescriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
+// Whether a hold is open, or what closed it.
+type HoldState int32
+
+const (
+	HoldState_state_unspecified HoldState = 0
+	HoldState_open              HoldState = 1
+	HoldState_captured          HoldState = 2
+	HoldState_voided            HoldState = 3
+	HoldState_expired           HoldState = 4
+)
+
+// Enum value maps for HoldState.
+var (
+	HoldState_name = map[int32]string{
+		0: "state_unspecified",
+		1: "open",
+		2: "captured",
+		3: "voided",
+		4: "expired",
+	}
+	HoldState_value = map[string]int32{
+		"state_unspecified": 0,
+		"open":              1,
+		"captured":          2,
+		"voided":            3,
+		"expired":           4,
+	}
+)
+
+func (x HoldState) Enum() *HoldState {
+	p := new(HoldState)
+	*p = x
+	return p
+}
+
+func (x HoldState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HoldState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[3].Descriptor()
+}
+
+func (HoldState) Type() protoreflect.EnumType {
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[3]
+}
+
+func (x HoldState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HoldState.Descriptor instead.
+func (HoldState) EnumDescriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
 type CreateAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Three upper-case letters.
 	Currency       string `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	OpeningBalance int64  `protobuf:"varint,3,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateAccountRequest) Reset() {
@@ -271,11 +353,29 @@ func (x *CreateAccountRequest) GetOpeningBalance() int64 {
 	return 0
 }
 
+func (x *CreateAccountRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *CreateAccountRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 type DepositRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccountId     string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Amount    int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,13 +431,31 @@ func (x *DepositRequest) GetAmount() int64 {
 	return 0
 }
 
+func (x *DepositRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *DepositRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 type WithdrawRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Amount    int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Refuse at once, with rights_unavailable, instead of waiting for another region.
-	LocalOnly     bool `protobuf:"varint,4,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	LocalOnly bool `protobuf:"varint,4,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +516,20 @@ func (x *WithdrawRequest) GetLocalOnly() bool {
 		return x.LocalOnly
 	}
 	return false
+}
+
+func (x *WithdrawRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *WithdrawRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 type Payee struct {
@@ -461,7 +593,11 @@ type TransferRequest struct {
 	Amount    int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	Payees    []*Payee               `protobuf:"bytes,5,rep,name=payees,proto3" json:"payees,omitempty"`
 	// Refuse at once, with rights_unavailable, instead of waiting for another region.
-	LocalOnly     bool `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	LocalOnly bool `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +674,529 @@ func (x *TransferRequest) GetLocalOnly() bool {
 	return false
 }
 
+func (x *TransferRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *TransferRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+type CreateHoldRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	To        string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Amount    int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// How long the hold lasts. Default 7 days, at most 366.
+	Timeout *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// Refuse at once, with rights_unavailable, instead of waiting for another region.
+	LocalOnly bool `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateHoldRequest) Reset() {
+	*x = CreateHoldRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateHoldRequest) ProtoMessage() {}
+
+func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateHoldRequest.ProtoReflect.Descriptor instead.
+func (*CreateHoldRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CreateHoldRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *CreateHoldRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+func (x *CreateHoldRequest) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
+}
+
+func (x *CreateHoldRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+type CaptureHoldRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	HoldId    string                 `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	// Has the prefix of hold_id.
+	Id     string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Amount int64  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Keep the rest for later captures, instead of releasing it.
+	KeepOpen bool `protobuf:"varint,5,opt,name=keep_open,json=keepOpen,proto3" json:"keep_open,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,7,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureHoldRequest) Reset() {
+	*x = CaptureHoldRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureHoldRequest) ProtoMessage() {}
+
+func (x *CaptureHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureHoldRequest.ProtoReflect.Descriptor instead.
+func (*CaptureHoldRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CaptureHoldRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *CaptureHoldRequest) GetHoldId() string {
+	if x != nil {
+		return x.HoldId
+	}
+	return ""
+}
+
+func (x *CaptureHoldRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CaptureHoldRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *CaptureHoldRequest) GetKeepOpen() bool {
+	if x != nil {
+		return x.KeepOpen
+	}
+	return false
+}
+
+func (x *CaptureHoldRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *CaptureHoldRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+type VoidHoldRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	HoldId    string                 `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	// Has the prefix of hold_id.
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidHoldRequest) Reset() {
+	*x = VoidHoldRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidHoldRequest) ProtoMessage() {}
+
+func (x *VoidHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidHoldRequest.ProtoReflect.Descriptor instead.
+func (*VoidHoldRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *VoidHoldRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *VoidHoldRequest) GetHoldId() string {
+	if x != nil {
+		return x.HoldId
+	}
+	return ""
+}
+
+func (x *VoidHoldRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *VoidHoldRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *VoidHoldRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+type RefundRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payee of the original payment, which the refund debits.
+	AccountId string `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	// Has the prefix of payment_id.
+	Id    string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Payer string `protobuf:"bytes,3,opt,name=payer,proto3" json:"payer,omitempty"`
+	// The ID of the transfer or capture.
+	PaymentId string `protobuf:"bytes,4,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	Amount    int64  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Refuse at once, with rights_unavailable, instead of waiting for another region.
+	LocalOnly bool `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefundRequest) Reset() {
+	*x = RefundRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefundRequest) ProtoMessage() {}
+
+func (x *RefundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefundRequest.ProtoReflect.Descriptor instead.
+func (*RefundRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RefundRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *RefundRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RefundRequest) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
+}
+
+func (x *RefundRequest) GetPaymentId() string {
+	if x != nil {
+		return x.PaymentId
+	}
+	return ""
+}
+
+func (x *RefundRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *RefundRequest) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
+}
+
+func (x *RefundRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *RefundRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+type FreezeRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeRequest) Reset() {
+	*x = FreezeRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeRequest) ProtoMessage() {}
+
+func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
+func (*FreezeRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FreezeRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *FreezeRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *FreezeRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *FreezeRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+// RegionProgress tells which regions are known to have applied a write.
+type RegionProgress struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied []string               `protobuf:"bytes,1,rep,name=applied,proto3" json:"applied,omitempty"`
+	// These apply it once they are reachable. Repeat the request for a newer answer.
+	Pending       []string `protobuf:"bytes,2,rep,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionProgress) Reset() {
+	*x = RegionProgress{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionProgress) ProtoMessage() {}
+
+func (x *RegionProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionProgress.ProtoReflect.Descriptor instead.
+func (*RegionProgress) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RegionProgress) GetApplied() []string {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
+func (x *RegionProgress) GetPending() []string {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -546,14 +1205,16 @@ type WriteResponse struct {
 	// Send it as Consistency-Token to read this write in another region.
 	ConsistencyToken string `protobuf:"bytes,4,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// The write waited for another region: for rights, for a barrier, or because that region owns the ID.
-	CrossRegion   bool `protobuf:"varint,5,opt,name=cross_region,json=crossRegion,proto3" json:"cross_region,omitempty"`
+	CrossRegion bool `protobuf:"varint,5,opt,name=cross_region,json=crossRegion,proto3" json:"cross_region,omitempty"`
+	// Only for a confirmed freeze or unfreeze.
+	Regions       *RegionProgress `protobuf:"bytes,6,opt,name=regions,proto3,oneof" json:"regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[5]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +1226,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[5]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +1239,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteResponse) GetId() string {
@@ -616,6 +1277,13 @@ func (x *WriteResponse) GetCrossRegion() bool {
 	return false
 }
 
+func (x *WriteResponse) GetRegions() *RegionProgress {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -625,7 +1293,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +1305,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +1318,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetAccountRequest) GetId() string {
@@ -669,13 +1337,16 @@ type Account struct {
 	Available string                 `protobuf:"bytes,5,opt,name=available,proto3" json:"available,omitempty"`
 	// Each region's share of the available balance.
 	Rights        map[string]string `protobuf:"bytes,6,rep,name=rights,proto3" json:"rights,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Frozen        bool              `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Reference     string            `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
+	Metadata      map[string]string `protobuf:"bytes,9,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +1358,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +1371,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Account) GetId() string {
@@ -745,6 +1416,27 @@ func (x *Account) GetRights() map[string]string {
 	return nil
 }
 
+func (x *Account) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Account) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Account) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 type BatchGetAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -754,7 +1446,7 @@ type BatchGetAccountsRequest struct {
 
 func (x *BatchGetAccountsRequest) Reset() {
 	*x = BatchGetAccountsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +1458,7 @@ func (x *BatchGetAccountsRequest) String() string {
 func (*BatchGetAccountsRequest) ProtoMessage() {}
 
 func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +1471,7 @@ func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchGetAccountsRequest) GetIds() []string {
@@ -799,7 +1491,7 @@ type BatchGetAccountsResponse struct {
 
 func (x *BatchGetAccountsResponse) Reset() {
 	*x = BatchGetAccountsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +1503,7 @@ func (x *BatchGetAccountsResponse) String() string {
 func (*BatchGetAccountsResponse) ProtoMessage() {}
 
 func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +1516,7 @@ func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BatchGetAccountsResponse) GetAccounts() []*Account {
@@ -844,7 +1536,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1548,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1561,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetPaymentRequest) GetAccountId() string {
@@ -897,13 +1589,19 @@ type Payment struct {
 	Amount           int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`
 	Payees           []*Payee               `protobuf:"bytes,8,rep,name=payees,proto3" json:"payees,omitempty"`
 	Time             *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The hold of a capture, void or expiry, or the original payment of a refund.
+	RelatedId string `protobuf:"bytes,10,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
+	// Empty if the payment was refused.
+	Currency      string            `protobuf:"bytes,11,opt,name=currency,proto3" json:"currency,omitempty"`
+	Reference     string            `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
+	Metadata      map[string]string `protobuf:"bytes,13,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1613,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1626,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Payment) GetId() string {
@@ -994,6 +1692,666 @@ func (x *Payment) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Payment) GetRelatedId() string {
+	if x != nil {
+		return x.RelatedId
+	}
+	return ""
+}
+
+func (x *Payment) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Payment) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Payment) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+type GetHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccountId     string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	HoldId        string                 `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHoldRequest) Reset() {
+	*x = GetHoldRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHoldRequest) ProtoMessage() {}
+
+func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
+func (*GetHoldRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetHoldRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *GetHoldRequest) GetHoldId() string {
+	if x != nil {
+		return x.HoldId
+	}
+	return ""
+}
+
+type Hold struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	AccountId string                 `protobuf:"bytes,2,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	To        string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Currency  string                 `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
+	State     HoldState              `protobuf:"varint,5,opt,name=state,proto3,enum=escrowdb.v1.HoldState" json:"state,omitempty"`
+	// The sum of captured, released and remaining.
+	Amount        int64                  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	Captured      int64                  `protobuf:"varint,7,opt,name=captured,proto3" json:"captured,omitempty"`
+	Released      int64                  `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`
+	Remaining     int64                  `protobuf:"varint,9,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	CreateTime    *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	Reference     string                 `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
+	Metadata      map[string]string      `protobuf:"bytes,13,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Hold) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Hold) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *Hold) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Hold) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Hold) GetState() HoldState {
+	if x != nil {
+		return x.State
+	}
+	return HoldState_state_unspecified
+}
+
+func (x *Hold) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Hold) GetCaptured() int64 {
+	if x != nil {
+		return x.Captured
+	}
+	return 0
+}
+
+func (x *Hold) GetReleased() int64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
+func (x *Hold) GetRemaining() int64 {
+	if x != nil {
+		return x.Remaining
+	}
+	return 0
+}
+
+func (x *Hold) GetCreateTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreateTime
+	}
+	return nil
+}
+
+func (x *Hold) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
+func (x *Hold) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Hold) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+type GetStatementRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	// Included. Default: before the opening.
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// Excluded. Default: now.
+	EndTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	// Default 100, at most 1000.
+	PageSize int32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Valid only in the region that returned it.
+	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStatementRequest) Reset() {
+	*x = GetStatementRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStatementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStatementRequest) ProtoMessage() {}
+
+func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
+func (*GetStatementRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetStatementRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *GetStatementRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *GetStatementRequest) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
+func (x *GetStatementRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *GetStatementRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+// Statement is one page. All pages show the history as it was when the first was read.
+type Statement struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Currency  string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	// The balances at the ends of the whole period.
+	OpeningBalance string `protobuf:"bytes,5,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
+	ClosingBalance string `protobuf:"bytes,6,opt,name=closing_balance,json=closingBalance,proto3" json:"closing_balance,omitempty"`
+	// No region can add an entry before end_time any more.
+	Final   bool     `protobuf:"varint,7,opt,name=final,proto3" json:"final,omitempty"`
+	Entries []*Entry `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,9,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Statement) Reset() {
+	*x = Statement{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Statement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Statement) ProtoMessage() {}
+
+func (x *Statement) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Statement.ProtoReflect.Descriptor instead.
+func (*Statement) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Statement) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *Statement) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Statement) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *Statement) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
+func (x *Statement) GetOpeningBalance() string {
+	if x != nil {
+		return x.OpeningBalance
+	}
+	return ""
+}
+
+func (x *Statement) GetClosingBalance() string {
+	if x != nil {
+		return x.ClosingBalance
+	}
+	return ""
+}
+
+func (x *Statement) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *Statement) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Statement) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type GetBalanceRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	// Required.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBalanceRequest) Reset() {
+	*x = GetBalanceRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBalanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBalanceRequest) ProtoMessage() {}
+
+func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
+func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetBalanceRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *GetBalanceRequest) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type Balance struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Currency  string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	Time      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// The sum of the entries at or before time.
+	Balance string `protobuf:"bytes,4,opt,name=balance,proto3" json:"balance,omitempty"`
+	// No region can add an entry at or before time any more.
+	Final         bool `protobuf:"varint,5,opt,name=final,proto3" json:"final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Balance) Reset() {
+	*x = Balance{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Balance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Balance) ProtoMessage() {}
+
+func (x *Balance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Balance.ProtoReflect.Descriptor instead.
+func (*Balance) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Balance) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *Balance) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Balance) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Balance) GetBalance() string {
+	if x != nil {
+		return x.Balance
+	}
+	return ""
+}
+
+func (x *Balance) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+type ListChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A next_cursor from this region, "latest" to start at the present, or empty to start at the first change.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Default 1000, at most 10000.
+	PageSize      int32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangesRequest) Reset() {
+	*x = ListChangesRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesRequest) ProtoMessage() {}
+
+func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
+func (*ListChangesRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListChangesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListChangesRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type ListChangesResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Payment             `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Never empty.
+	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// Read on at once. A page may be short or empty although more follow.
+	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangesResponse) Reset() {
+	*x = ListChangesResponse{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesResponse) ProtoMessage() {}
+
+func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
+func (*ListChangesResponse) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListChangesResponse) GetChanges() []*Payment {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ListChangesResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ListChangesResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
 type ListEntriesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -1007,7 +2365,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +2377,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +2390,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListEntriesRequest) GetAccountId() string {
@@ -1067,14 +2425,20 @@ type Entry struct {
 	Time   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	Kind   PaymentKind            `protobuf:"varint,5,opt,name=kind,proto3,enum=escrowdb.v1.PaymentKind" json:"kind,omitempty"`
 	// The payees of a transfer's debit.
-	Payees        []*Payee `protobuf:"bytes,6,rep,name=payees,proto3" json:"payees,omitempty"`
+	Payees []*Payee `protobuf:"bytes,6,rep,name=payees,proto3" json:"payees,omitempty"`
+	// The hold of a capture, or the original payment of a refund.
+	RelatedId string            `protobuf:"bytes,7,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
+	Reference string            `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
+	Metadata  map[string]string `protobuf:"bytes,9,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The balance after this entry; in statements only.
+	Balance       *string `protobuf:"bytes,10,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +2450,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +2463,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entry) GetPaymentId() string {
@@ -1144,6 +2508,34 @@ func (x *Entry) GetPayees() []*Payee {
 	return nil
 }
 
+func (x *Entry) GetRelatedId() string {
+	if x != nil {
+		return x.RelatedId
+	}
+	return ""
+}
+
+func (x *Entry) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Entry) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Entry) GetBalance() string {
+	if x != nil && x.Balance != nil {
+		return *x.Balance
+	}
+	return ""
+}
+
 type ListEntriesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -1155,7 +2547,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +2559,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +2572,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -1213,7 +2605,7 @@ type PlacementHint struct {
 
 func (x *PlacementHint) Reset() {
 	*x = PlacementHint{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +2617,7 @@ func (x *PlacementHint) String() string {
 func (*PlacementHint) ProtoMessage() {}
 
 func (x *PlacementHint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +2630,7 @@ func (x *PlacementHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementHint.ProtoReflect.Descriptor instead.
 func (*PlacementHint) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PlacementHint) GetAccountId() string {
@@ -1277,7 +2669,7 @@ type GetAuditRequest struct {
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +2681,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +2694,7 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 type CurrencyTotal struct {
@@ -1318,7 +2710,7 @@ type CurrencyTotal struct {
 
 func (x *CurrencyTotal) Reset() {
 	*x = CurrencyTotal{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +2722,7 @@ func (x *CurrencyTotal) String() string {
 func (*CurrencyTotal) ProtoMessage() {}
 
 func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +2735,7 @@ func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyTotal.ProtoReflect.Descriptor instead.
 func (*CurrencyTotal) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CurrencyTotal) GetCurrency() string {
@@ -1371,7 +2763,7 @@ type Audit struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Totals       []*CurrencyTotal       `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
 	AccountCount uint64                 `protobuf:"varint,2,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
-	// Confirmed deposits, withdrawals and transfers.
+	// Confirmed deposits, withdrawals, transfers, captures and refunds.
 	PaymentCount uint64 `protobuf:"varint,3,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
 	// Covers every balance and every confirmed payment. Converged regions have equal digests. The first half covers the
 	// balances. The second covers the history, and differs until a region has backfilled it after a partition.
@@ -1382,7 +2774,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +2786,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +2799,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Audit) GetTotals() []*CurrencyTotal {
@@ -1448,7 +2840,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +2852,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +2865,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetStatusRequest) GetHotAccountCount() uint32 {
@@ -1495,7 +2887,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +2899,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +2912,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HotAccount) GetId() string {
@@ -1559,7 +2951,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +2963,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +2976,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -1672,7 +3064,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +3076,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +3089,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -1757,7 +3149,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +3161,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +3174,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 type Configuration struct {
@@ -1795,7 +3187,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +3199,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +3212,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Configuration) GetContent() string {
@@ -1838,7 +3230,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +3242,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +3255,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type ReadStreamRequest struct {
@@ -1878,7 +3270,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +3282,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +3295,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -1941,7 +3333,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +3345,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +3358,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -2000,7 +3392,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +3404,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +3417,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -2070,7 +3462,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +3474,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +3487,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2201,6 +3593,12 @@ type Operation struct {
 	//	*Operation_Transfer
 	//	*Operation_GetAccount
 	//	*Operation_GetPayment
+	//	*Operation_CreateHold
+	//	*Operation_CaptureHold
+	//	*Operation_VoidHold
+	//	*Operation_Refund
+	//	*Operation_FreezeAccount
+	//	*Operation_UnfreezeAccount
 	Request       isOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2208,7 +3606,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +3618,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +3631,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -2304,6 +3702,60 @@ func (x *Operation) GetGetPayment() *GetPaymentRequest {
 	return nil
 }
 
+func (x *Operation) GetCreateHold() *CreateHoldRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_CreateHold); ok {
+			return x.CreateHold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetCaptureHold() *CaptureHoldRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_CaptureHold); ok {
+			return x.CaptureHold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetVoidHold() *VoidHoldRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_VoidHold); ok {
+			return x.VoidHold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetRefund() *RefundRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_Refund); ok {
+			return x.Refund
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetFreezeAccount() *FreezeRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_FreezeAccount); ok {
+			return x.FreezeAccount
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetUnfreezeAccount() *FreezeRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_UnfreezeAccount); ok {
+			return x.UnfreezeAccount
+		}
+	}
+	return nil
+}
+
 type isOperation_Request interface {
 	isOperation_Request()
 }
@@ -2332,6 +3784,30 @@ type Operation_GetPayment struct {
 	GetPayment *GetPaymentRequest `protobuf:"bytes,7,opt,name=get_payment,json=getPayment,proto3,oneof"`
 }
 
+type Operation_CreateHold struct {
+	CreateHold *CreateHoldRequest `protobuf:"bytes,8,opt,name=create_hold,json=createHold,proto3,oneof"`
+}
+
+type Operation_CaptureHold struct {
+	CaptureHold *CaptureHoldRequest `protobuf:"bytes,9,opt,name=capture_hold,json=captureHold,proto3,oneof"`
+}
+
+type Operation_VoidHold struct {
+	VoidHold *VoidHoldRequest `protobuf:"bytes,10,opt,name=void_hold,json=voidHold,proto3,oneof"`
+}
+
+type Operation_Refund struct {
+	Refund *RefundRequest `protobuf:"bytes,11,opt,name=refund,proto3,oneof"`
+}
+
+type Operation_FreezeAccount struct {
+	FreezeAccount *FreezeRequest `protobuf:"bytes,12,opt,name=freeze_account,json=freezeAccount,proto3,oneof"`
+}
+
+type Operation_UnfreezeAccount struct {
+	UnfreezeAccount *FreezeRequest `protobuf:"bytes,13,opt,name=unfreeze_account,json=unfreezeAccount,proto3,oneof"`
+}
+
 func (*Operation_CreateAccount) isOperation_Request() {}
 
 func (*Operation_Deposit) isOperation_Request() {}
@@ -2343,6 +3819,18 @@ func (*Operation_Transfer) isOperation_Request() {}
 func (*Operation_GetAccount) isOperation_Request() {}
 
 func (*Operation_GetPayment) isOperation_Request() {}
+
+func (*Operation_CreateHold) isOperation_Request() {}
+
+func (*Operation_CaptureHold) isOperation_Request() {}
+
+func (*Operation_VoidHold) isOperation_Request() {}
+
+func (*Operation_Refund) isOperation_Request() {}
+
+func (*Operation_FreezeAccount) isOperation_Request() {}
+
+func (*Operation_UnfreezeAccount) isOperation_Request() {}
 
 type OperationBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2357,7 +3845,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +3857,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +3870,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -2417,7 +3905,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +3917,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +3930,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -2475,7 +3963,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +3975,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +3988,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -2590,7 +4078,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +4090,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +4103,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -2629,26 +4117,41 @@ var File_api_escrowdb_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/escrowdb/v1/ledger.proto\x12\vescrowdb.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"k\n" +
+	"\x1capi/escrowdb/v1/ledger.proto\x12\vescrowdb.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x93\x02\n" +
 	"\x14CreateAccountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12'\n" +
-	"\x0fopening_balance\x18\x03 \x01(\x03R\x0eopeningBalance\"W\n" +
+	"\x0fopening_balance\x18\x03 \x01(\x03R\x0eopeningBalance\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\x12K\n" +
+	"\bmetadata\x18\x05 \x03(\v2/.escrowdb.v1.CreateAccountRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x01\n" +
 	"\x0eDepositRequest\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"w\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\x12E\n" +
+	"\bmetadata\x18\x05 \x03(\v2).escrowdb.v1.DepositRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x02\n" +
 	"\x0fWithdrawRequest\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
-	"local_only\x18\x04 \x01(\bR\tlocalOnly\"/\n" +
+	"local_only\x18\x04 \x01(\bR\tlocalOnly\x12\x1c\n" +
+	"\treference\x18\x05 \x01(\tR\treference\x12F\n" +
+	"\bmetadata\x18\x06 \x03(\v2*.escrowdb.v1.WithdrawRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"/\n" +
 	"\x05Payee\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xb3\x01\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xd6\x02\n" +
 	"\x0fTransferRequest\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
@@ -2657,23 +4160,100 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12*\n" +
 	"\x06payees\x18\x05 \x03(\v2\x12.escrowdb.v1.PayeeR\x06payees\x12\x1d\n" +
 	"\n" +
-	"local_only\x18\x06 \x01(\bR\tlocalOnly\"\xc9\x01\n" +
+	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
+	"\treference\x18\a \x01(\tR\treference\x12F\n" +
+	"\bmetadata\x18\b \x03(\v2*.escrowdb.v1.TransferRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x02\n" +
+	"\x11CreateHoldRequest\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x123\n" +
+	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
+	"\treference\x18\a \x01(\tR\treference\x12H\n" +
+	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.CreateHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb7\x02\n" +
+	"\x12CaptureHoldRequest\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x17\n" +
+	"\ahold_id\x18\x02 \x01(\tR\x06holdId\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1b\n" +
+	"\tkeep_open\x18\x05 \x01(\bR\bkeepOpen\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\tR\treference\x12I\n" +
+	"\bmetadata\x18\a \x03(\v2-.escrowdb.v1.CaptureHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfc\x01\n" +
+	"\x0fVoidHoldRequest\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x17\n" +
+	"\ahold_id\x18\x02 \x01(\tR\x06holdId\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\x12F\n" +
+	"\bmetadata\x18\x05 \x03(\v2*.escrowdb.v1.VoidHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x02\n" +
+	"\rRefundRequest\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05payer\x18\x03 \x01(\tR\x05payer\x12\x1d\n" +
+	"\n" +
+	"payment_id\x18\x04 \x01(\tR\tpaymentId\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
+	"\treference\x18\a \x01(\tR\treference\x12D\n" +
+	"\bmetadata\x18\b \x03(\v2(.escrowdb.v1.RefundRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x01\n" +
+	"\rFreezeRequest\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1c\n" +
+	"\treference\x18\x03 \x01(\tR\treference\x12D\n" +
+	"\bmetadata\x18\x04 \x03(\v2(.escrowdb.v1.FreezeRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
+	"\x0eRegionProgress\x12\x18\n" +
+	"\aapplied\x18\x01 \x03(\tR\aapplied\x12\x18\n" +
+	"\apending\x18\x02 \x03(\tR\apending\"\x91\x02\n" +
 	"\rWriteResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12+\n" +
 	"\x11consistency_token\x18\x04 \x01(\tR\x10consistencyToken\x12!\n" +
-	"\fcross_region\x18\x05 \x01(\bR\vcrossRegion\"#\n" +
+	"\fcross_region\x18\x05 \x01(\bR\vcrossRegion\x12:\n" +
+	"\aregions\x18\x06 \x01(\v2\x1b.escrowdb.v1.RegionProgressH\x00R\aregions\x88\x01\x01B\n" +
+	"\n" +
+	"\b_regions\"#\n" +
 	"\x11GetAccountRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xf6\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa9\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\tR\abalance\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\tR\x04held\x12\x1c\n" +
 	"\tavailable\x18\x05 \x01(\tR\tavailable\x128\n" +
-	"\x06rights\x18\x06 \x03(\v2 .escrowdb.v1.Account.RightsEntryR\x06rights\x1a9\n" +
+	"\x06rights\x18\x06 \x03(\v2 .escrowdb.v1.Account.RightsEntryR\x06rights\x12\x16\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\x12\x1c\n" +
+	"\treference\x18\b \x01(\tR\treference\x12>\n" +
+	"\bmetadata\x18\t \x03(\v2\".escrowdb.v1.Account.MetadataEntryR\bmetadata\x1a9\n" +
 	"\vRightsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"+\n" +
 	"\x17BatchGetAccountsRequest\x12\x10\n" +
@@ -2684,7 +4264,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1d\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tR\tpaymentId\"\xe1\x02\n" +
+	"payment_id\x18\x02 \x01(\tR\tpaymentId\"\xb7\x04\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -2695,13 +4275,87 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x06 \x01(\x0e2\x18.escrowdb.v1.PaymentKindR\x04kind\x12\x16\n" +
 	"\x06amount\x18\a \x01(\x03R\x06amount\x12*\n" +
 	"\x06payees\x18\b \x03(\v2\x12.escrowdb.v1.PayeeR\x06payees\x12.\n" +
-	"\x04time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"o\n" +
+	"\x04time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1d\n" +
+	"\n" +
+	"related_id\x18\n" +
+	" \x01(\tR\trelatedId\x12\x1a\n" +
+	"\bcurrency\x18\v \x01(\tR\bcurrency\x12\x1c\n" +
+	"\treference\x18\f \x01(\tR\treference\x12>\n" +
+	"\bmetadata\x18\r \x03(\v2\".escrowdb.v1.Payment.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"H\n" +
+	"\x0eGetHoldRequest\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x17\n" +
+	"\ahold_id\x18\x02 \x01(\tR\x06holdId\"\x8f\x04\n" +
+	"\x04Hold\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x02 \x01(\tR\taccountId\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x1a\n" +
+	"\bcurrency\x18\x04 \x01(\tR\bcurrency\x12,\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x16.escrowdb.v1.HoldStateR\x05state\x12\x16\n" +
+	"\x06amount\x18\x06 \x01(\x03R\x06amount\x12\x1a\n" +
+	"\bcaptured\x18\a \x01(\x03R\bcaptured\x12\x1a\n" +
+	"\breleased\x18\b \x01(\x03R\breleased\x12\x1c\n" +
+	"\tremaining\x18\t \x01(\x03R\tremaining\x12;\n" +
+	"\vcreate_time\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"createTime\x12;\n" +
+	"\vexpire_time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\x12\x1c\n" +
+	"\treference\x18\f \x01(\tR\treference\x12;\n" +
+	"\bmetadata\x18\r \x03(\v2\x1f.escrowdb.v1.Hold.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +
+	"\x13GetStatementRequest\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x129\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
+	"\bend_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12\x1b\n" +
+	"\tpage_size\x18\x04 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"\xf6\x02\n" +
+	"\tStatement\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x129\n" +
+	"\n" +
+	"start_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
+	"\bend_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12'\n" +
+	"\x0fopening_balance\x18\x05 \x01(\tR\x0eopeningBalance\x12'\n" +
+	"\x0fclosing_balance\x18\x06 \x01(\tR\x0eclosingBalance\x12\x14\n" +
+	"\x05final\x18\a \x01(\bR\x05final\x12,\n" +
+	"\aentries\x18\b \x03(\v2\x12.escrowdb.v1.EntryR\aentries\x12&\n" +
+	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\"b\n" +
+	"\x11GetBalanceRequest\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xa4\x01\n" +
+	"\aBalance\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12.\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
+	"\abalance\x18\x04 \x01(\tR\abalance\x12\x14\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\"I\n" +
+	"\x12ListChangesRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\"\x81\x01\n" +
+	"\x13ListChangesResponse\x12.\n" +
+	"\achanges\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\achanges\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"o\n" +
 	"\x12ListEntriesRequest\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\xec\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xcf\x03\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"payment_id\x18\x01 \x01(\tR\tpaymentId\x12\"\n" +
@@ -2709,7 +4363,18 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12,\n" +
 	"\x04kind\x18\x05 \x01(\x0e2\x18.escrowdb.v1.PaymentKindR\x04kind\x12*\n" +
-	"\x06payees\x18\x06 \x03(\v2\x12.escrowdb.v1.PayeeR\x06payees\"k\n" +
+	"\x06payees\x18\x06 \x03(\v2\x12.escrowdb.v1.PayeeR\x06payees\x12\x1d\n" +
+	"\n" +
+	"related_id\x18\a \x01(\tR\trelatedId\x12\x1c\n" +
+	"\treference\x18\b \x01(\tR\treference\x12<\n" +
+	"\bmetadata\x18\t \x03(\v2 .escrowdb.v1.Entry.MetadataEntryR\bmetadata\x12\x1d\n" +
+	"\abalance\x18\n" +
+	" \x01(\tH\x00R\abalance\x88\x01\x01\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
+	"\n" +
+	"\b_balance\"k\n" +
 	"\x13ListEntriesResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.escrowdb.v1.EntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x89\x01\n" +
@@ -2793,7 +4458,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\fhot_accounts\x18\x14 \x03(\v2\x17.escrowdb.v1.HotAccountR\vhotAccounts\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xab\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb5\x06\n" +
 	"\tOperation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.escrowdb.v1.CreateAccountRequestH\x00R\rcreateAccount\x127\n" +
@@ -2803,7 +4468,15 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\vget_account\x18\x06 \x01(\v2\x1e.escrowdb.v1.GetAccountRequestH\x00R\n" +
 	"getAccount\x12A\n" +
 	"\vget_payment\x18\a \x01(\v2\x1e.escrowdb.v1.GetPaymentRequestH\x00R\n" +
-	"getPaymentB\t\n" +
+	"getPayment\x12A\n" +
+	"\vcreate_hold\x18\b \x01(\v2\x1e.escrowdb.v1.CreateHoldRequestH\x00R\n" +
+	"createHold\x12D\n" +
+	"\fcapture_hold\x18\t \x01(\v2\x1f.escrowdb.v1.CaptureHoldRequestH\x00R\vcaptureHold\x12;\n" +
+	"\tvoid_hold\x18\n" +
+	" \x01(\v2\x1c.escrowdb.v1.VoidHoldRequestH\x00R\bvoidHold\x124\n" +
+	"\x06refund\x18\v \x01(\v2\x1a.escrowdb.v1.RefundRequestH\x00R\x06refund\x12C\n" +
+	"\x0efreeze_account\x18\f \x01(\v2\x1a.escrowdb.v1.FreezeRequestH\x00R\rfreezeAccount\x12G\n" +
+	"\x10unfreeze_account\x18\r \x01(\v2\x1a.escrowdb.v1.FreezeRequestH\x00R\x0funfreezeAccountB\t\n" +
 	"\arequest\"\x94\x01\n" +
 	"\x0eOperationBatch\x126\n" +
 	"\n" +
@@ -2842,14 +4515,31 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x13amount_exceeds_hold\x10\t\x12\x15\n" +
 	"\x11payment_not_found\x10\n" +
 	"\x12\x1a\n" +
-	"\x16amount_exceeds_payment\x10\v*[\n" +
+	"\x16amount_exceeds_payment\x10\v*\xb8\x01\n" +
 	"\vPaymentKind\x12\x14\n" +
 	"\x10kind_unspecified\x10\x00\x12\v\n" +
 	"\aopening\x10\x01\x12\v\n" +
 	"\adeposit\x10\x02\x12\x0e\n" +
 	"\n" +
 	"withdrawal\x10\x03\x12\f\n" +
-	"\btransfer\x10\x042\xdb\f\n" +
+	"\btransfer\x10\x04\x12\b\n" +
+	"\x04hold\x10\x05\x12\v\n" +
+	"\acapture\x10\x06\x12\r\n" +
+	"\thold_void\x10\a\x12\x0f\n" +
+	"\vhold_expiry\x10\b\x12\n" +
+	"\n" +
+	"\x06refund\x10\t\x12\n" +
+	"\n" +
+	"\x06freeze\x10\n" +
+	"\x12\f\n" +
+	"\bunfreeze\x10\v*S\n" +
+	"\tHoldState\x12\x15\n" +
+	"\x11state_unspecified\x10\x00\x12\b\n" +
+	"\x04open\x10\x01\x12\f\n" +
+	"\bcaptured\x10\x02\x12\n" +
+	"\n" +
+	"\x06voided\x10\x03\x12\v\n" +
+	"\aexpired\x10\x042\xfd\x15\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -2857,7 +4547,19 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10BatchGetAccounts\x12$.escrowdb.v1.BatchGetAccountsRequest\x1a%.escrowdb.v1.BatchGetAccountsResponse\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v1/accounts:batchGet\x12q\n" +
 	"\aDeposit\x12\x1b.escrowdb.v1.DepositRequest\x1a\x1a.escrowdb.v1.WriteResponse\"-\x82\xd3\xe4\x93\x02':\x01*\"\"/v1/accounts/{account_id}/deposits\x12v\n" +
 	"\bWithdraw\x12\x1c.escrowdb.v1.WithdrawRequest\x1a\x1a.escrowdb.v1.WriteResponse\"0\x82\xd3\xe4\x93\x02*:\x01*\"%/v1/accounts/{account_id}/withdrawals\x12t\n" +
-	"\bTransfer\x12\x1c.escrowdb.v1.TransferRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/transfers\x12{\n" +
+	"\bTransfer\x12\x1c.escrowdb.v1.TransferRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/transfers\x12t\n" +
+	"\n" +
+	"CreateHold\x12\x1e.escrowdb.v1.CreateHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\"*\x82\xd3\xe4\x93\x02$:\x01*\"\x1f/v1/accounts/{account_id}/holds\x12\x89\x01\n" +
+	"\vCaptureHold\x12\x1f.escrowdb.v1.CaptureHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\"=\x82\xd3\xe4\x93\x027:\x01*\"2/v1/accounts/{account_id}/holds/{hold_id}/captures\x12\x80\x01\n" +
+	"\bVoidHold\x12\x1c.escrowdb.v1.VoidHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\":\x82\xd3\xe4\x93\x024:\x01*\"//v1/accounts/{account_id}/holds/{hold_id}/voids\x12l\n" +
+	"\aGetHold\x12\x1b.escrowdb.v1.GetHoldRequest\x1a\x11.escrowdb.v1.Hold\"1\x82\xd3\xe4\x93\x02+\x12)/v1/accounts/{account_id}/holds/{hold_id}\x12n\n" +
+	"\x06Refund\x12\x1a.escrowdb.v1.RefundRequest\x1a\x1a.escrowdb.v1.WriteResponse\",\x82\xd3\xe4\x93\x02&:\x01*\"!/v1/accounts/{account_id}/refunds\x12u\n" +
+	"\rFreezeAccount\x12\x1a.escrowdb.v1.FreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\",\x82\xd3\xe4\x93\x02&:\x01*\"!/v1/accounts/{account_id}/freezes\x12y\n" +
+	"\x0fUnfreezeAccount\x12\x1a.escrowdb.v1.FreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/unfreezes\x12u\n" +
+	"\fGetStatement\x12 .escrowdb.v1.GetStatementRequest\x1a\x16.escrowdb.v1.Statement\"+\x82\xd3\xe4\x93\x02%\x12#/v1/accounts/{account_id}/statement\x12m\n" +
+	"\n" +
+	"GetBalance\x12\x1e.escrowdb.v1.GetBalanceRequest\x1a\x14.escrowdb.v1.Balance\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/balance\x12e\n" +
+	"\vListChanges\x12\x1f.escrowdb.v1.ListChangesRequest\x1a .escrowdb.v1.ListChangesResponse\"\x13\x82\xd3\xe4\x93\x02\r\x12\v/v1/changes\x12{\n" +
 	"\n" +
 	"GetPayment\x12\x1e.escrowdb.v1.GetPaymentRequest\x1a\x14.escrowdb.v1.Payment\"7\x82\xd3\xe4\x93\x021\x12//v1/accounts/{account_id}/payments/{payment_id}\x12{\n" +
 	"\vListEntries\x12\x1f.escrowdb.v1.ListEntriesRequest\x1a .escrowdb.v1.ListEntriesResponse\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/entries\x12\x80\x01\n" +
@@ -2883,119 +4585,200 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_api_escrowdb_v1_ledger_proto_rawDescData
 }
 
-var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                        // 0: escrowdb.v1.Status
 	(Reason)(0),                        // 1: escrowdb.v1.Reason
 	(PaymentKind)(0),                   // 2: escrowdb.v1.PaymentKind
-	(*CreateAccountRequest)(nil),       // 3: escrowdb.v1.CreateAccountRequest
-	(*DepositRequest)(nil),             // 4: escrowdb.v1.DepositRequest
-	(*WithdrawRequest)(nil),            // 5: escrowdb.v1.WithdrawRequest
-	(*Payee)(nil),                      // 6: escrowdb.v1.Payee
-	(*TransferRequest)(nil),            // 7: escrowdb.v1.TransferRequest
-	(*WriteResponse)(nil),              // 8: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),          // 9: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                    // 10: escrowdb.v1.Account
-	(*BatchGetAccountsRequest)(nil),    // 11: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),   // 12: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),          // 13: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                    // 14: escrowdb.v1.Payment
-	(*ListEntriesRequest)(nil),         // 15: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                      // 16: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),        // 17: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),              // 18: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),            // 19: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),              // 20: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                      // 21: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),           // 22: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                 // 23: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),              // 24: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),           // 25: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),    // 26: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),              // 27: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil), // 28: escrowdb.v1.ApplyConfigurationResponse
-	(*ReadStreamRequest)(nil),          // 29: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),         // 30: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                // 31: escrowdb.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 32: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                  // 33: escrowdb.v1.Operation
-	(*OperationBatch)(nil),             // 34: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),             // 35: escrowdb.v1.OperationError
-	(*Result)(nil),                     // 36: escrowdb.v1.Result
-	(*ResultBatch)(nil),                // 37: escrowdb.v1.ResultBatch
-	nil,                                // 38: escrowdb.v1.Account.RightsEntry
-	nil,                                // 39: escrowdb.v1.NodeStatus.CountersEntry
-	(*timestamppb.Timestamp)(nil),      // 40: google.protobuf.Timestamp
+	(HoldState)(0),                     // 3: escrowdb.v1.HoldState
+	(*CreateAccountRequest)(nil),       // 4: escrowdb.v1.CreateAccountRequest
+	(*DepositRequest)(nil),             // 5: escrowdb.v1.DepositRequest
+	(*WithdrawRequest)(nil),            // 6: escrowdb.v1.WithdrawRequest
+	(*Payee)(nil),                      // 7: escrowdb.v1.Payee
+	(*TransferRequest)(nil),            // 8: escrowdb.v1.TransferRequest
+	(*CreateHoldRequest)(nil),          // 9: escrowdb.v1.CreateHoldRequest
+	(*CaptureHoldRequest)(nil),         // 10: escrowdb.v1.CaptureHoldRequest
+	(*VoidHoldRequest)(nil),            // 11: escrowdb.v1.VoidHoldRequest
+	(*RefundRequest)(nil),              // 12: escrowdb.v1.RefundRequest
+	(*FreezeRequest)(nil),              // 13: escrowdb.v1.FreezeRequest
+	(*RegionProgress)(nil),             // 14: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),              // 15: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),          // 16: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                    // 17: escrowdb.v1.Account
+	(*BatchGetAccountsRequest)(nil),    // 18: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),   // 19: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),          // 20: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                    // 21: escrowdb.v1.Payment
+	(*GetHoldRequest)(nil),             // 22: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                       // 23: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),        // 24: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                  // 25: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),          // 26: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                    // 27: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),         // 28: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),        // 29: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),         // 30: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 31: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),        // 32: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),              // 33: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),            // 34: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),              // 35: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                      // 36: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),           // 37: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                 // 38: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),              // 39: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),           // 40: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),    // 41: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),              // 42: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil), // 43: escrowdb.v1.ApplyConfigurationResponse
+	(*ReadStreamRequest)(nil),          // 44: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 45: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                // 46: escrowdb.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 47: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                  // 48: escrowdb.v1.Operation
+	(*OperationBatch)(nil),             // 49: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),             // 50: escrowdb.v1.OperationError
+	(*Result)(nil),                     // 51: escrowdb.v1.Result
+	(*ResultBatch)(nil),                // 52: escrowdb.v1.ResultBatch
+	nil,                                // 53: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                // 54: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                // 55: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                // 56: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                // 57: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                // 58: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                // 59: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                // 60: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                // 61: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                // 62: escrowdb.v1.Account.RightsEntry
+	nil,                                // 63: escrowdb.v1.Account.MetadataEntry
+	nil,                                // 64: escrowdb.v1.Payment.MetadataEntry
+	nil,                                // 65: escrowdb.v1.Hold.MetadataEntry
+	nil,                                // 66: escrowdb.v1.Entry.MetadataEntry
+	nil,                                // 67: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),        // 68: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 69: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	6,  // 0: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	0,  // 1: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
-	1,  // 2: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	38, // 3: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	10, // 4: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
-	0,  // 5: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
-	1,  // 6: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
-	2,  // 7: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	6,  // 8: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	40, // 9: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	40, // 10: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,  // 11: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	6,  // 12: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	16, // 13: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	20, // 14: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	24, // 15: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	25, // 16: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	39, // 17: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	31, // 18: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	23, // 19: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	3,  // 20: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	4,  // 21: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	5,  // 22: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	7,  // 23: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	9,  // 24: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	13, // 25: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	33, // 26: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	8,  // 27: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	10, // 28: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	14, // 29: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	35, // 30: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	36, // 31: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	3,  // 32: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	9,  // 33: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	11, // 34: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	4,  // 35: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	5,  // 36: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	7,  // 37: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	13, // 38: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	15, // 39: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	18, // 40: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	19, // 41: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	22, // 42: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	26, // 43: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	27, // 44: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	29, // 45: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	34, // 46: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	8,  // 47: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	10, // 48: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	12, // 49: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	8,  // 50: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	8,  // 51: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	8,  // 52: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	14, // 53: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	17, // 54: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	18, // 55: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	21, // 56: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	32, // 57: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	27, // 58: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	28, // 59: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	30, // 60: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	37, // 61: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	47, // [47:62] is the sub-list for method output_type
-	32, // [32:47] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	53, // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	54, // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	55, // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	7,  // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
+	56, // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	68, // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	57, // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	58, // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	59, // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	60, // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	61, // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	0,  // 11: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
+	1,  // 12: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
+	14, // 13: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	62, // 14: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	63, // 15: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	17, // 16: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	0,  // 17: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
+	1,  // 18: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
+	2,  // 19: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
+	7,  // 20: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	69, // 21: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	64, // 22: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	3,  // 23: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	69, // 24: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	69, // 25: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	65, // 26: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	69, // 27: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	69, // 28: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	69, // 29: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	69, // 30: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	31, // 31: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	69, // 32: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	69, // 33: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	21, // 34: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	69, // 35: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,  // 36: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	7,  // 37: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	66, // 38: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	31, // 39: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	35, // 40: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	39, // 41: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	40, // 42: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	67, // 43: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	46, // 44: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	38, // 45: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	4,  // 46: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	5,  // 47: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	6,  // 48: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	8,  // 49: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	16, // 50: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	20, // 51: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	9,  // 52: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	10, // 53: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	11, // 54: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	12, // 55: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	13, // 56: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	13, // 57: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.FreezeRequest
+	48, // 58: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	15, // 59: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	17, // 60: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	21, // 61: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	50, // 62: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	51, // 63: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	4,  // 64: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	16, // 65: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	18, // 66: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	5,  // 67: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	6,  // 68: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	8,  // 69: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	9,  // 70: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	10, // 71: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	11, // 72: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	22, // 73: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	12, // 74: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	13, // 75: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	13, // 76: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	24, // 77: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	26, // 78: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	28, // 79: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	20, // 80: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	30, // 81: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	33, // 82: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	34, // 83: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	37, // 84: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	41, // 85: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	42, // 86: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	44, // 87: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	49, // 88: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	15, // 89: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	17, // 90: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	19, // 91: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	15, // 92: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	15, // 93: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	15, // 94: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	15, // 95: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	15, // 96: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	15, // 97: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	23, // 98: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	15, // 99: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	15, // 100: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	15, // 101: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	25, // 102: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	27, // 103: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	29, // 104: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	21, // 105: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	32, // 106: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	33, // 107: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	36, // 108: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	47, // 109: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	42, // 110: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	43, // 111: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	45, // 112: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	52, // 113: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	89, // [89:114] is the sub-list for method output_type
+	64, // [64:89] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -3003,15 +4786,23 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	if File_api_escrowdb_v1_ledger_proto != nil {
 		return
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
 		(*Operation_Transfer)(nil),
 		(*Operation_GetAccount)(nil),
 		(*Operation_GetPayment)(nil),
+		(*Operation_CreateHold)(nil),
+		(*Operation_CaptureHold)(nil),
+		(*Operation_VoidHold)(nil),
+		(*Operation_Refund)(nil),
+		(*Operation_FreezeAccount)(nil),
+		(*Operation_UnfreezeAccount)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -3022,8 +4813,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   37,
+			NumEnums:      4,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

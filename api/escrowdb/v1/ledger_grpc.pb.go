@@ -25,6 +25,16 @@ const (
 	Ledger_Deposit_FullMethodName            = "/escrowdb.v1.Ledger/Deposit"
 	Ledger_Withdraw_FullMethodName           = "/escrowdb.v1.Ledger/Withdraw"
 	Ledger_Transfer_FullMethodName           = "/escrowdb.v1.Ledger/Transfer"
+	Ledger_CreateHold_FullMethodName         = "/escrowdb.v1.Ledger/CreateHold"
+	Ledger_CaptureHold_FullMethodName        = "/escrowdb.v1.Ledger/CaptureHold"
+	Ledger_VoidHold_FullMethodName           = "/escrowdb.v1.Ledger/VoidHold"
+	Ledger_GetHold_FullMethodName            = "/escrowdb.v1.Ledger/GetHold"
+	Ledger_Refund_FullMethodName             = "/escrowdb.v1.Ledger/Refund"
+	Ledger_FreezeAccount_FullMethodName      = "/escrowdb.v1.Ledger/FreezeAccount"
+	Ledger_UnfreezeAccount_FullMethodName    = "/escrowdb.v1.Ledger/UnfreezeAccount"
+	Ledger_GetStatement_FullMethodName       = "/escrowdb.v1.Ledger/GetStatement"
+	Ledger_GetBalance_FullMethodName         = "/escrowdb.v1.Ledger/GetBalance"
+	Ledger_ListChanges_FullMethodName        = "/escrowdb.v1.Ledger/ListChanges"
 	Ledger_GetPayment_FullMethodName         = "/escrowdb.v1.Ledger/GetPayment"
 	Ledger_ListEntries_FullMethodName        = "/escrowdb.v1.Ledger/ListEntries"
 	Ledger_SetPlacementHint_FullMethodName   = "/escrowdb.v1.Ledger/SetPlacementHint"
@@ -57,6 +67,26 @@ type LedgerClient interface {
 	Withdraw(ctx context.Context, in *WithdrawRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Moves money from an account to one or more payees, atomically.
 	Transfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Reserves money for a payee until it is captured, voided or expires.
+	CreateHold(ctx context.Context, in *CreateHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Pays part or all of a hold to its payee.
+	CaptureHold(ctx context.Context, in *CaptureHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Releases the rest of a hold.
+	VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Reads a confirmed hold.
+	GetHold(ctx context.Context, in *GetHoldRequest, opts ...grpc.CallOption) (*Hold, error)
+	// Returns part or all of a transfer or capture from its payee to its payer.
+	Refund(ctx context.Context, in *RefundRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Makes an account refuse withdrawals, transfers, holds and refunds.
+	FreezeAccount(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Lifts a freeze.
+	UnfreezeAccount(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Lists an account's entries for a period in timestamp order, with balances. statement.csv returns all pages as CSV.
+	GetStatement(ctx context.Context, in *GetStatementRequest, opts ...grpc.CallOption) (*Statement, error)
+	// Returns an account's balance at a time.
+	GetBalance(ctx context.Context, in *GetBalanceRequest, opts ...grpc.CallOption) (*Balance, error)
+	// Reads this region's change feed, which lists every confirmed write of every region once.
+	ListChanges(ctx context.Context, in *ListChangesRequest, opts ...grpc.CallOption) (*ListChangesResponse, error)
 	// Returns the outcome of a payment, in any region.
 	GetPayment(ctx context.Context, in *GetPaymentRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
@@ -139,6 +169,106 @@ func (c *ledgerClient) Transfer(ctx context.Context, in *TransferRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Ledger_Transfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) CreateHold(ctx context.Context, in *CreateHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_CreateHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) CaptureHold(ctx context.Context, in *CaptureHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_CaptureHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_VoidHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetHold(ctx context.Context, in *GetHoldRequest, opts ...grpc.CallOption) (*Hold, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Hold)
+	err := c.cc.Invoke(ctx, Ledger_GetHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Refund(ctx context.Context, in *RefundRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_Refund_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) FreezeAccount(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_FreezeAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) UnfreezeAccount(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_UnfreezeAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetStatement(ctx context.Context, in *GetStatementRequest, opts ...grpc.CallOption) (*Statement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Statement)
+	err := c.cc.Invoke(ctx, Ledger_GetStatement_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetBalance(ctx context.Context, in *GetBalanceRequest, opts ...grpc.CallOption) (*Balance, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Balance)
+	err := c.cc.Invoke(ctx, Ledger_GetBalance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListChanges(ctx context.Context, in *ListChangesRequest, opts ...grpc.CallOption) (*ListChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListChangesResponse)
+	err := c.cc.Invoke(ctx, Ledger_ListChanges_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -259,6 +389,26 @@ type LedgerServer interface {
 	Withdraw(context.Context, *WithdrawRequest) (*WriteResponse, error)
 	// Moves money from an account to one or more payees, atomically.
 	Transfer(context.Context, *TransferRequest) (*WriteResponse, error)
+	// Reserves money for a payee until it is captured, voided or expires.
+	CreateHold(context.Context, *CreateHoldRequest) (*WriteResponse, error)
+	// Pays part or all of a hold to its payee.
+	CaptureHold(context.Context, *CaptureHoldRequest) (*WriteResponse, error)
+	// Releases the rest of a hold.
+	VoidHold(context.Context, *VoidHoldRequest) (*WriteResponse, error)
+	// Reads a confirmed hold.
+	GetHold(context.Context, *GetHoldRequest) (*Hold, error)
+	// Returns part or all of a transfer or capture from its payee to its payer.
+	Refund(context.Context, *RefundRequest) (*WriteResponse, error)
+	// Makes an account refuse withdrawals, transfers, holds and refunds.
+	FreezeAccount(context.Context, *FreezeRequest) (*WriteResponse, error)
+	// Lifts a freeze.
+	UnfreezeAccount(context.Context, *FreezeRequest) (*WriteResponse, error)
+	// Lists an account's entries for a period in timestamp order, with balances. statement.csv returns all pages as CSV.
+	GetStatement(context.Context, *GetStatementRequest) (*Statement, error)
+	// Returns an account's balance at a time.
+	GetBalance(context.Context, *GetBalanceRequest) (*Balance, error)
+	// Reads this region's change feed, which lists every confirmed write of every region once.
+	ListChanges(context.Context, *ListChangesRequest) (*ListChangesResponse, error)
 	// Returns the outcome of a payment, in any region.
 	GetPayment(context.Context, *GetPaymentRequest) (*Payment, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
@@ -304,6 +454,36 @@ func (UnimplementedLedgerServer) Withdraw(context.Context, *WithdrawRequest) (*W
 }
 func (UnimplementedLedgerServer) Transfer(context.Context, *TransferRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
+}
+func (UnimplementedLedgerServer) CreateHold(context.Context, *CreateHoldRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateHold not implemented")
+}
+func (UnimplementedLedgerServer) CaptureHold(context.Context, *CaptureHoldRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CaptureHold not implemented")
+}
+func (UnimplementedLedgerServer) VoidHold(context.Context, *VoidHoldRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method VoidHold not implemented")
+}
+func (UnimplementedLedgerServer) GetHold(context.Context, *GetHoldRequest) (*Hold, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetHold not implemented")
+}
+func (UnimplementedLedgerServer) Refund(context.Context, *RefundRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Refund not implemented")
+}
+func (UnimplementedLedgerServer) FreezeAccount(context.Context, *FreezeRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FreezeAccount not implemented")
+}
+func (UnimplementedLedgerServer) UnfreezeAccount(context.Context, *FreezeRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UnfreezeAccount not implemented")
+}
+func (UnimplementedLedgerServer) GetStatement(context.Context, *GetStatementRequest) (*Statement, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStatement not implemented")
+}
+func (UnimplementedLedgerServer) GetBalance(context.Context, *GetBalanceRequest) (*Balance, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBalance not implemented")
+}
+func (UnimplementedLedgerServer) ListChanges(context.Context, *ListChangesRequest) (*ListChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListChanges not implemented")
 }
 func (UnimplementedLedgerServer) GetPayment(context.Context, *GetPaymentRequest) (*Payment, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPayment not implemented")
@@ -457,6 +637,186 @@ func _Ledger_Transfer_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Transfer(ctx, req.(*TransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_CreateHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CreateHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CreateHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CreateHold(ctx, req.(*CreateHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_CaptureHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CaptureHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CaptureHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CaptureHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CaptureHold(ctx, req.(*CaptureHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_VoidHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VoidHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).VoidHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_VoidHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).VoidHold(ctx, req.(*VoidHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetHold(ctx, req.(*GetHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Refund_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RefundRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Refund(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Refund_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Refund(ctx, req.(*RefundRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_FreezeAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FreezeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).FreezeAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_FreezeAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).FreezeAccount(ctx, req.(*FreezeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_UnfreezeAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FreezeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).UnfreezeAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_UnfreezeAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).UnfreezeAccount(ctx, req.(*FreezeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetStatement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetStatementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetStatement(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetStatement_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetStatement(ctx, req.(*GetStatementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetBalance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetBalanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetBalance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetBalance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetBalance(ctx, req.(*GetBalanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListChanges(ctx, req.(*ListChangesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -642,6 +1002,46 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Transfer",
 			Handler:    _Ledger_Transfer_Handler,
+		},
+		{
+			MethodName: "CreateHold",
+			Handler:    _Ledger_CreateHold_Handler,
+		},
+		{
+			MethodName: "CaptureHold",
+			Handler:    _Ledger_CaptureHold_Handler,
+		},
+		{
+			MethodName: "VoidHold",
+			Handler:    _Ledger_VoidHold_Handler,
+		},
+		{
+			MethodName: "GetHold",
+			Handler:    _Ledger_GetHold_Handler,
+		},
+		{
+			MethodName: "Refund",
+			Handler:    _Ledger_Refund_Handler,
+		},
+		{
+			MethodName: "FreezeAccount",
+			Handler:    _Ledger_FreezeAccount_Handler,
+		},
+		{
+			MethodName: "UnfreezeAccount",
+			Handler:    _Ledger_UnfreezeAccount_Handler,
+		},
+		{
+			MethodName: "GetStatement",
+			Handler:    _Ledger_GetStatement_Handler,
+		},
+		{
+			MethodName: "GetBalance",
+			Handler:    _Ledger_GetBalance_Handler,
+		},
+		{
+			MethodName: "ListChanges",
+			Handler:    _Ledger_ListChanges_Handler,
 		},
 		{
 			MethodName: "GetPayment",

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+const (
+	// MaxFeedPageSize is the limit on the changes in one page of the feed.
+	MaxFeedPageSize = 10000
+	// LatestCursor starts the feed at the present. The empty cursor starts it at the first payment.
+	LatestCursor = "latest"
+	// feedPollInterval is the delay between two reads of a feed that has nothing more.
+	feedPollInterval = 50 * time.Millisecond
+)
+
+// GetStatement returns one page of an account's entries for a period, in timestamp order.
+func (c *Client) GetStatement(
+	ctx context.Context, request *escrowdbv1.GetStatementRequest, options ...CallOption,
+) (*escrowdbv1.Statement, error) {
+	return callUnary(ctx, c, escrowdbv1.LedgerClient.GetStatement, request, c.options.AttemptTimeout, options)
+}
+
+// IterateStatement yields the pages of the statement from start up to, but excluding, end. A zero time leaves that
+// side of the period open. An error ends the sequence.
+func (c *Client) IterateStatement(
+	ctx context.Context, accountID string, start, end time.Time, options ...CallOption,
+) iter.Seq2[*escrowdbv1.Statement, error] {
+	return func(yield func(*escrowdbv1.Statement, error) bool) {
+		request := &escrowdbv1.GetStatementRequest{AccountId: accountID, PageSize: MaxPageSize}
+		if !start.IsZero() {
+			request.StartTime = timestamppb.New(start)
+		}
+		if !end.IsZero() {
+			request.EndTime = timestamppb.New(end)
+		}
+		for {
+			page, err := c.GetStatement(ctx, request, options...)
+			if request.PageToken = page.GetNextPageToken(); !yield(page, err) || request.PageToken == "" {
+				return
+			}
+		}
+	}
+}
+
+// GetBalance returns an account's balance after all entries at or before a time.
+func (c *Client) GetBalance(ctx context.Context, accountID string, at time.Time, options ...CallOption) (*escrowdbv1.Balance, error) {
+	request := &escrowdbv1.GetBalanceRequest{AccountId: accountID, Time: timestamppb.New(at)}
+	return callUnary(ctx, c, escrowdbv1.LedgerClient.GetBalance, request, c.options.AttemptTimeout, options)
+}
+
+// ListChanges returns one page of the change feed of the client's region.
+func (c *Client) ListChanges(
+	ctx context.Context, request *escrowdbv1.ListChangesRequest, options ...CallOption,
+) (*escrowdbv1.ListChangesResponse, error) {
+	return callUnary(ctx, c, escrowdbv1.LedgerClient.ListChanges, request, c.options.AttemptTimeout, options)
+}
+
+// FollowChanges yields the pages of the change feed from cursor, empty ones included, until an error or the end of
+// ctx, which it yields as an error. To process each change once, store a page's NextCursor atomically with its effects.
+func (c *Client) FollowChanges(ctx context.Context, cursor string, options ...CallOption) iter.Seq2[*escrowdbv1.ListChangesResponse, error] {
+	return func(yield func(*escrowdbv1.ListChangesResponse, error) bool) {
+		request := &escrowdbv1.ListChangesRequest{Cursor: cursor, PageSize: MaxFeedPageSize}
+		for {
+			page, err := c.ListChanges(ctx, request, options...)
+			if request.Cursor = page.GetNextCursor(); !yield(page, err) || err != nil {
+				return
+			}
+			if !page.GetHasMore() {
+				waitFor(ctx, feedPollInterval)
+			}
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+)
+
+func newChangesCommand() *cobra.Command {
+	var flags apiFlags
+	var cursor string
+	var follows bool
+	command := &cobra.Command{
+		Use:   "changes --region REGION",
+		Short: "Print a region's change feed, which lists every confirmed write once",
+		Long: "Print a region's change feed, which lists every confirmed write of every region once.\n" +
+			"With --json, each line is one page with its next_cursor.",
+		Example: "  escrowdb changes --region us --cursor latest --follow",
+		Args:    requireArgumentCount(0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			endpoints, err := flags.loadEndpoints()
+			if err != nil {
+				return err
+			}
+			ledger, err := flags.openClient(endpoints, flags.region)
+			if err != nil {
+				return err
+			}
+			defer ledger.Close()
+			defer func() {
+				if cursor != "" && !flags.asJSON {
+					fmt.Fprintf(command.ErrOrStderr(), "To continue, pass --cursor=%s\n", cursor)
+				}
+			}()
+			for page, err := range ledger.FollowChanges(command.Context(), cursor) {
+				if command.Context().Err() != nil && follows {
+					break
+				}
+				isLast := !follows && !page.GetHasMore()
+				if err == nil && (isLast || len(page.GetChanges()) > 0) {
+					err = flags.printChanges(command, page)
+				}
+				if err != nil {
+					return err
+				}
+				if cursor = page.GetNextCursor(); isLast {
+					break
+				}
+			}
+			return nil
+		},
+	}
+	flags.registerConnectionFlags(command, client.DefaultTimeout, "`region` whose feed to read")
+	flags.registerTokenFlag(command)
+	command.Flags().StringVar(&cursor, "cursor", "", "`cursor` from this region to continue at, or \"latest\" (default: the first change)")
+	command.Flags().BoolVar(&follows, "follow", false, "wait for new changes until interrupted")
+	return command
+}
+
+func (f *apiFlags) printChanges(command *cobra.Command, page *escrowdbv1.ListChangesResponse) error {
+	if f.asJSON {
+		return json.NewEncoder(command.OutOrStdout()).Encode(apiJSON{page})
+	}
+	table := outputTable{{"TIME", "ACCOUNT", "ID", "KIND", "AMOUNT", "PAYEES", "RELATED"}}
+	for _, change := range page.GetChanges() {
+		table.addRow(formatTimestamp(change.GetTime()), change.GetAccountId(), change.GetId(), change.GetKind(), change.GetAmount(),
+			formatPayees(change.GetPayees()), change.GetRelatedId())
+	}
+	return f.printOutput(command.OutOrStdout(), nil, table)
+}

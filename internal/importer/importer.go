@@ -1,0 +1,250 @@
+// Package importer opens the accounts of a CSV file.
+//
+// It reads the file twice: once to check every row, and once to open the accounts in their owner regions. An opening
+// is idempotent, so running an import again is always safe. A checkpoint only spares the repeated work.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/progress"
+)
+
+const (
+	batchSize = 2048
+	// maxBatchesInFlight keeps the openings in flight below what one shard queues.
+	maxBatchesInFlight = 12
+	checkpointInterval = time.Second
+)
+
+// Options configures an import.
+type Options struct {
+	Input     io.ReadSeeker
+	Endpoints *client.Endpoints
+	// Timeout limits one opening, retries included.
+	Timeout time.Duration
+	// CheckpointDirectory keeps the position of an unfinished import. If it is empty, an import starts at the first row.
+	CheckpointDirectory string
+	// CheckOnly stops after the file is checked.
+	CheckOnly bool
+	// Progress receives the progress bar and notices. It may be nil.
+	Progress io.Writer
+}
+
+// Result describes an import.
+type Result struct {
+	RowCount int `json:"row_count"`
+	// ConfirmedCount includes the accounts that were already open with the same body, and SkippedCount.
+	ConfirmedCount int `json:"confirmed_count"`
+	// SkippedCount is the number of rows that an earlier, interrupted run had confirmed.
+	SkippedCount int     `json:"skipped_count"`
+	Seconds      float64 `json:"seconds"`
+}
+
+type importer struct {
+	Options
+	ctx     context.Context
+	regions []string
+	clients map[string]*client.Client
+	display *progress.Display
+	reader  *Reader
+	result  Result
+
+	rejections errorList
+	// checkpointPath is empty if no checkpoint is kept.
+	checkpointPath string
+	checkpointTime time.Time
+}
+
+// Run imports the file. It returns an error unless every account is open afterwards.
+func Run(ctx context.Context, options Options) (Result, error) {
+	start := time.Now()
+	options.Progress = cmp.Or(options.Progress, io.Discard)
+	i := &importer{
+		Options: options, ctx: ctx, regions: options.Endpoints.ListRegions(), clients: map[string]*client.Client{},
+		display: progress.NewDisplay(options.Progress),
+	}
+	err := i.importFile()
+	i.display.FinishPhase()
+	for _, regionClient := range i.clients {
+		err = errors.Join(err, regionClient.Close())
+	}
+	i.result.Seconds = time.Since(start).Seconds()
+	return i.result, err
+}
+
+func (i *importer) importFile() error {
+	size, err := i.Input.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = i.Input.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return fmt.Errorf("the file is read twice, so it cannot be a pipe: %w", err)
+	}
+	summary, err := i.checkFile(size)
+	if i.result.RowCount = summary.rowCount; err != nil || i.CheckOnly {
+		return err
+	}
+	for _, region := range i.regions {
+		regionClient, err := client.New(i.Endpoints, client.Options{Region: region, Timeout: i.Timeout, DisableConsistencyToken: true})
+		if err != nil {
+			return err
+		}
+		i.clients[region] = regionClient
+	}
+	if i.CheckpointDirectory != "" {
+		key := sha256.Sum256(fmt.Appendf(summary.digest, "%s%v", i.Endpoints.Token, i.Endpoints.Regions))
+		i.checkpointPath = filepath.Join(i.CheckpointDirectory, fmt.Sprintf("import-%x", key[:16]))
+	}
+	if err := i.seekToCheckpoint(); err != nil {
+		return err
+	}
+	if err := i.openAccounts(); err != nil {
+		i.saveCheckpoint()
+		return fmt.Errorf("stopped after %d of %d accounts; run the same command to resume: %w", i.result.ConfirmedCount, summary.rowCount, err)
+	}
+	// A checkpoint that remains only makes the next run skip confirmed rows.
+	_ = os.Remove(i.checkpointPath)
+	return i.rejections.join(fmt.Sprintf("%d accounts are open, and %d rows were rejected:", i.result.ConfirmedCount, i.rejections.count))
+}
+
+func (i *importer) rewind() (err error) {
+	if _, err = i.Input.Seek(0, io.SeekStart); err == nil {
+		i.reader, err = NewReader(i.Input, i.regions)
+	}
+	return err
+}
+
+// seekToCheckpoint skips the rows that the checkpoint counts, provided that the cluster has the last of them.
+func (i *importer) seekToCheckpoint() error {
+	// A missing or damaged checkpoint counts no row.
+	text, _ := os.ReadFile(i.checkpointPath)
+	rowCount, _ := strconv.Atoi(string(text))
+	err := i.rewind()
+	if err != nil || rowCount <= 0 || rowCount > i.result.RowCount {
+		return err
+	}
+	var last Row
+	for range rowCount {
+		if last, err = i.reader.ReadRow(); err != nil {
+			return err
+		}
+	}
+	owner, _ := ids.Split(last.ID)
+	if _, err := i.clients[owner].GetAccount(i.ctx, last.ID); errors.Is(err, client.ErrNotFound) {
+		return i.rewind()
+	} else if err != nil {
+		return err
+	}
+	i.result.SkippedCount, i.result.ConfirmedCount = rowCount, rowCount
+	fmt.Fprintf(i.Progress, "Resuming after line %d\n", last.Line)
+	return nil
+}
+
+// saveCheckpoint stores the number of leading rows that are confirmed. Failing to do so costs only time.
+func (i *importer) saveCheckpoint() {
+	if i.checkpointTime = time.Now(); i.checkpointPath != "" && i.rejections.count == 0 && os.MkdirAll(i.CheckpointDirectory, 0o700) == nil {
+		_ = os.WriteFile(i.checkpointPath, []byte(strconv.Itoa(i.result.ConfirmedCount)), 0o600)
+	}
+}
+
+// batch is consecutive rows whose openings have been submitted.
+type batch struct {
+	rows []Row
+	// errs is indexed like rows, and complete once done is closed.
+	errs         []error
+	pendingCount atomic.Int32
+	done         chan struct{}
+}
+
+func (i *importer) openAccounts() error {
+	i.display.StartPhase("Opening accounts", int64(i.result.RowCount))
+	var inFlight []*batch
+	for {
+		next, err := i.submitBatch()
+		if err != nil {
+			return err
+		}
+		if next != nil {
+			inFlight = append(inFlight, next)
+		} else if len(inFlight) == 0 {
+			return nil
+		}
+		if next == nil || len(inFlight) == maxBatchesInFlight {
+			if err := i.finishBatch(inFlight[0]); err != nil {
+				return err
+			}
+			inFlight = inFlight[1:]
+		}
+	}
+}
+
+// submitBatch returns nil at the end of the file.
+func (i *importer) submitBatch() (*batch, error) {
+	b := &batch{rows: make([]Row, 0, batchSize), errs: make([]error, batchSize), done: make(chan struct{})}
+	indexesByOwner := map[string][]int{}
+	for len(b.rows) < batchSize {
+		row, err := i.reader.ReadRow()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		owner, _ := ids.Split(row.ID)
+		indexesByOwner[owner], b.rows = append(indexesByOwner[owner], len(b.rows)), append(b.rows, row)
+	}
+	if len(b.rows) == 0 {
+		return nil, nil
+	}
+	b.pendingCount.Store(int32(len(b.rows)))
+	for owner, indexes := range indexesByOwner {
+		operations := make([]*escrowdbv1.Operation, len(indexes))
+		for position, index := range indexes {
+			row := &b.rows[index]
+			operations[position] = &escrowdbv1.Operation{Request: &escrowdbv1.Operation_CreateAccount{
+				CreateAccount: &escrowdbv1.CreateAccountRequest{Id: row.ID, Currency: row.Currency, OpeningBalance: row.OpeningBalance},
+			}}
+		}
+		i.clients[owner].Submit(i.ctx, operations, client.SubmitOptions{}, func(position int, _ *escrowdbv1.Result, err error) {
+			if b.errs[indexes[position]] = err; b.pendingCount.Add(-1) == 0 {
+				close(b.done)
+			}
+		})
+	}
+	return b, nil
+}
+
+// finishBatch waits for a batch. It returns an error if an opening has no final answer.
+func (i *importer) finishBatch(b *batch) error {
+	<-b.done
+	for index, row := range b.rows {
+		switch err := b.errs[index]; {
+		case err == nil:
+			i.result.ConfirmedCount++
+		case errors.Is(err, client.ErrConflict):
+			i.rejections.add(i.reader.newCellError(row.Line, idColumn, fmt.Errorf("account %q was already opened with other values", row.ID)))
+		case errors.Is(err, client.ErrInvalid):
+			i.rejections.add(i.reader.newCellError(row.Line, idColumn, err))
+		default:
+			return fmt.Errorf("line %d: %w", row.Line, err)
+		}
+	}
+	i.display.UpdatePhase(int64(i.result.ConfirmedCount+i.rejections.count), nil)
+	if time.Since(i.checkpointTime) >= checkpointInterval {
+		i.saveCheckpoint()
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/annotation"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// paymentKinds is indexed by ledger.Posting.GetSource.
+var paymentKinds = map[ledger.Kind]escrowdbv1.PaymentKind{
+	ledger.KindOpening:    escrowdbv1.PaymentKind_opening,
+	ledger.KindDeposit:    escrowdbv1.PaymentKind_deposit,
+	ledger.KindWithdrawal: escrowdbv1.PaymentKind_withdrawal,
+	ledger.KindDebit:      escrowdbv1.PaymentKind_transfer,
+	ledger.KindHold:       escrowdbv1.PaymentKind_hold,
+	ledger.KindCapture:    escrowdbv1.PaymentKind_capture,
+	ledger.KindVoid:       escrowdbv1.PaymentKind_hold_void,
+	ledger.KindExpiry:     escrowdbv1.PaymentKind_hold_expiry,
+	ledger.KindRefund:     escrowdbv1.PaymentKind_refund,
+	ledger.KindFreeze:     escrowdbv1.PaymentKind_freeze,
+	ledger.KindUnfreeze:   escrowdbv1.PaymentKind_unfreeze,
+}
+
+func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
+	return timestamppb.New(time.Unix(0, int64(timestamp)))
+}
+
+// formatID returns the ID that the origin of record owns under name, or "" if name is empty.
+func (l *shardLeader) formatID(record *ledger.Record, name []byte) string {
+	if len(name) == 0 {
+		return ""
+	}
+	return l.host.Cluster.Regions[record.Origin()].Name + "." + string(name)
+}
+
+// getPaymentID returns the ID of the request that made record. That of an opening is the account's.
+func (l *shardLeader) getPaymentID(record *ledger.Record) string {
+	if record.Kind == ledger.KindOpening {
+		return string(record.AccountID)
+	}
+	return l.formatID(record, record.PaymentName)
+}
+
+func (l *shardLeader) describeAccount(accountID string, account *ledger.Account) *wire.AccountState {
+	state := &wire.AccountState{
+		Id: accountID, Currency: account.Currency.String(), Balance: account.GetBalance().String(), Held: "0",
+		Frozen: account.Frozen, Shares: make([]string, l.host.regionCount),
+	}
+	if state.Available = state.Balance; account.Held.Clamp() != 0 {
+		state.Held, state.Available = account.Held.String(), account.GetAvailable().String()
+	}
+	for region := range state.Shares {
+		state.Shares[region] = account.Shares[region].String()
+	}
+	if account.IsAnnotated {
+		var opening ledger.Record
+		_, err := l.ledger.FindPayment([]byte(accountID), l.host.getOwner(accountID), nil, &opening)
+		l.host.fail(err)
+		state.Annotation = opening.Annotation
+	}
+	return state
+}
+
+func (l *shardLeader) describePayment(record *ledger.Record) *escrowdbv1.Payment {
+	payment := &escrowdbv1.Payment{
+		Id: l.getPaymentID(record), Status: escrowdbv1.Status_confirmed, Reason: record.Refusal,
+		Kind: paymentKinds[record.Kind], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.Timestamp),
+		RelatedId: l.formatID(record, record.GetRelatedName()),
+	}
+	payment.Reference, payment.Metadata = annotation.Decode(record.Annotation)
+	if record.IsRefused() {
+		payment.Status, payment.AccountId = escrowdbv1.Status_refused, string(record.AccountID)
+		return payment
+	}
+	payment.AccountId, payment.Currency = string(l.ledger.GetAccountID(record.Account)), l.ledger.GetCurrency(record.Account).String()
+	if record.Kind == ledger.KindVoid || record.Kind == ledger.KindExpiry {
+		payment.Amount = record.GetProgress().Released
+	}
+	return payment
+}
+
+func (l *shardLeader) describeEntry(record *ledger.Record) *escrowdbv1.Entry {
+	entry := &escrowdbv1.Entry{
+		PaymentId: l.getPaymentID(record), Amount: record.GetBalanceChange(), Time: describeTime(record.Timestamp),
+		Kind: paymentKinds[record.GetSource()], Payees: record.GetPayees(), RelatedId: l.formatID(record, record.GetRelatedName()),
+	}
+	entry.Reference, entry.Metadata = annotation.Decode(record.Annotation)
+	if record.Kind == ledger.KindCredit {
+		entry.Counterparty = string(record.Detail)
+	} else if len(entry.Payees) == 1 {
+		entry.Counterparty = entry.Payees[0].To
+	}
+	return entry
+}
+
+func (l *shardLeader) describeHold(hold *ledger.Hold) *escrowdbv1.Hold {
+	payment, progress := l.describePayment(&hold.Record), hold.Last.GetProgress()
+	described := &escrowdbv1.Hold{
+		Id: payment.Id, AccountId: payment.AccountId, To: payment.Payees[0].To, Currency: payment.Currency, Amount: hold.Amount,
+		Captured: hold.Amount - progress.Remaining - progress.Released, Released: progress.Released, Remaining: progress.Remaining,
+		CreateTime: payment.Time, ExpireTime: describeTime(progress.Hold.Deadline),
+		Reference: payment.Reference, Metadata: payment.Metadata,
+	}
+	switch {
+	case progress.Remaining > 0:
+		described.State = escrowdbv1.HoldState_open
+	case hold.Last.Kind == ledger.KindCapture:
+		described.State = escrowdbv1.HoldState_captured
+	case hold.Last.Kind == ledger.KindVoid:
+		described.State = escrowdbv1.HoldState_voided
+	default:
+		described.State = escrowdbv1.HoldState_expired
+	}
+	return described
+}

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// maxArrivalsPerFeedRead bounds one shard's work for one page of the feed to a few milliseconds.
+	maxArrivalsPerFeedRead = 4096
+	// maxFeedPageBytes keeps a page below the default message size limit of gRPC clients.
+	maxFeedPageBytes = 2 << 20
+)
+
+// readFeed serves a page of the region's change feed.
+//
+// The feed is the shards' arrival logs, and its cursor is one position in each. A payment is listed where its
+// requested posting arrived, so it appears once, whenever it was merged. Shards keep no state for readers.
+func (h *Host) readFeed(request *wire.Request, deadline time.Duration, done func(response *wire.Response)) {
+	shardCount := len(h.shards)
+	shards, requests := make([]int, shardCount), make([]*wire.Request, shardCount)
+	for shard := range shards {
+		shards[shard], requests[shard] = shard, &wire.Request{
+			Operation: wire.Operation_READ_ARRIVALS, Token: request.Token,
+			PageSize: (request.PageSize + uint32(shardCount) - 1) / uint32(shardCount),
+		}
+		if positions := request.Position.GetFeedPositions(); len(positions) == shardCount {
+			requests[shard].PageStart = positions[shard]
+		}
+	}
+	h.callAll(shards, requests, deadline, func(responses []*wire.Response) {
+		done(&wire.Response{Feed: mergeFeedPages(responses, int(request.PageSize))})
+	}, done)
+}
+
+// mergeFeedPages takes at most pageSize payments from the fronts of the shards' pages, oldest first.
+func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
+	merged, takenCounts := new(wire.FeedPage), make([]int, len(responses))
+	for len(merged.Payments) < pageSize {
+		var oldest *escrowdbv1.Payment
+		var oldestShard int
+		for shard, response := range responses {
+			if rest := response.Feed.GetPayments()[takenCounts[shard]:]; len(rest) > 0 && (oldest == nil || isOlder(rest[0], oldest)) {
+				oldest, oldestShard = rest[0], shard
+			}
+		}
+		if oldest == nil {
+			break
+		}
+		merged.Payments = append(merged.Payments, oldest)
+		takenCounts[oldestShard]++
+	}
+	for shard, response := range responses {
+		merged.Positions = append(merged.Positions, response.Feed.Positions[takenCounts[shard]])
+		merged.HasMore = merged.HasMore || response.Feed.HasMore || takenCounts[shard] < len(response.Feed.Payments)
+	}
+	return merged
+}
+
+func isOlder(a, b *escrowdbv1.Payment) bool {
+	return cmp.Or(cmp.Compare(a.Time.GetSeconds(), b.Time.GetSeconds()), cmp.Compare(a.Time.GetNanos(), b.Time.GetNanos())) < 0
+}
+
+// replyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
+func (l *shardLeader) replyWithArrivals(operation *operation) {
+	position, arrivalCount := operation.PageStart, l.ledger.GetArrivalCount()
+	if position > arrivalCount {
+		l.replyFailure(operation, wire.Code_INVALID, "invalid cursor: position %d is past the %d postings of shard %d", position, arrivalCount, l.shard)
+		return
+	}
+	if operation.PageSize == 0 {
+		position = arrivalCount
+	}
+	page, remainingBytes := new(wire.FeedPage), maxFeedPageBytes/len(l.host.shards)
+	var record ledger.Record
+	for end := min(arrivalCount, position+maxArrivalsPerFeedRead); position < end; position++ {
+		if len(page.Payments) == int(operation.PageSize) || remainingBytes <= 0 {
+			break
+		}
+		if err := l.ledger.ReadArrival(position, &record); err != nil {
+			l.host.fail(err)
+			return
+		}
+		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindGrant {
+			payment := l.describePayment(&record)
+			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, position)
+			remainingBytes -= payment.SizeVT()
+		}
+	}
+	page.Positions, page.HasMore = append(page.Positions, position), position < arrivalCount
+	l.reply(operation, &wire.Response{Feed: page})
+}

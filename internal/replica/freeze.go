@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// freezeReplyMargin is the part of a request's timeout that is kept for sending the reply.
+const freezeReplyMargin = 100 * time.Millisecond
+
+// freezeTracker withholds the confirmation of a freeze or unfreeze until every reachable region has applied it, and
+// lists those that have. It needs no message: a region's marker on this shard shows which cut it has applied.
+type freezeTracker struct {
+	*shardLeader
+	waiters []freezeWaiter
+}
+
+type freezeWaiter struct {
+	operation *operation
+	response  *wire.Response
+	replyTime time.Duration
+}
+
+// withholdReply takes over response if it confirms a freeze or unfreeze to a client and lists no regions yet.
+func (t *freezeTracker) withholdReply(operation *operation, response *wire.Response) bool {
+	if operation.Operation != wire.Operation_FREEZE && operation.Operation != wire.Operation_UNFREEZE {
+		return false
+	}
+	if response.Code != wire.Code_OK || response.Reason != escrowdbv1.Reason_none || response.Regions != nil || operation.caller.isRegion {
+		return false
+	}
+	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.host.now+unreachableTimeout, operation.deadline-freezeReplyMargin)})
+	return true
+}
+
+func (t *freezeTracker) tick() {
+	t.waiters = slices.DeleteFunc(t.waiters, func(waiter freezeWaiter) bool {
+		origin := int(waiter.response.Origin)
+		hasApplied := func(region int) bool {
+			return region == origin || t.ledger.GetMarker(region).Vector[origin] >= waiter.response.Timestamp
+		}
+		for region := range t.host.regionCount {
+			if !hasApplied(region) && t.host.now < waiter.replyTime && t.links.getState(region) != linkUnreachable {
+				return false
+			}
+		}
+		regions := new(escrowdbv1.RegionProgress)
+		for region := range t.host.regionCount {
+			if name := t.host.Cluster.Regions[region].Name; hasApplied(region) {
+				regions.Applied = append(regions.Applied, name)
+			} else {
+				regions.Pending = append(regions.Pending, name)
+			}
+		}
+		waiter.response.Regions, waiter.operation.crossRegion = regions, t.host.regionCount > 1
+		t.reply(waiter.operation, waiter.response)
+		return true
+	})
+}

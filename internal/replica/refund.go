@@ -1,0 +1,40 @@
+package replica
+
+import (
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// resolveOriginal sets operation.originalAmount from the payer's shard, and then continues the refund as a transfer
+// to the payer. A confirmed payment never changes, so the answer cannot be stale when the refund commits. The lookup
+// also waits for the original's credit, which therefore precedes the refund on this shard.
+func (l *shardLeader) resolveOriginal(operation *operation) {
+	payerID := operation.Payees[0].To
+	lookup := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: payerID, PaymentId: operation.Terms.GetRelatedId()}
+	l.callAll(operation, []int{l.host.getShard(payerID)}, []*wire.Request{lookup}, func(responses []*wire.Response) {
+		if operation.originalAmount = getRefundableAmount(responses[0].Payment, operation.Account); operation.originalAmount > 0 {
+			l.resolvePayees(operation)
+		} else {
+			l.proposeFirstAttempt(operation)
+		}
+	}, func(failure *wire.Response) {
+		if failure.Code == wire.Code_NOT_FOUND {
+			l.proposeFirstAttempt(operation)
+		} else if outcome := l.findOutcome(operation); outcome != nil {
+			l.replyWithOutcome(operation, outcome)
+		} else {
+			l.reply(operation, failure)
+		}
+	})
+}
+
+// getRefundableAmount returns what payment gave payeeID, if it is a confirmed transfer or capture, and otherwise 0.
+func getRefundableAmount(payment *escrowdbv1.Payment, payeeID string) int64 {
+	isRefundable := payment.GetKind() == escrowdbv1.PaymentKind_transfer || payment.GetKind() == escrowdbv1.PaymentKind_capture
+	for _, payee := range payment.GetPayees() {
+		if payee.To == payeeID && isRefundable && payment.Status == escrowdbv1.Status_confirmed {
+			return payee.Amount
+		}
+	}
+	return 0
+}

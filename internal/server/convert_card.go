@@ -1,0 +1,153 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/annotation"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Limits on holds, references and metadata.
+const (
+	DefaultHoldTimeout = 7 * 24 * time.Hour
+	MaxHoldTimeout     = 366 * 24 * time.Hour
+
+	MaxReferenceSize   = 256
+	MaxMetadataEntries = 16
+	MaxMetadataKeySize = 64
+	// MaxMetadataSize limits the sum over all keys and values.
+	MaxMetadataSize = 1024
+)
+
+// ConvertCreateHold converts to a HOLD request.
+func (c *Converter) ConvertCreateHold(source *pb.CreateHoldRequest, target *wire.Request) error {
+	target.Operation, target.LocalOnly = wire.Operation_HOLD, source.GetLocalOnly()
+	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
+	target.Payees = []*pb.Payee{{To: source.GetTo(), Amount: source.GetAmount()}}
+	timeout := DefaultHoldTimeout
+	if source.GetTimeout() != nil {
+		if timeout = source.Timeout.AsDuration(); timeout <= 0 || timeout > MaxHoldTimeout {
+			return newFieldError("timeout", timeout, "expected a positive duration such as \"600s\", at most %.0fs", MaxHoldTimeout.Seconds())
+		}
+	}
+	target.Terms = &wire.Terms{HoldTimeout: int64(timeout)}
+	if err := c.validatePayment(source, target); err != nil {
+		return err
+	}
+	return c.validatePayee(target.Account, target.Payees[0])
+}
+
+// ConvertCaptureHold converts to a CAPTURE request.
+func (c *Converter) ConvertCaptureHold(source *pb.CaptureHoldRequest, target *wire.Request) error {
+	target.Operation, target.Terms = wire.Operation_CAPTURE, &wire.Terms{RelatedId: source.GetHoldId(), KeepOpen: source.GetKeepOpen()}
+	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
+	if err := c.validatePayment(source, target); err != nil {
+		return err
+	}
+	return c.validateRelatedID("hold_id", target)
+}
+
+// ConvertVoidHold converts to a VOID request.
+func (c *Converter) ConvertVoidHold(source *pb.VoidHoldRequest, target *wire.Request) error {
+	target.Operation, target.Terms = wire.Operation_VOID, &wire.Terms{RelatedId: source.GetHoldId()}
+	target.Account, target.PaymentId = source.GetAccountId(), source.GetId()
+	if err := c.validateWrite(source, target); err != nil {
+		return err
+	}
+	return c.validateRelatedID("hold_id", target)
+}
+
+// ConvertRefund converts to a REFUND request.
+func (c *Converter) ConvertRefund(source *pb.RefundRequest, target *wire.Request) error {
+	target.Operation, target.LocalOnly = wire.Operation_REFUND, source.GetLocalOnly()
+	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
+	target.Payees = []*pb.Payee{{To: source.GetPayer(), Amount: source.GetAmount()}}
+	target.Terms = &wire.Terms{RelatedId: source.GetPaymentId()}
+	if err := c.validatePayment(source, target); err != nil {
+		return err
+	}
+	if err := c.validateID("payer", source.Payer); err != nil {
+		return err
+	}
+	if source.Payer == target.Account {
+		return newFieldError("payer", source.Payer, "the payer must differ from the account that refunds")
+	}
+	return c.validateRelatedID("payment_id", target)
+}
+
+// ConvertFreezeAccount converts to a FREEZE request.
+func (c *Converter) ConvertFreezeAccount(source *pb.FreezeRequest, target *wire.Request) error {
+	target.Operation, target.Account, target.PaymentId = wire.Operation_FREEZE, source.GetAccountId(), source.GetId()
+	return c.validateWrite(source, target)
+}
+
+// ConvertUnfreezeAccount converts to an UNFREEZE request.
+func (c *Converter) ConvertUnfreezeAccount(source *pb.FreezeRequest, target *wire.Request) error {
+	target.Operation, target.Account, target.PaymentId = wire.Operation_UNFREEZE, source.GetAccountId(), source.GetId()
+	return c.validateWrite(source, target)
+}
+
+// ConvertGetHold converts to a GET_HOLD request.
+func (c *Converter) ConvertGetHold(source *pb.GetHoldRequest, target *wire.Request) error {
+	target.Operation, target.Account = wire.Operation_GET_HOLD, source.GetAccountId()
+	target.Terms = &wire.Terms{RelatedId: source.GetHoldId()}
+	if err := c.validateID("account_id", target.Account); err != nil {
+		return err
+	}
+	return c.validateID("hold_id", source.HoldId)
+}
+
+// validateRelatedID checks that one region owns both the request and the hold or payment that it follows.
+func (c *Converter) validateRelatedID(field string, request *wire.Request) error {
+	relatedID := request.Terms.RelatedId
+	if err := c.validateID(field, relatedID); err != nil {
+		return err
+	}
+	owner, _ := ids.Split(relatedID)
+	if region, _ := ids.Split(request.PaymentId); region != owner {
+		return newFieldError("id", request.PaymentId, "expected the prefix %q, since that region owns %s %q", owner, field, relatedID)
+	}
+	return nil
+}
+
+// annotated is a request with a reference and metadata.
+type annotated interface {
+	GetReference() string
+	GetMetadata() map[string]string
+}
+
+// convertAnnotation validates the reference and metadata of source, and stores them in target.
+func convertAnnotation(source annotated, target *wire.Request) error {
+	reference, metadata := source.GetReference(), source.GetMetadata()
+	switch {
+	case reference == "" && len(metadata) == 0:
+		return nil
+	case len(reference) > MaxReferenceSize || !utf8.ValidString(reference):
+		return newFieldError("reference", reference, "expected at most %d bytes of UTF-8, got %d bytes", MaxReferenceSize, len(reference))
+	case len(metadata) > MaxMetadataEntries:
+		return newFieldError("metadata length", len(metadata), "the limit is %d", MaxMetadataEntries)
+	}
+	size := 0
+	for _, key := range slices.Sorted(maps.Keys(metadata)) {
+		if key == "" || len(key) > MaxMetadataKeySize || !utf8.ValidString(key) {
+			return newFieldError("metadata key", key, "expected 1 to %d bytes of UTF-8", MaxMetadataKeySize)
+		}
+		if !utf8.ValidString(metadata[key]) {
+			return newFieldError("metadata["+key+"]", metadata[key], "expected UTF-8")
+		}
+		size += len(key) + len(metadata[key])
+	}
+	if size > MaxMetadataSize {
+		return newFieldError("metadata size", size, "keys and values may have %d bytes in total", MaxMetadataSize)
+	}
+	if target.Terms == nil {
+		target.Terms = new(wire.Terms)
+	}
+	target.Terms.Annotation = annotation.Encode(reference, metadata)
+	return nil
+}
