@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [faultsuite]
+  build-tags: [faultsuite, external]
   allow-parallel-runners: true
 
 linters:

@@ -24,7 +24,10 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 			account := l.GetAccount(key)
 			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.accounts.getID(l.accounts.getRow(key))...), uint16(account.Currency))
 			for _, share := range account.Shares[:len(l.origins)] {
-				buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(share.High)), share.Low)
+				buffer = appendSum(buffer, share)
+			}
+			if buffer = appendSum(buffer, account.Held); account.Frozen {
+				buffer = append(buffer, 1)
 			}
 			_, _ = digest.Write(buffer)
 		}

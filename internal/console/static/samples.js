@@ -24,7 +24,7 @@
  */
 
 const onTimeSeconds = 0.03;
-const readOperation = /^(get_|list_|audit|status|set_hint)/;
+const readOperation = /^(get_|list_|read_|audit|status|set_hint)/;
 
 /** @type {(report: ClusterReport) => string[]} */
 export const listRegions = (report) => [...new Set(report.nodes.map((node) => node.region))];
