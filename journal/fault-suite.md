@@ -25,6 +25,11 @@ A full disk is a file size limit of 0 on the running node. A small tmpfs would n
 
 The 13 scenarios then passed at 150 payments/s (seed 2) and at 1,400 payments/s (seed 3), in about 18 s each.
 
+Pinned to two cores of a busy machine, with two scenarios at a time, five scenarios failed the deadline check by up to
+0.9 s, and broke no other rule. One cluster uses about 2.5 cores, so the 24 processes and the generator were starved.
+The limits stayed as they were; the harness now runs one cluster per three cores. All 13 then passed on the same two
+cores with the same seed, in about 250 s.
+
 ## Failover
 
 Six faults at `peak`, 2,500 payments/s and 30,000 accounts, on a 32-core machine whose load average from other work was
@@ -42,7 +47,8 @@ nearby edit. A substitution of one expression breaks only when that expression c
   timestamp. It was narrowed to the confirmation, so that the checker's read rules have to catch it. With all kinds of
   fault it then survived two minutes on one busy core, since a credit overtakes the next read unless it is lost or
   delayed. With only loss and reordering, seed 3 catches it.
-- `read_from_deposed_leader` is the hardest of the others: seed 16 with only partitions and pauses. The rest fall to one of
+- `read_from_deposed_leader` is the hardest of the others: seed 16 with only partitions and pauses (seed 4 with a
+  later core). The rest fall to one of
   seeds 1 to 3.
 - The bugs that lose acknowledged log entries are caught by Raft's own assertion before a client sees the loss, and
   several others by the ledger's invariants. The checker's rules are tested separately, with recorded histories.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -31,12 +32,15 @@ const (
 	waitTimeout  = time.Minute
 	pollInterval = 50 * time.Millisecond
 	shardCount   = 4
+	// coresPerCluster is about what a cluster under load uses. With fewer, its processes miss deadlines for lack of CPU.
+	coresPerCluster = 3
 )
 
 var (
 	seed          = flag.Uint64("seed", 1, "seed of the workloads")
 	workDirectory string
 	executable    string
+	clusterSlots  = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
 )
 
 // TestMain keeps the logs and disks of a failed run.
@@ -74,6 +78,8 @@ type testCluster struct {
 
 // startCluster starts the first regionCount regions of the default topology, with three nodes and a witness each.
 func startCluster(t *testing.T, regionCount int) *testCluster {
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 	layout := topology.NewDefault()
 	layout.Regions = layout.Regions[:regionCount]
 	layout.Links = slices.DeleteFunc(layout.Links, func(link topology.Link) bool {
