@@ -235,7 +235,8 @@ func (p *Posting) visitPayees(visit func(accountID []byte, amount int64)) {
 	case KindRefund:
 		reader.ReadBytes()
 	case KindCapture:
-		if !p.IsRefused() {
+		// A refused capture has no Progress. Refusal does not tell, since a Write has one that may not be used.
+		if len(p.Derived) > 0 {
 			visit(p.GetProgress().PayeeID, p.Amount)
 		}
 		return

@@ -1,0 +1,281 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+const (
+	us, eu          = 0, 1
+	testRegionCount = 2
+	testShardCount  = 2
+	testHoldTimeout = time.Minute
+)
+
+// testReplica is one Ledger with its disk.
+type testReplica struct {
+	*Ledger
+	options   Options
+	disk      *memfs.FS
+	scheduler *memfs.Scheduler
+}
+
+func openTestReplica(t testing.TB, options Options, disk *memfs.FS, state, files []byte) *testReplica {
+	r := &testReplica{options: options, disk: disk, scheduler: new(memfs.Scheduler)}
+	r.options.FS, r.options.Scheduler = disk, r.scheduler
+	var err error
+	r.Ledger, err = Open(r.options, state, files)
+	require.NoError(t, err)
+	return r
+}
+
+// testCluster stands in for the leaders and coordinators of two regions. Credits are delivered at once, and regions
+// exchange postings only in replicate.
+type testCluster struct {
+	t        testing.TB
+	now      cut.Timestamp
+	replicas [testRegionCount][testShardCount]*testReplica
+}
+
+func newTestCluster(t testing.TB) *testCluster {
+	c := &testCluster{t: t, now: cut.Timestamp(time.Hour)}
+	for region := range testRegionCount {
+		for shard := range testShardCount {
+			c.replicas[region][shard] = openTestReplica(t, Options{
+				Region: region, RegionCount: testRegionCount, Shard: shard, ShardCount: testShardCount,
+				ImageArrivals: 20, Index: storage.IndexOptions{MemtableEntries: 50},
+			}, memfs.New(), nil, nil)
+		}
+	}
+	return c
+}
+
+func (c *testCluster) getReplica(region int, accountID string) *testReplica {
+	return c.replicas[region][ids.GetShard(accountID, testShardCount)]
+}
+
+func (c *testCluster) getKey(region int, accountID string) AccountKey {
+	key, found := c.getReplica(region, accountID).FindAccount([]byte(accountID))
+	require.True(c.t, found, "account %s in region %d", accountID, region)
+	return key
+}
+
+func (c *testCluster) getAccount(region int, accountID string) Account {
+	return c.getReplica(region, accountID).GetAccount(c.getKey(region, accountID))
+}
+
+func (c *testCluster) requireBalance(region int, accountID string, balance, held int64) {
+	c.t.Helper()
+	account := c.getAccount(region, accountID)
+	require.Equal(c.t, [2]money.Sum{money.NewSum(balance), money.NewSum(held)}, [2]money.Sum{account.GetBalance(), account.Held},
+		"balance and held amount of %s in region %d", accountID, region)
+}
+
+func (c *testCluster) startEntry() []byte {
+	c.now += cut.Timestamp(time.Microsecond)
+	return AppendClock(nil, c.now)
+}
+
+func (c *testCluster) applyEntry(target *testReplica, entry []byte) {
+	require.NoError(c.t, target.Apply(entry))
+}
+
+// applyWrites commits writes of one account in one entry, and then their credits.
+func (c *testCluster) applyWrites(region int, writes ...Write) []Result {
+	entry, payer := c.startEntry(), c.getReplica(region, string(writes[0].AccountID))
+	for _, write := range writes {
+		for _, payee := range listNamedPayees(&write) {
+			target := c.getReplica(region, payee.To)
+			key, found := target.FindAccount([]byte(payee.To))
+			if !found {
+				write.Payees = nil
+				break
+			}
+			write.Payees = append(write.Payees, Payee{Shard: target.options.Shard, Key: key, Currency: target.GetCurrency(key)})
+		}
+		// The leader of an account's owner region proposes every write with this reason to fall back on.
+		write.Refusal = cmp.Or(write.Refusal, pb.Reason_account_not_found)
+		entry = AppendWrite(entry, &write)
+	}
+	c.applyEntry(payer, entry)
+	results, _ := payer.GetResults()
+	results = append([]Result(nil), results...)
+	for shard, payee := range c.replicas[region] {
+		if backlog := payer.GetCreditBacklog(shard); len(backlog.Records) > 0 {
+			c.applyEntry(payee, AppendCredits(nil, payer.options.Shard, backlog.Batch))
+			c.applyEntry(payer, AppendTrimCredits(nil, shard, backlog.End().Offset))
+		}
+	}
+	return results
+}
+
+func listNamedPayees(w *Write) []*pb.Payee {
+	if !w.Kind.namesPayees() {
+		return nil
+	}
+	return w.GetPayees()
+}
+
+func (c *testCluster) requireOutcome(region int, write Write, expected pb.Reason) Result {
+	c.t.Helper()
+	result := c.applyWrites(region, write)[0]
+	require.Equal(c.t, Decided, result.Outcome)
+	require.Equal(c.t, expected, result.Refusal)
+	return result
+}
+
+func (c *testCluster) requireConfirmed(region int, writes ...Write) {
+	c.t.Helper()
+	for _, write := range writes {
+		c.requireOutcome(region, write, pb.Reason_none)
+	}
+}
+
+func (c *testCluster) grantRights(region int, accountID string, amount int64) {
+	var amounts [testRegionCount]int64
+	amounts[1-region] = amount
+	c.applyEntry(c.getReplica(region, accountID), AppendGrant(c.startEntry(), c.getKey(region, accountID), amounts[:], 0))
+}
+
+// expireHolds commits one batch of expiries on each shard of a region.
+func (c *testCluster) expireHolds(region, limit int) {
+	for _, target := range c.replicas[region] {
+		c.applyEntry(target, target.AppendDueExpiries(c.startEntry(), c.now, limit))
+	}
+}
+
+// applyCut applies a cut that covers all of a region's postings, and the other region's last received cut.
+func (c *testCluster) applyCut(region int) cut.Vector {
+	next := *c.replicas[region][0].GetCut()
+	next.Number++
+	for _, target := range c.replicas[region] {
+		c.now = max(c.now, target.GetClock())
+		next.Vector[1-region] = target.GetMarker(1 - region).Vector[1-region]
+	}
+	entry := c.startEntry()
+	next.Vector[region], next.Clock = c.now, c.now
+	for _, target := range c.replicas[region] {
+		c.applyEntry(target, AppendCut(entry, &next, testRegionCount))
+	}
+	return next.Vector
+}
+
+// replicate makes both regions apply all postings.
+func (c *testCluster) replicate() {
+	for origin := range testRegionCount {
+		c.applyCut(origin)
+		for shard, target := range c.replicas[1-origin] {
+			start := target.GetReceiveCursor(origin)
+			span := c.replicas[origin][shard].GetSpan(origin, start.Offset)
+			records, err := stream.ReadRecords(&span, start.Offset, math.MaxInt32)
+			require.NoError(c.t, err)
+			require.NoError(c.t, ValidateRecords(records, testRegionCount))
+			c.applyEntry(target, AppendReplicate(nil, origin, stream.Batch{Start: start, Records: records}))
+		}
+		c.applyCut(1 - origin)
+	}
+}
+
+// restartReplica takes a checkpoint, and reopens the replica from a copy of its disk.
+func (c *testCluster) restartReplica(region, shard int) {
+	old := c.replicas[region][shard]
+	var files []byte
+	state := old.EncodeState()
+	old.SyncFiles(func(synced []byte, _ func()) { files = synced })
+	require.NoError(c.t, old.scheduler.RunAll())
+	c.replicas[region][shard] = openTestReplica(c.t, old.options, old.disk.Clone(), state, files)
+}
+
+// replaceReplica replaces a replica with an empty one that receives a Raft snapshot.
+func (c *testCluster) replaceReplica(region, shard int) {
+	old := c.replicas[region][shard]
+	state, fresh := old.EncodeState(), openTestReplica(c.t, old.options, memfs.New(), nil, nil)
+	for {
+		chunk, err := fresh.FindMissingHistory(state)
+		if require.NoError(c.t, err); chunk == nil {
+			break
+		}
+		chunk.Data, err = old.ReadHistory(chunk, 1<<12)
+		require.NoError(c.t, err)
+		require.True(c.t, fresh.ExtendHistory(chunk))
+	}
+	require.NoError(c.t, fresh.RestoreState(state))
+	for !fresh.IsCurrent() {
+		require.NoError(c.t, fresh.RunBackgroundWork())
+	}
+	c.replicas[region][shard] = fresh
+}
+
+// auditRegion returns a text that is equal for equal states, and checks conservation.
+func (c *testCluster) auditRegion(region int, vector cut.Vector) string {
+	var surplus money.Sum
+	var accountCount, paymentCount, balanceDigest, historyDigest uint64
+	for _, target := range c.replicas[region] {
+		audit := target.StartAudit(Snapshot{Cut: vector})
+		result, err := audit.Continue(10)
+		for result == nil && err == nil {
+			result, err = audit.Continue(10)
+		}
+		require.NoError(c.t, err)
+		for _, total := range result.Totals {
+			for _, text := range []string{total.BalanceSum, "-" + total.NetInflow} {
+				sum, err := money.ParseSum(strings.TrimPrefix(text, "--"))
+				require.NoError(c.t, err)
+				surplus = surplus.Add(sum)
+			}
+		}
+		accountCount, paymentCount = accountCount+result.AccountCount, paymentCount+result.PaymentCount
+		balanceDigest, historyDigest = balanceDigest+result.BalanceDigest, historyDigest+result.HistoryDigest
+	}
+	require.Zero(c.t, surplus, "balances less net inflow in region %d", region)
+	return fmt.Sprintf("%d accounts, %d payments, digests %x %x", accountCount, paymentCount, balanceDigest, historyDigest)
+}
+
+func newWrite(kind Kind, accountID, name string, amount int64, detail []byte) Write {
+	return Write{Posting: Posting{Kind: kind, AccountID: []byte(accountID), PaymentName: []byte(name), Amount: amount, Detail: detail}}
+}
+
+// newOpening opens an account in USD, with a share for each region.
+func newOpening(accountID string, shares ...int64) Write {
+	var amount int64
+	for _, share := range shares {
+		amount += share
+	}
+	return newWrite(KindOpening, accountID, "", amount, AppendOpeningDetail(nil, money.PackCurrency("USD"), shares))
+}
+
+func newTransfer(payerID, name, payeeID string, amount int64) Write {
+	return newWrite(KindDebit, payerID, name, amount, AppendPayeeList(nil, []*pb.Payee{{To: payeeID}}))
+}
+
+func newHold(payerID, name, payeeID string, amount int64) Write {
+	return newWrite(KindHold, payerID, name, amount, AppendHoldDetail(nil, testHoldTimeout, []*pb.Payee{{To: payeeID}}))
+}
+
+func newCapture(payerID, name, holdName string, amount int64, keepOpen bool) Write {
+	return newWrite(KindCapture, payerID, name, amount, AppendCaptureDetail(nil, holdName, keepOpen))
+}
+
+func newVoid(payerID, name, holdName string) Write {
+	return newWrite(KindVoid, payerID, name, 0, AppendVoidDetail(nil, holdName))
+}
+
+func newRefund(payeeID, name, payerID, originalName string, originalAmount, amount int64) Write {
+	write := newWrite(KindRefund, payeeID, name, amount, AppendRefundDetail(nil, originalName, []*pb.Payee{{To: payerID}}))
+	write.OriginalAmount = originalAmount
+	return write
+}

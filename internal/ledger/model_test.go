@@ -1,0 +1,283 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+type modelAccount struct {
+	shares [testRegionCount]int64
+	held   int64
+	// freezeOrder is the number of the step that set frozen.
+	frozen      bool
+	freezeOrder int
+}
+
+// modelPayment is a hold, or a transfer or capture. remaining is what can still be captured or refunded.
+type modelPayment struct {
+	region            int
+	name              string
+	payerID, payeeID  string
+	amount, remaining int64
+	deadline          cut.Timestamp
+	isExpired         bool
+}
+
+type modelRetry struct {
+	region int
+	write  Write
+	result Result
+}
+
+// model predicts every outcome and balance with maps. views holds what each region has applied, and unsent what it
+// has not sent to the other.
+type model struct {
+	*testCluster
+	random          *rand.Rand
+	step            int
+	accountIDs      []string
+	views           [testRegionCount]map[string]modelAccount
+	unsent          [testRegionCount][]func(view map[string]modelAccount)
+	holds, payments []*modelPayment
+	retries         []modelRetry
+	reasonCounts    map[pb.Reason]int
+}
+
+func drawElement[T any](random *rand.Rand, items []T) T {
+	// Recent items are more likely to be open.
+	return items[len(items)-1-random.IntN(min(len(items), 8))]
+}
+
+func (m *model) changeAccount(region int, accountID string, change func(account *modelAccount)) {
+	apply := func(view map[string]modelAccount) {
+		account := view[accountID]
+		change(&account)
+		view[accountID] = account
+	}
+	apply(m.views[region])
+	m.unsent[region] = append(m.unsent[region], apply)
+}
+
+func (m *model) addAmounts(region int, accountID string, share, held int64) {
+	m.changeAccount(region, accountID, func(account *modelAccount) {
+		account.shares[region] += share
+		account.held += held
+	})
+}
+
+// executeWrite requires the expected outcome, and reports whether that is a confirmation.
+func (m *model) executeWrite(region int, write Write, expected pb.Reason) bool {
+	write.LocalOnly = true
+	m.retries = append(m.retries, modelRetry{region, write, m.requireOutcome(region, write, expected)})
+	m.reasonCounts[expected]++
+	return expected == pb.Reason_none
+}
+
+func (m *model) predictDebit(region int, accountID string, amount int64) pb.Reason {
+	switch account := m.views[region][accountID]; {
+	case account.frozen:
+		return pb.Reason_account_frozen
+	case account.shares[region] < amount:
+		return pb.Reason_rights_unavailable
+	default:
+		return pb.Reason_none
+	}
+}
+
+func (m *model) expireIfDue(hold *modelPayment) {
+	if hold.remaining > 0 && hold.deadline <= m.now {
+		m.addAmounts(hold.region, hold.payerID, hold.remaining, -hold.remaining)
+		hold.remaining, hold.isExpired = 0, true
+	}
+}
+
+func (m *model) settleHold(hold *modelPayment, name string, amount int64) {
+	keepOpen := m.random.IntN(3) > 0
+	write, expected := newCapture(hold.payerID, name, hold.name, amount, keepOpen), pb.Reason_none
+	if m.random.IntN(5) == 0 {
+		write, amount, keepOpen = newVoid(hold.payerID, name, hold.name), 0, false
+	}
+	switch m.expireIfDue(hold); {
+	case hold.isExpired:
+		expected = pb.Reason_hold_expired
+	case hold.remaining == 0:
+		expected = pb.Reason_hold_closed
+	case amount > hold.remaining:
+		expected = pb.Reason_amount_exceeds_hold
+	}
+	if !m.executeWrite(hold.region, write, expected) {
+		return
+	}
+	m.addAmounts(hold.region, hold.payerID, 0, -amount)
+	m.addAmounts(hold.region, hold.payeeID, amount, 0)
+	if hold.remaining -= amount; !keepOpen {
+		m.addAmounts(hold.region, hold.payerID, hold.remaining, -hold.remaining)
+		hold.remaining = 0
+	}
+	if amount > 0 {
+		m.payments = append(m.payments, &modelPayment{hold.region, name, hold.payerID, hold.payeeID, amount, amount, 0, false})
+	}
+}
+
+func (m *model) refundPayment(original *modelPayment, name string, amount int64) {
+	expected := m.predictDebit(original.region, original.payeeID, amount)
+	if amount > original.remaining {
+		expected = pb.Reason_amount_exceeds_payment
+	}
+	if m.executeWrite(original.region, newRefund(original.payeeID, name, original.payerID, original.name, original.amount, amount), expected) {
+		original.remaining -= amount
+		m.addAmounts(original.region, original.payeeID, -amount, 0)
+		m.addAmounts(original.region, original.payerID, amount, 0)
+	}
+}
+
+func (m *model) runWriteStep() {
+	region, name, amount := m.random.IntN(testRegionCount), fmt.Sprint("p", m.step), 1+m.random.Int64N(40)
+	order := m.random.Perm(len(m.accountIDs))
+	payment := &modelPayment{region, name, m.accountIDs[order[0]], m.accountIDs[order[1]], amount, amount, 0, false}
+	payerID, debitOutcome := payment.payerID, m.predictDebit(region, payment.payerID, amount)
+	switch draw := m.random.IntN(100); {
+	case draw < 10:
+		m.executeWrite(region, newWrite(KindDeposit, payerID, name, amount, nil), pb.Reason_none)
+		m.addAmounts(region, payerID, amount, 0)
+	case draw < 15:
+		if m.executeWrite(region, newWrite(KindWithdrawal, payerID, name, amount, nil), debitOutcome) {
+			m.addAmounts(region, payerID, -amount, 0)
+		}
+	case draw < 30:
+		if m.executeWrite(region, newTransfer(payerID, name, payment.payeeID, amount), debitOutcome) {
+			m.addAmounts(region, payerID, -amount, 0)
+			m.addAmounts(region, payment.payeeID, amount, 0)
+			m.payments = append(m.payments, payment)
+		}
+	case draw < 50:
+		if m.executeWrite(region, newHold(payerID, name, payment.payeeID, amount), debitOutcome) {
+			m.addAmounts(region, payerID, -amount, amount)
+			// Time advances in steps that are far larger than the error of this deadline.
+			payment.deadline, m.holds = m.now+cut.Timestamp(testHoldTimeout), append(m.holds, payment)
+		}
+	case draw < 72 && len(m.holds) > 0:
+		m.settleHold(drawElement(m.random, m.holds), name, 1+amount/4)
+	case draw < 87 && len(m.payments) > 0:
+		m.refundPayment(drawElement(m.random, m.payments), name, 1+amount/4)
+	case draw < 93:
+		kind, step := drawElement(m.random, []Kind{KindFreeze, KindUnfreeze, KindUnfreeze, KindUnfreeze}), m.step
+		m.executeWrite(region, newWrite(kind, payerID, name, 0, nil), pb.Reason_none)
+		m.changeAccount(region, payerID, func(account *modelAccount) {
+			if step > account.freezeOrder {
+				account.frozen, account.freezeOrder = kind == KindFreeze, step
+			}
+		})
+	default:
+		m.grantRights(region, payerID, amount)
+		granted := min(amount, m.views[region][payerID].shares[region])
+		m.changeAccount(region, payerID, func(account *modelAccount) {
+			account.shares[region] -= granted
+			account.shares[1-region] += granted
+		})
+	}
+}
+
+func (m *model) runOtherStep() {
+	region, shard := m.random.IntN(testRegionCount), m.random.IntN(testShardCount)
+	switch draw := m.random.IntN(100); {
+	case draw < 15:
+		m.replicateModel()
+	case draw < 25:
+		m.now += cut.Timestamp(testHoldTimeout * 3 / 5)
+	case draw < 35:
+		m.expireHolds(region, len(m.holds))
+		for _, hold := range m.holds {
+			if hold.region == region {
+				m.expireIfDue(hold)
+			}
+		}
+	case draw < 45:
+		m.restartReplica(region, shard)
+	case draw < 48:
+		m.replaceReplica(region, shard)
+	case draw < 75:
+		require.NoError(m.t, m.replicas[region][shard].RunBackgroundWork())
+		for range m.random.IntN(40) {
+			require.NoError(m.t, m.replicas[region][shard].scheduler.RunRandom(m.random))
+		}
+	case len(m.retries) > 0:
+		retry := m.retries[m.random.IntN(len(m.retries))]
+		require.Equal(m.t, retry.result, m.applyWrites(retry.region, retry.write)[0])
+	}
+}
+
+func (m *model) replicateModel() {
+	m.replicate()
+	for origin := range testRegionCount {
+		for _, apply := range m.unsent[origin] {
+			apply(m.views[1-origin])
+		}
+		m.unsent[origin] = nil
+	}
+}
+
+func (m *model) requireAccount(expected modelAccount, actual Account) {
+	require.Equal(m.t, []money.Sum{money.NewSum(expected.shares[us]), money.NewSum(expected.shares[eu]), money.NewSum(expected.held)},
+		[]money.Sum{actual.Shares[us], actual.Shares[eu], actual.Held}, "step %d", m.step)
+}
+
+// runRound makes random steps, and checks that they leave the snapshot from before them unchanged.
+func (m *model) runRound(region int) {
+	vector, expectedSnapshot := m.applyCut(region), maps.Clone(m.views[region])
+	expectedAudit := m.auditRegion(region, vector)
+	for range 60 {
+		if m.step++; m.random.IntN(4) == 0 {
+			m.runOtherStep()
+		} else {
+			m.runWriteStep()
+		}
+		for viewRegion, view := range m.views {
+			for accountID, expected := range view {
+				actual := m.getAccount(viewRegion, accountID)
+				m.requireAccount(expected, actual)
+				require.Equal(m.t, expected.frozen, actual.Frozen, "step %d", m.step)
+			}
+		}
+	}
+	require.Equal(m.t, expectedAudit, m.auditRegion(region, vector))
+	for accountID, expected := range expectedSnapshot {
+		actual, exists, err := m.getReplica(region, accountID).GetAccountAt(m.getKey(region, accountID), &Snapshot{Cut: vector})
+		require.NoError(m.t, err)
+		require.True(m.t, exists)
+		m.requireAccount(expected, actual)
+	}
+}
+
+func TestLedgerMatchesModel(t *testing.T) {
+	reasonCounts := map[pb.Reason]int{}
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			m := &model{
+				testCluster: newTestCluster(t), random: rand.New(rand.NewPCG(seed, 0)), reasonCounts: reasonCounts,
+				views: [testRegionCount]map[string]modelAccount{{}, {}},
+			}
+			for index := range 6 {
+				accountID := fmt.Sprint("account-", index)
+				m.accountIDs = append(m.accountIDs, accountID)
+				m.requireConfirmed(index%testRegionCount, newOpening(accountID, 100, 100))
+				m.changeAccount(index%testRegionCount, accountID, func(account *modelAccount) { account.shares = [2]int64{100, 100} })
+			}
+			m.replicateModel()
+			for round := range 15 {
+				m.runRound(round % testRegionCount)
+			}
+			m.replicateModel()
+			require.Equal(t, m.auditRegion(us, m.applyCut(us)), m.auditRegion(eu, m.applyCut(eu)))
+		})
+	}
+	require.Len(t, reasonCounts, 7, "outcomes reached: %v", reasonCounts)
+}

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+// addRandomHistory adds postings to alice in both regions, which merge rarely.
+func (c *testCluster) addRandomHistory(random *rand.Rand, count int) {
+	for range count {
+		region, name := random.IntN(testRegionCount), fmt.Sprint(random.Uint64())
+		switch draw := random.IntN(1000); {
+		case draw < 2:
+			c.replicate()
+		case draw < 500:
+			c.requireConfirmed(region, newWrite(KindDeposit, alice, name, 1+random.Int64N(9), nil))
+		case draw < 600:
+			c.grantRights(region, alice, 1)
+		default:
+			c.applyWrites(region, newTransfer(alice, name, bob, 1+random.Int64N(12)))
+		}
+	}
+}
+
+func listAllPostings(t *testing.T, target *testReplica, key AccountKey) []Record {
+	records, err := target.ListPostings(key, 1, int(target.GetPostingCount(key)))
+	require.NoError(t, err)
+	return records
+}
+
+func TestPagesNeitherSkipNorRepeatUnderWrites(t *testing.T) {
+	c, random := newFundedCluster(t), rand.New(rand.NewPCG(1, 0))
+	c.addRandomHistory(random, 2000)
+	target, key := c.getReplica(us, alice), c.getKey(us, alice)
+	var paged []Record
+	for {
+		page, err := target.ListPostings(key, uint64(len(paged)+1), 1+random.IntN(200))
+		if require.NoError(t, err); len(page) == 0 {
+			break
+		}
+		paged = append(paged, page...)
+		if len(paged) < 1000 {
+			c.addRandomHistory(random, 20)
+			c.replicate()
+		}
+	}
+	require.Greater(t, len(paged), 10*anchorInterval)
+	require.Equal(t, listAllPostings(t, target, key), paged)
+}
+
+func TestStatementsMatchASortOfTheHistory(t *testing.T) {
+	c, random := newFundedCluster(t), rand.New(rand.NewPCG(2, 0))
+	var caches [testRegionCount]SummaryCache
+	for round := range 60 {
+		c.addRandomHistory(random, 100)
+		region := round % testRegionCount
+		target, key := c.getReplica(region, alice), c.getKey(region, alice)
+		sorted := slices.DeleteFunc(listAllPostings(t, target, key), func(record Record) bool { return !record.IsEntry() })
+		slices.SortFunc(sorted, func(a, b Record) int { return a.GetSortKey().compare(b.GetSortKey()) })
+		drawTime := func() cut.Timestamp { return sorted[random.IntN(len(sorted))].Timestamp + random.Uint64N(2) }
+		start, end := drawTime(), drawTime()
+		start, end = min(start, end), max(start, end)
+		query := StatementQuery{
+			Account: key, PostingCount: target.GetPostingCount(key), Start: start, End: end, First: SortKey{Timestamp: start},
+			Limit: 2 + random.IntN(600),
+		}
+
+		var opening, closing money.Sum
+		var expected, actual []SortKey
+		for _, record := range sorted {
+			if record.Timestamp < end {
+				closing = closing.AddAmount(record.GetBalanceChange())
+				require.GreaterOrEqual(t, closing.Clamp(), int64(0), "running balance")
+			}
+			if record.Timestamp < start {
+				opening = closing
+			} else if record.Timestamp < end {
+				expected = append(expected, record.GetSortKey())
+			}
+		}
+		balance := opening
+		for hasMore := true; hasMore; {
+			page := target.StartStatement(query, &caches[region])
+			for done := false; !done; c.addRandomHistory(random, 1) {
+				var err error
+				done, err = page.Continue(2 * blockSize)
+				require.NoError(t, err)
+			}
+			require.Equal(t, []money.Sum{opening, balance, closing}, []money.Sum{page.Opening, page.BeforePage, page.Closing})
+			if hasMore = len(page.Records) == query.Limit; hasMore {
+				query.First, page.Records = page.Records[query.Limit-1].GetSortKey(), page.Records[:query.Limit-1]
+			}
+			for _, record := range page.Records {
+				actual, balance = append(actual, record.GetSortKey()), balance.AddAmount(record.GetBalanceChange())
+			}
+		}
+		require.Equal(t, expected, actual, "round %d", round)
+	}
+}
+
+func TestStatementPageReadsFewBlocksOnceSummarized(t *testing.T) {
+	c := newFundedCluster(t)
+	for index := range 40 * blockSize {
+		c.requireConfirmed(us, newWrite(KindDeposit, bob, fmt.Sprint(index), 1, nil))
+	}
+	target, key := c.getReplica(us, bob), c.getKey(us, bob)
+	query := StatementQuery{Account: key, PostingCount: target.GetPostingCount(key), End: c.now + 1, Limit: 100}
+	var cache SummaryCache
+	for attempt, expectedDone := range []bool{false, false, true, true} {
+		done, err := target.StartStatement(query, &cache).Continue([]int{20, 20, 5, 5}[attempt] * blockSize)
+		require.NoError(t, err)
+		require.Equal(t, expectedDone, done, "attempt %d", attempt)
+	}
+}
