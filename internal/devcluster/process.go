@@ -73,7 +73,7 @@ func (p *process) spawnChild(extraArguments ...string) (*child, error) {
 		// The parent-death signal follows the starting thread, so that thread must outlive the child.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := command.Start()
+		err := startWithTimerSlack(command)
 		started <- err
 		if err == nil {
 			spawned.exitError = command.Wait()

@@ -2,7 +2,12 @@
 
 package devcluster
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
 
 // NewChildAttributes returns the defaults, since only Linux has a parent-death signal.
 func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{} }
+
+func startWithTimerSlack(command *exec.Cmd) error { return command.Start() }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
@@ -184,6 +185,10 @@ func newEventLoop(options Options, id config.NodeID, directory *dataDirectory, i
 	reloader *reloader,
 ) *eventLoop {
 	ballast, clock := configureGC(), systemClock{startTime: time.Now()}
+	var tuning replica.Tuning
+	if runtime.NumCPU() == 1 {
+		tuning = replica.NewSingleCoreTuning()
+	}
 	return &eventLoop{
 		directory: directory,
 		logger:    options.Logger,
@@ -195,7 +200,7 @@ func newEventLoop(options Options, id config.NodeID, directory *dataDirectory, i
 		}},
 		openHost: func(fs storage.FS, scheduler storage.Scheduler) (host, error) {
 			opened, err := replica.NewHost(replica.Options{
-				Cluster: reloader.current.Load(), Node: id, FS: fs, Scheduler: scheduler, Network: network, Clock: clock,
+				Cluster: reloader.current.Load(), Node: id, FS: fs, Scheduler: scheduler, Network: network, Clock: clock, Tuning: tuning,
 				Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 				Logger: options.Logger, SkipWitnessCheck: options.SkipWitnessCheck, OnCluster: reloader.adoptCluster,
 			})

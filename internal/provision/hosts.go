@@ -87,8 +87,11 @@ func ParseHost(text string) (Host, error) {
 	return host, nil
 }
 
+const minDefaultShardCount = 4
+
 // NewCluster returns the configuration for hosts, to be validated by Write. A region of exactly three nodes gets a
-// witness on its third host. A shardCount of 0 selects the largest region's number of non-witness nodes.
+// witness on its third host. A shardCount of 0 selects one replica per node of the largest region, since more shards
+// cost more messages, and at least minDefaultShardCount to leave room for growth.
 func NewCluster(hosts []Host, shardCount int) (*config.Cluster, error) {
 	if len(hosts) == 0 {
 		return nil, errors.New("the list of hosts is empty")
@@ -105,7 +108,7 @@ func NewCluster(hosts []Host, shardCount int) (*config.Cluster, error) {
 			serverCounts[host.Region]++
 		}
 		if shardCount == 0 {
-			cluster.ShardCount = max(cluster.ShardCount, serverCounts[host.Region])
+			cluster.ShardCount = max(cluster.ShardCount, minDefaultShardCount, serverCounts[host.Region]/config.ReplicaCount)
 		}
 		cluster.Regions[index].Nodes = append(cluster.Regions[index].Nodes, host.newNode(serverCounts[host.Region]))
 		lastHosts[host.Region] = host

@@ -26,7 +26,7 @@ func TestHostsBecomeAValidCluster(t *testing.T) {
 	require.NoError(t, err)
 	_, err = Write(t.TempDir(), cluster)
 	require.NoError(t, err)
-	require.Equal(t, 3, cluster.ShardCount)
+	require.Equal(t, 4, cluster.ShardCount)
 	require.Equal(t, []config.Node{
 		{Name: "us-1", Zone: "east-a", PeerAddress: "a.example:7000", HTTPAddress: "a.example:7100", GRPCAddress: "a.example:7200"},
 		{Name: "us-2", Zone: "b.example", PeerAddress: "b.example:9000", HTTPAddress: "b.example:9001", GRPCAddress: "b.example:9002"},

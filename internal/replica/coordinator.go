@@ -56,7 +56,7 @@ func (c *coordinatorReplica) receiveReport(report *wire.ShardReport) {
 	}
 	c.leader.planner.Observe(report)
 	c.leader.reported = true
-	if c.host.now-c.leader.sendTimes[report.Shard] >= cutResendInterval {
+	if c.host.now-c.leader.sendTimes[report.Shard] >= cutResendInterval+c.host.Tuning.CutInterval {
 		c.sendCuts(int(report.Shard))
 	}
 }

@@ -83,7 +83,7 @@ func (t *cutTracker) tick() {
 }
 
 func (t *cutTracker) flush() {
-	if elapsed := t.host.now - t.reportTime; elapsed >= idleReportInterval || (t.hasNews && elapsed >= t.host.Tuning.CutInterval/3) {
+	if elapsed := t.host.now - t.reportTime; elapsed >= max(idleReportInterval, t.host.Tuning.CutInterval) || (t.hasNews && elapsed >= t.host.Tuning.CutInterval/3) {
 		t.sendReport()
 	}
 }

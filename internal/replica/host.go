@@ -65,7 +65,7 @@ type groupReplica interface {
 
 // NewHost opens a node's disk. The node serves once its witnesses have vouched for the disk.
 func NewHost(options Options) (*Host, error) {
-	options.Tuning = options.Tuning.applyDefaults()
+	options.Tuning = options.Tuning.applyDefaults(options.Cluster.ShardCount)
 	cluster := options.Cluster
 	h := &Host{
 		Options: options, region: options.Node.Region(), regionCount: len(cluster.Regions),

@@ -87,10 +87,17 @@ type Tuning struct {
 	RightsPolicy config.RightsPolicy
 }
 
-func (t Tuning) applyDefaults() Tuning {
-	t.CutInterval = cmp.Or(t.CutInterval, 20*time.Millisecond)
+// NewSingleCoreTuning returns the pacing for a machine with one core, on which the kernel's work for each message
+// competes with the node (journal/small-machines.md).
+func NewSingleCoreTuning() Tuning {
+	return Tuning{RoundInterval: 3 * time.Millisecond, SpacingPerPeer: 600 * time.Microsecond}
+}
+
+func (t Tuning) applyDefaults(shardCount int) Tuning {
 	t.RoundInterval = cmp.Or(t.RoundInterval, time.Millisecond)
 	t.SpacingPerPeer = cmp.Or(t.SpacingPerPeer, 300*time.Microsecond)
+	// The coordinator exchanges about four messages with each shard per cut.
+	t.CutInterval = cmp.Or(t.CutInterval, max(20*time.Millisecond, 10*t.RoundInterval, time.Duration(4*shardCount)*t.SpacingPerPeer))
 	t.NetThreshold = cmp.Or(t.NetThreshold, 512<<10)
 	t.NetBatchSize = cmp.Or(t.NetBatchSize, 64<<10)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)

@@ -15,11 +15,11 @@ type destination struct {
 
 const (
 	// maxSpacing limits the wait of a message to a node of the region. remoteSpacing applies to other regions.
-	maxSpacing    = 5 * time.Millisecond
+	maxSpacing    = 40 * time.Millisecond
 	remoteSpacing = 5 * time.Millisecond
-	// A peer is busy if it was sent busyMessageCount messages in the last spacingPeriod.
-	spacingPeriod    = 100 * time.Millisecond
-	busyMessageCount = 8
+	// A peer is busy if it was sent busyMessageCount messages in the last spacingPeriod, or half of what the spacing allowed.
+	spacingPeriod    = 200 * time.Millisecond
+	busyMessageCount = 16
 )
 
 // outbox gathers one envelope per destination.
@@ -122,9 +122,10 @@ func (h *Host) sendEnvelopes() {
 
 func (h *Host) updateSpacing() {
 	outbox := &h.outbox
+	threshold := min(busyMessageCount, int(spacingPeriod/(2*outbox.spacing+1)))
 	outbox.spacing, outbox.periodEnd = 0, h.now+spacingPeriod
 	for _, lane := range outbox.used {
-		if lane.messageCount >= busyMessageCount {
+		if lane.messageCount >= threshold {
 			outbox.spacing = min(outbox.spacing+h.Tuning.SpacingPerPeer, maxSpacing)
 		}
 		lane.messageCount = 0

@@ -17,6 +17,8 @@ const (
 	// Above minOverloadWrites, new writes are turned away while the oldest has been queued for maxQueueDelay.
 	minOverloadWrites = 1 << 10
 	maxQueueDelay     = 200 * time.Millisecond
+	// maxRoundInterval limits how far the spacing of messages slows the Raft rounds.
+	maxRoundInterval = 5 * time.Millisecond
 	// remoteBatchDelay is the least time between entries that only other regions' postings call for.
 	remoteBatchDelay = 8 * time.Millisecond
 )
@@ -119,7 +121,7 @@ func (p *proposer) beginRound() bool {
 	if len(p.inFlight) > 0 || !p.host.isDue(p.roundTime) {
 		return false
 	}
-	p.roundTime = p.host.now + max(p.host.outbox.spacing, p.host.Tuning.RoundInterval)
+	p.roundTime = p.host.now + max(min(p.host.outbox.spacing, maxRoundInterval), p.host.Tuning.RoundInterval)
 	return true
 }
 

@@ -13,8 +13,6 @@ const (
 	sweepInterval = 20 * time.Millisecond
 	// callResendInterval repeats a call in case it or its reply was lost. Every call is idempotent.
 	callResendInterval = 700 * time.Millisecond
-	// leaderLifetime is how long a leader counts as present after its last notice.
-	leaderLifetime = 3 * noticeInterval
 	// maxPendingCalls bounds the memory of the calls that a node has in flight.
 	maxPendingCalls = 1 << 17
 	slotBits        = 24
@@ -150,18 +148,20 @@ func (r *router) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 }
 
 func (r *router) hasLeader(group int) bool {
-	return r.leaders[group].term != 0 && r.host.now-r.leaders[group].noticeTime < leaderLifetime
+	return r.leaders[group].term != 0 && r.host.now-r.leaders[group].noticeTime < 3*r.host.getNoticeInterval()
 }
 
-// noticeInterval is how often a leader repeats its notice to each node of the region.
-const noticeInterval = 500 * time.Millisecond
+// getNoticeInterval returns how often a leader repeats its notice to each node of the region.
+func (h *Host) getNoticeInterval() time.Duration {
+	return 500 * time.Millisecond * time.Duration(h.Cluster.Regions[h.region].GetIdleScale())
+}
 
 // announceLeadership tells the region's nodes who leads a group, if *noticeTime has come.
 func (h *Host) announceLeadership(group int, term uint64, noticeTime *time.Duration) {
 	if h.now < *noticeTime {
 		return
 	}
-	*noticeTime = h.now + noticeInterval
+	*noticeTime = h.now + h.getNoticeInterval()
 	notice := &wire.LeaderNotice{Group: uint32(group), Term: term}
 	for index, node := range h.Cluster.Regions[h.region].Nodes {
 		if node.IsServing() {

@@ -200,14 +200,18 @@ func (t *Transport) listConnections() []*connection {
 func (t *Transport) maintainConnections() {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	for {
+	region := t.options.Node.Region()
+	for tickCount := 0; ; tickCount++ {
 		select {
 		case <-t.context.Done():
 			return
 		case <-ticker.C:
 		}
+		idleScale := t.getCluster().Regions[region].GetIdleScale()
 		for _, connection := range t.listConnections() {
-			connection.maintain()
+			if peer := connection.link.peer; peer.Region() != region || (tickCount+peer.Index())%idleScale == 0 {
+				connection.maintain()
+			}
 		}
 	}
 }
