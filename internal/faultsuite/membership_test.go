@@ -27,7 +27,7 @@ func (c *testCluster) runCommand(line string) string {
 
 func TestGrowReplaceAndRestartUnderLoad(t *testing.T) {
 	c := startCluster(t, 3)
-	c.runLoad("peak", bench.Options{Interface: bench.InterfaceSDK, Rate: 1000, AccountCount: 10_000, Duration: 40 * time.Second}, func() {
+	c.runLoad("peak", bench.Options{Interface: bench.InterfaceSDK, Rate: 1000, AccountCount: 10_000, Duration: 40 * time.Second, AssumeHealthy: true}, func() {
 		c.runCommand("cluster add us-4 --region us --zone us-a --no-rebalance")
 		c.runCommand("cluster add us-5 --region us --zone us-b --no-rebalance")
 		require.Contains(t, c.runCommand("cluster add us-6 --region us --zone us-c"), "[6/6] Moving")

@@ -190,5 +190,6 @@ func TestRegionIsRebuiltFromOneSurvivor(t *testing.T) {
 		c.destroyDisks("us-2")
 		t.Log(c.runCommand("restore us --accept-data-loss"))
 		c.requireConfirmation("us")
+		c.requireConfirmation("eu")
 	})
 }
