@@ -68,8 +68,8 @@ func newDemandPolicy(options Options) *demandPolicy {
 		busy:          busyTable{accounts: map[ledger.AccountKey]*busyAccount{}, expiries: newDelayQueue(busyLifetime)},
 		hints:         hintTable{byAccount: map[ledger.AccountKey][]Hint{}},
 		amounts:       map[money.Currency]*amountModel{},
-		travel:        travelModel{awayRate: newAverage(priorAwayRate), repeatRate: newAverage(priorRepeatRate)},
-		reads:         readModel{followRate: newAverage(0)},
+		travel:        travelModel{awayRate: average{priorAwayRate, priorWeight}, repeatRate: average{priorRepeatRate, weakPriorWeight}},
+		reads:         readModel{followRate: average{0, weakPriorWeight}},
 		urgentReviews: newDelayQueue(0), busyReviews: newDelayQueue(busyReviewDelay),
 		ordinaryReviews: newDelayQueue(ordinaryReviewDelay), returns: newDelayQueue(returnDelay),
 		lateReturns: newDelayQueue(lateReturnDelay), prefetches: newDelayQueue(readLifetime),
@@ -158,7 +158,7 @@ func (p *demandPolicy) observeOrdinaryDebit(activity *ledger.Activity) {
 	if isAway && activity.Origin == p.Region {
 		p.reads.observeDebit(activity.Account, p.now)
 	}
-	if p.debitCount++; p.debitCount%sampleInterval == 0 {
+	if p.debitCount++; p.debitCount%sampleInterval == 0 && !activity.IsRefused {
 		p.travel.awayRate.addEvent(isAway)
 		p.getAmountModel(p.Shard.GetCurrency(activity.Account)).add(-activity.Change)
 	}

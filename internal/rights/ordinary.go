@@ -13,16 +13,18 @@ const (
 	priorLogDeviation = 1.3
 	priorAwayRate     = 0.04
 	priorRepeatRate   = 0.2
-	// priorWeight is the number of samples that a prior counts for, and maxSampleWeight the memory of an average.
-	priorWeight     = 16
+	// A prior counts for priorWeight samples, so that a burst of unusual debits cannot decide the splits of all later
+	// openings, or for weakPriorWeight where samples are rare. maxSampleWeight is the memory of an average.
+	priorWeight     = 256
+	weakPriorWeight = 16
 	maxSampleWeight = 4096
 	minLogDeviation = 0.5
+	// maxSampleDeviations clips outliers.
+	maxSampleDeviations = 2.5
 )
 
 // average is a running mean that starts at a prior and slowly forgets.
 type average struct{ value, weight float64 }
-
-func newAverage(prior float64) average { return average{prior, priorWeight} }
 
 func (a *average) add(sample float64) {
 	a.weight = min(a.weight+1, maxSampleWeight)
@@ -42,13 +44,13 @@ func (a *average) addEvent(happened bool) {
 type amountModel struct{ logMean, logVariance average }
 
 func newAmountModel() amountModel {
-	return amountModel{newAverage(math.Log(priorMedianAmount)), newAverage(priorLogDeviation * priorLogDeviation)}
+	return amountModel{average{math.Log(priorMedianAmount), priorWeight}, average{priorLogDeviation * priorLogDeviation, priorWeight}}
 }
 
 func (m *amountModel) add(amount int64) {
-	logAmount := math.Log(float64(amount))
-	difference := logAmount - m.logMean.value
-	m.logMean.add(logAmount)
+	limit := maxSampleDeviations * math.Sqrt(max(m.logVariance.value, minLogDeviation*minLogDeviation))
+	difference := min(max(math.Log(float64(amount))-m.logMean.value, -limit), limit)
+	m.logMean.add(m.logMean.value + difference)
 	m.logVariance.add(difference * difference)
 }
 

@@ -55,6 +55,18 @@ func TestDemandPolicyBorrowsLeast(t *testing.T) {
 	}
 }
 
+func TestUnusualDebitsDoNotEmptyReserves(t *testing.T) {
+	m := newModel(config.RightsDemand)
+	for range 100 {
+		account := m.openAccount(0, 150_000)
+		m.post(account, 2, -150_000)
+		for region := range regionCount {
+			m.post(account, region, -1)
+		}
+	}
+	require.Greater(t, m.shares[m.openAccount(0, 150_000)][1], int64(5000))
+}
+
 func TestCreditReturnsHomeLazily(t *testing.T) {
 	m := newModel(config.RightsDemand)
 	account := m.openAccount(0, 0)

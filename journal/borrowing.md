@@ -1,0 +1,48 @@
+# Borrowing and barriers
+
+## Messages
+
+`peak` at 20,000 payments/s sent 8,700 rights messages/s, at about 100 µs of CPU each. Every round of borrow requests sent a
+barrier to all four peers, and was repeated every 125 ms. Three changes, measured together:
+
+- A debit that the visible rights cover starts no barrier for 350 ms. Only a refusal needs one.
+- Nonces and answers travel in replication batches and statuses. An idle link gets its own message, at most every 90 ms.
+- A request to a donor is repeated only if the amount, the donor's share or the priority changed, or after 400 ms.
+
+| | Before | After |
+| --- | --- | --- |
+| Simulator, `retail`, 10 s at 2,000/s: messages | 14,857 | 799 |
+| The same: p99 of all answers | 293 ms | 305 ms |
+| Simulator, `hot`, 30 s: messages | 2,070 | 320 |
+| Dev cluster, `peak` at 20,000/s: messages/s | 8,700 | 626 |
+
+The "after" column includes the new placement policy. An uncontended borrow still sends its request in the same turn.
+
+Comparing whole rounds was not enough: each arriving grant changed the round, so four borrows of whole balances sent 9 messages on one
+link. Comparing per donor sends 4.
+
+With a nonce in every batch, barriers were 8% of the bytes of a hot account that ran dry at 1,000 withdrawals/s. A barrier now waits
+for 10 requests or 60 ms, which brings that under 5%.
+
+## Thin accounts
+
+`circular` at 500 payments/s with few accounts is overloaded by design: 8 accounts hold 28 payments in all, and most payments must
+first move money between regions. Balances stay above the amounts, so the queued debits cannot be refused. The table gives p99.9 in
+ms, and in brackets `on_time_share`, for 8 s in the simulator with seed 3. All rows ask every region after 350 ms, which alone took
+100 accounts from 1,558 to 1,313 ms over 20 s.
+
+| Local share reserved for | 8 accounts | 30 | 100 |
+| --- | --- | --- | --- |
+| Every older debit | 6,649 (0.02) | 2,327 (0.13) | 1,251 (0.29) |
+| The same, with requests every 50 ms | 7,304 (0.02) | 2,784 (0.11) | 1,002 (0.29) |
+| The oldest debit | 5,393 (0.03) | 2,349 (0.13) | 1,251 (0.29) |
+| The oldest, once it is 600 ms old | 5,326 (0.05) | 1,901 (0.20) | 1,251 (0.31) |
+| Nothing | 2,499 (0.13) | 1,504 (0.22) | 1,161 (0.33) |
+| **Debits at least four times as large** | 2,842 (0.12) | 1,533 (0.23) | 1,173 (0.31) |
+
+I expected faster requests to help. With few accounts they made it worse, since more of the money was in flight. What helps is to
+spend a credit where it lands: in strict order it waits beside a slightly larger debit, and is then lent away. Reserving nothing
+would let a stream of small debits starve a large one, so the last row is the choice. The order between regions is unchanged.
+
+This still misses the goal of 1.2 s. Refusing a debit because older ones claim the balance would meet it, but the older ones may be
+refused too, which would make that a false refusal.
