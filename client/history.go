@@ -68,10 +68,12 @@ func (c *Client) FollowChanges(ctx context.Context, cursor string, options ...Ca
 		request := &escrowdbv1.ListChangesRequest{Cursor: cursor, PageSize: MaxFeedPageSize}
 		for {
 			page, err := c.ListChanges(ctx, request, options...)
+			// While a region waits for missing history, has_more is set and the cursor may stay the same.
+			isStalled := page.GetNextCursor() == request.Cursor
 			if request.Cursor = page.GetNextCursor(); !yield(page, err) || err != nil {
 				return
 			}
-			if !page.GetHasMore() {
+			if !page.GetHasMore() || isStalled {
 				waitFor(ctx, feedPollInterval)
 			}
 		}

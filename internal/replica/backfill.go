@@ -11,8 +11,12 @@ import (
 )
 
 // Backfill yields to live traffic. Its window is small, so it never queues much ahead of a live stream on a link. A
-// receiver proposes one small batch per tick, and none while its proposer has a queue.
+// receiver proposes small batches at its share of backfillNodeRate, and none while its proposer has a queue.
 var backfillLimits = stream.Limits{BatchSize: 16 << 10, WindowSize: 256 << 10, ResendTimeout: time.Second}
+
+// backfillNodeRate is the volume of history per second that all replicas on a node apply together. It is about 100,000
+// postings, or a tenth of a core.
+const backfillNodeRate = 6 << 20
 
 // incomingBackfill is the receiver's side of the missing history of one origin.
 type incomingBackfill struct {
@@ -86,7 +90,7 @@ func (r *replication) receiveBackfillBatch(origin int, batch stream.Batch) error
 	return nil
 }
 
-// proposeBackfill proposes the next batch of origin, and reports whether there was one.
+// proposeBackfill proposes the next batch of origin if one is due, and reports whether it did.
 func (r *replication) proposeBackfill(origin int) bool {
 	backfill := &r.incoming[origin].backfill
 	if len(backfill.queued) == 0 {
@@ -95,7 +99,12 @@ func (r *replication) proposeBackfill(origin int) bool {
 		}
 		return false
 	}
+	if r.host.now < r.backfillTime {
+		return false
+	}
 	batch, open := backfill.queued[0], r.proposer.getOpenProposal()
+	interval := time.Duration(len(batch.Records)*len(r.host.replicas)) * time.Second / backfillNodeRate
+	r.backfillTime = max(r.backfillTime, r.host.now-TickInterval) + interval
 	open.entry = ledger.AppendBackfill(open.entry, origin, batch)
 	backfill.queued[0], backfill.queued = stream.Batch{}, backfill.queued[1:]
 	if backfill.proposedSize == 0 {

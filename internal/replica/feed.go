@@ -72,6 +72,12 @@ func (l *shardLeader) replyWithArrivals(operation *operation) {
 		l.replyFailure(operation, wire.Code_INVALID, "invalid cursor: position %d is past the %d postings of shard %d", position, arrivalCount, l.shard)
 		return
 	}
+	// A token promises that the client's payments are listed, which netted ones are not yet.
+	for origin, timestamp := range operation.Token[:min(len(operation.Token), l.host.regionCount)] {
+		if missing := l.ledger.GetMissingHistory(origin); missing.Size > 0 && timestamp > missing.Timestamp && !l.requireHistory(operation) {
+			return
+		}
+	}
 	if operation.PageSize == 0 {
 		position = arrivalCount
 	}
@@ -91,6 +97,7 @@ func (l *shardLeader) replyWithArrivals(operation *operation) {
 			remainingBytes -= payment.SizeVT()
 		}
 	}
-	page.Positions, page.HasMore = append(page.Positions, position), position < arrivalCount
+	_, isIncomplete := l.ledger.FindIncompleteOrigin()
+	page.Positions, page.HasMore = append(page.Positions, position), position < arrivalCount || isIncomplete
 	l.reply(operation, &wire.Response{Feed: page})
 }

@@ -26,6 +26,8 @@ type replication struct {
 	// turn is the origin whose net change or backfill was last proposed.
 	turn            int
 	appliedNetCount int
+	// backfillTime is the earliest time for the next batch of backfill.
+	backfillTime time.Duration
 	// hasApplied means that an entry has been applied since the last tick.
 	hasApplied bool
 }
