@@ -5,8 +5,10 @@ import (
 	"time"
 )
 
-// catchUpPhases maps each phase of a catch-up to a counter that rises during it.
-var catchUpPhases = []struct{ name, counter string }{
+// catchUpPhase names a phase of a catch-up, and a counter that rises during it.
+type catchUpPhase struct{ name, counter string }
+
+var catchUpPhases = []catchUpPhase{
 	{"net_transfer", "net_bytes_received"}, {"net_staged", "nets_staged"}, {"net_fold", "nets_applied"}, {"backfill", "backfill_bytes"},
 }
 

@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/wire"
+	"woodhaven.example/escrowdb/internal/workload"
+)
+
+const testPartitionDuration = 4 * time.Second
+
+// startCatchUpRun runs retail traffic with a threshold that testPartitionDuration exceeds.
+func startCatchUpRun(t *testing.T) *rightsRun {
+	t.Parallel()
+	spec, err := workload.Load("retail")
+	require.NoError(t, err)
+	r := startRightsRun(t, Options{Seed: 1, Workload: spec, AccountCount: 1000, Rate: 300}, func(s *scenario) {
+		s.cluster = newCluster(s.topology.Regions, 2, func() int { return 3 })
+		s.tuning.NetThreshold = 2 << 10
+	})
+	r.runLoad(time.Second)
+	return r
+}
+
+func (r *rightsRun) unblockLinks() {
+	for from := range r.network.links {
+		for to := range r.network.links[from] {
+			r.network.links[from][to].blocked = 0
+		}
+	}
+}
+
+func (r *rightsRun) isolateRegion(region int) {
+	for peer := range r.regions {
+		if peer != region {
+			r.blockLinks(region, peer)
+		}
+	}
+}
+
+func (r *rightsRun) sumCounter(name string) (sum uint64) {
+	for _, target := range r.nodes {
+		if target.process != nil {
+			sum += target.process.host.GetCounters()[name]
+		}
+	}
+	return sum
+}
+
+// runUntilCaughtUp runs the load until every shard has applied a cut of every origin from after the call.
+func (r *rightsRun) runUntilCaughtUp() time.Duration {
+	healedAt, lag := r.now, time.Hour
+	for lag >= r.now-healedAt && r.now-healedAt < convergenceLimit {
+		r.runLoad(50 * time.Millisecond)
+		lag = 0
+		for _, target := range r.nodes {
+			target.process.host.Submit(&wire.Request{Operation: wire.Operation_STATUS}, 0, func(_ int, response *wire.Response) {
+				for _, peer := range response.Status.Peers {
+					lag = max(lag, time.Duration(peer.LagSeconds*float64(time.Second)))
+				}
+			})
+		}
+	}
+	return r.now - healedAt
+}
+
+func TestEveryShapeOfPartitionConvergesByNetChanges(t *testing.T) {
+	for name, test := range map[string]struct {
+		partition func(r *rightsRun)
+		// heal runs after all links have been unblocked.
+		heal    func(r *rightsRun)
+		counter string
+	}{
+		"one region out": {partition: func(r *rightsRun) { r.isolateRegion(regionAP) }},
+		"three groups": {partition: func(r *rightsRun) {
+			r.isolateRegion(regionAP)
+			r.blockLinks(regionUS, regionSA, regionAF)
+			r.blockLinks(regionEU, regionSA, regionAF)
+		}},
+		"all apart": {partition: func(r *rightsRun) {
+			for region := range r.regions {
+				r.isolateRegion(region)
+			}
+		}},
+		"reachable only through another": {
+			partition: func(r *rightsRun) { r.isolateRegion(regionAP) },
+			heal:      func(r *rightsRun) { r.blockLinks(regionAP, regionUS, regionSA, regionAF) },
+			counter:   "nets_relayed",
+		},
+		"every leader restarts in the partition": {partition: func(r *rightsRun) {
+			r.isolateRegion(regionAP)
+			r.runLoad(testPartitionDuration)
+			for _, target := range r.nodes {
+				target.cutPower()
+				target.startProcess()
+			}
+		}},
+		"flapping": {partition: func(r *rightsRun) { r.isolateRegion(regionAP) }, heal: func(r *rightsRun) {
+			for range 3 {
+				r.runLoad(300 * time.Millisecond)
+				r.isolateRegion(regionAP)
+				r.runLoad(700 * time.Millisecond)
+				r.unblockLinks()
+			}
+			require.Positive(r.t, r.sumCounter("nets_staged"))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startCatchUpRun(t)
+			test.partition(r)
+			r.runLoad(testPartitionDuration)
+			if r.unblockLinks(); test.heal != nil {
+				test.heal(r)
+			}
+			healedAt, elapsed := r.now-r.loadStart, r.runUntilCaughtUp()
+			t.Logf("balances agree %v after the heal", elapsed)
+			require.Less(t, elapsed, 2*time.Second)
+			r.runLoad(time.Second)
+			r.finishRun()
+			for _, sample := range r.samples {
+				require.False(t, sample.sentAt > healedAt+time.Second && sample.class == checker.ClassFalseRefusal, "payment sent at %v", sample.sentAt)
+			}
+			r.waitForConvergence()
+			for _, counter := range []string{"nets_applied", "backfill_bytes", test.counter} {
+				require.True(t, counter == "" || r.sumCounter(counter) > 0, counter)
+			}
+			require.Zero(t, r.sumCounter("stream_forks"))
+		})
+	}
+}
+
+// readFeed returns how often the feed of region lists each payment, and whether its last page claims more.
+func (r *rightsRun) readFeed(region int) (counts map[string]int, hasMore bool) {
+	counts = map[string]int{}
+	for position := new(wire.Position); ; {
+		page := r.callNode(r.drawServer(region), &wire.Request{Operation: wire.Operation_LIST_CHANGES, PageSize: 1000, Position: position}).GetFeed()
+		require.NotNil(r.t, page)
+		if len(page.Payments) == 0 {
+			return counts, page.HasMore
+		}
+		for _, payment := range page.Payments {
+			counts[payment.Id]++
+		}
+		position = &wire.Position{FeedPositions: page.Positions}
+	}
+}
+
+func TestIncompleteHistoryNeverLooksComplete(t *testing.T) {
+	r := startCatchUpRun(t)
+	r.isolateRegion(regionAP)
+	r.sendPayment(pb.PaymentKind_deposit, 0, regionUS, 1)
+	netted, accountID := r.samples[len(r.samples)-1], r.traffic.getAccountID(0)
+	r.runLoad(testPartitionDuration)
+	r.unblockLinks()
+	for r.waitForCounterIncrease("nets_applied").id.Region() != regionAP {
+		require.Less(t, r.now-r.loadStart, time.Minute)
+	}
+	r.isolateRegion(regionAP)
+	r.runFor(2 * time.Second)
+
+	call := func(request *wire.Request) *wire.Response { return r.callNode(r.drawServer(regionAP), request) }
+	for _, operation := range []wire.Operation{wire.Operation_LIST_ENTRIES, wire.Operation_GET_STATEMENT} {
+		response := call(&wire.Request{Operation: operation, Account: accountID, PageSize: 10})
+		require.Equal(t, wire.Code_UNAVAILABLE, response.Code)
+		require.Contains(t, response.Message, "is being backfilled")
+	}
+	lookup := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: accountID, PaymentId: netted.ID}
+	require.Contains(t, call(lookup).Message, "region us, which owns")
+	token := []uint64{uint64(epoch.Add(r.loadStart + testPartitionDuration).UnixNano()), 0, 0, 0, 0}
+	require.Contains(t, call(&wire.Request{Operation: wire.Operation_LIST_CHANGES, PageSize: 10, Token: token}).Message, "is being backfilled")
+	counts, hasMore := r.readFeed(regionAP)
+	require.True(t, hasMore)
+	require.Zero(t, counts[netted.ID])
+
+	r.unblockLinks()
+	r.finishRun()
+	r.waitForConvergence()
+	require.Equal(t, wire.Code_OK, call(lookup).Code)
+	expected, _ := r.readFeed(regionUS)
+	counts, hasMore = r.readFeed(regionAP)
+	require.False(t, hasMore)
+	require.Equal(t, 1, counts[netted.ID])
+	require.Equal(t, expected, counts)
+}
+
+func TestFaultsInterruptEveryPhaseOfCatchUp(t *testing.T) {
+	t.Parallel()
+	remaining := slices.Clone(catchUpPhases)
+	for seed := uint64(1); len(remaining) > 0; seed++ {
+		require.Less(t, seed, uint64(100), "no fault interrupted %v", remaining)
+		result := Run(Options{Seed: seed, Faults: []string{"catch_up"}, Duration: 3 * time.Second})
+		require.NoError(t, result.Err, "seed %d", seed)
+		remaining = slices.DeleteFunc(remaining, func(phase catchUpPhase) bool {
+			return result.Counters["sim_crashes_during_"+phase.name]+result.Counters["sim_partitions_during_"+phase.name] > 0
+		})
+	}
+}
