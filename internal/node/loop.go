@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
-	"woodhaven.example/escrowdb/internal/replica"
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -153,13 +149,6 @@ func (l *eventLoop) processInputs(ctx context.Context, host host) error {
 		case <-timer.C:
 			fired = true
 		}
-		if replica.XYield {
-			runtime.Gosched()
-		}
-		t0 := time.Now()
-		if t0.After(timerTime) {
-			replica.XObserve("late", t0.Sub(timerTime))
-		}
 		if !shuttingDown && l.shutdownRequested.Load() {
 			shuttingDown = true
 			host.BeginShutdown()
@@ -176,21 +165,6 @@ func (l *eventLoop) processInputs(ctx context.Context, host host) error {
 			return err
 		}
 		l.flushNetwork()
-		replica.XObserve("turn", time.Since(t0))
-		if replica.XTurn > 0 && host.IsLeading() {
-			runtime.Gosched()
-			if d := replica.XTurn - time.Since(t0); d > 100*time.Microsecond {
-				ts := syscall.NsecToTimespec(int64(d))
-				syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
-			}
-			timer.Reset(20 * time.Microsecond)
-			timerTime = time.Now()
-			select {
-			case <-timer.C:
-			default:
-			}
-			fired = true
-		}
 		wakeTime := tickTime
 		if delay, needed := host.GetFlushDelay(); needed && now.Add(delay).Before(wakeTime) {
 			wakeTime = now.Add(delay)

@@ -89,9 +89,7 @@ func (e *creditExchange) getClosedTimestamp() cut.Timestamp {
 // replyAfterCredits sends the outcome of a write of this region once its credits are committed at their payees.
 func (e *creditExchange) replyAfterCredits(operation *operation, response *wire.Response) {
 	for _, payee := range operation.payees {
-		if experimentDebitOnly {
-			e.markSending(payee.Shard)
-		} else if response.Reason == escrowdbv1.Reason_none && e.getCommittedThrough(payee.Shard) < response.Timestamp {
+		if response.Reason == escrowdbv1.Reason_none && e.getCommittedThrough(payee.Shard) < response.Timestamp {
 			operation.uncommittedCredits++
 			e.peers[payee.Shard].waiters = append(e.peers[payee.Shard].waiters, operation)
 			e.markSending(payee.Shard)

@@ -99,16 +99,6 @@ func (h *Host) sendEnvelopes() {
 		if len(envelope.RaftMessages) == 0 && !lane.bulk && !h.isDue(lane.sendTime) {
 			return false
 		}
-		if XLazy > 0 && len(envelope.RaftMessages) > 0 && len(envelope.Calls)+len(envelope.Replies)+len(envelope.CreditBatches)+len(envelope.CreditAcks) == 0 {
-			lazy := true
-			for _, m := range envelope.RaftMessages {
-				pl := h.placement[h.region][m.Group]
-				lazy = lazy && (m.Type == 3 || m.Type == 8) && pl[2] == lane.node
-			}
-			if lazy && !h.isDue(lane.sendTime+XLazy) {
-				return false
-			}
-		}
 		if position == nil {
 			position, wallTime, canLead = h.getDiskPosition(), h.Clock.WallTime(), h.canLead()
 		}
@@ -119,7 +109,7 @@ func (h *Host) sendEnvelopes() {
 		h.stampVersions(envelope)
 		h.Network.Send(lane.node, lane.bulk, wire.Marshal(envelope))
 		h.counters["messages_sent"]++
-		lane.envelope, lane.isPending, lane.sendTime = wire.Envelope{}, false, h.now+XWan
+		lane.envelope, lane.isPending, lane.sendTime = wire.Envelope{}, false, h.now+remoteSpacing
 		if lane.node.Region() == h.region {
 			lane.sendTime = h.now + outbox.spacing
 			if lane.messageCount++; lane.messageCount == 1 {
