@@ -19,14 +19,6 @@ type historyLog struct {
 	length uint64
 }
 
-// Start, End and Read implement stream.Source, without the hashes.
-func (h *historyLog) Start() stream.Cursor { return stream.Cursor{} }
-func (h *historyLog) End() stream.Cursor   { return stream.Cursor{Offset: h.length} }
-
-func (h *historyLog) Read(offset uint64, length int) ([]byte, error) {
-	return h.file.Read(offset, length)
-}
-
 func (h *historyLog) append(data []byte) {
 	if stored := h.file.Length() - h.length; stored < uint64(len(data)) {
 		h.file.Append(data[stored:])

@@ -28,7 +28,7 @@ type originLog struct {
 	historyTimestamp cut.Timestamp
 
 	// nets holds every net change that was staged, each followed by its tail.
-	nets   historyLog
+	nets   netLog
 	staged *stagedNet
 	// queuedCount is the number of ranges whose net change the account table includes, or will by folding.
 	queuedCount int
@@ -36,6 +36,14 @@ type originLog struct {
 	// peerOffset is an offset of this region's stream that the origin has committed.
 	peerOffset uint64
 }
+
+// netLog is a stream.Source by file offset. Its cursors have no hash, since it holds many streams.
+type netLog struct{ historyLog }
+
+func (n *netLog) Start() stream.Cursor { return stream.Cursor{} }
+func (n *netLog) End() stream.Cursor   { return stream.Cursor{Offset: n.length} }
+
+func (n *netLog) Read(offset uint64, length int) ([]byte, error) { return n.file.Read(offset, length) }
 
 // streamEnd describes the records of a stream up to some point.
 type streamEnd struct {

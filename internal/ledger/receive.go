@@ -63,7 +63,7 @@ func (l *Ledger) receivePostings(origin int, batch stream.Batch) error {
 	}
 	file, tail := &log.historyLog, &log.streamEnd
 	if log.hasCompleteNet() {
-		file, tail = &log.nets, &log.staged.tail
+		file, tail = &log.nets.historyLog, &log.staged.tail
 	} else {
 		log.staged = nil
 	}

@@ -105,7 +105,7 @@ func (l *Ledger) getLog(index int) *historyLog {
 	case extra%2 == 0:
 		return &l.origins[extra/2].backfill
 	default:
-		return &l.origins[extra/2].nets
+		return &l.origins[extra/2].nets.historyLog
 	}
 }
 

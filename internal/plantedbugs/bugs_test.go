@@ -28,10 +28,10 @@ var plantedBugs = []plantedBug{
 			func (l *Ledger) sumStagedGrants(key AccountKey) (sum int64) {
 				for origin := range l.origins {
 					log := &l.origins[origin]
-					if origin == l.options.Region || log.stagedOffset == log.length {
+					if origin == l.options.Region || log.stagedOffset == log.end.Offset {
 						continue
 					}
-					records, _ := stream.ReadRecords(log, log.stagedOffset, 4096)
+					records, _ := stream.ReadRecords(new(log.getSpan(log.stagedOffset)), log.stagedOffset, 4096)
 					_ = stream.VisitRecords(records, func(payload []byte) error {
 						var p Posting
 						if p.Decode(payload) == nil && p.Kind == KindGrant && p.Account == key && p.Timestamp > l.cut.Vector[origin] {
@@ -76,5 +76,21 @@ var plantedBugs = []plantedBug{
 	}},
 	{"lose_grant", "", []substitution{
 		{"ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
+	}},
+	{"backfill_changes_shares", "catch_up", []substitution{
+		{"ledger/ledger.go", "record.ordinal); l.isBackfilled(record) {", "record.ordinal); false {"},
+	}},
+	{"read_before_fold", "catch_up", []substitution{
+		{"ledger/ledger.go", "	l.foldAccount(key)\n", ""},
+	}},
+	{"image_before_fold", "catch_up,power_loss", []substitution{
+		{"ledger/files.go", "	if len(l.folds) > 0 {\n", "	if len(l.folds) > 0 {\n		_ = l.continueImage()\n"},
+	}},
+	{"cut_splits_net_change", "catch_up", []substitution{
+		{"cut/planner.go", "adopted[origin] >= net.GetFloor()", "net.GetFloor() >= 0"},
+		{"ledger/net_apply.go", "if limit < floor {", "if false {"},
+	}},
+	{"keep_net_overlap", "catch_up", []substitution{
+		{"ledger/net_builder.go", "	b.planScans(b.start.Offset, offset, -1)\n", ""},
 	}},
 }
