@@ -3,6 +3,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/sim"
 	"woodhaven.example/escrowdb/internal/workload"
 )
@@ -26,6 +28,8 @@ const (
 	garbageCollectionPercent = 400
 	progressInterval         = 500
 	maxFailureLineCount      = 3
+	// maxNodeCount bounds the simulated network, which has a link for every pair of nodes.
+	maxNodeCount = 1000
 )
 
 type flags struct {
@@ -61,6 +65,9 @@ func newRootCommand() *cobra.Command {
 	set.StringVar(&f.workloadName, "workload", "", "built-in workload or file to run on the default topology; prints its metrics")
 	set.IntVar(&f.options.AccountCount, "accounts", 0, "account count of --workload (default: the workload's)")
 	set.Float64Var(&f.options.Rate, "rate", 0, "payments per second of --workload (default: the workload's)")
+	set.IntVar(&f.options.NodeCount, "nodes", 0, "nodes per region with --workload (default 3)")
+	set.IntVar(&f.options.ShardCount, "shards", 0, "shards with --workload (default 4)")
+	set.BoolVar(&f.options.RouteToLeaders, "route-to-leaders", false, "send each operation to its shard's preferred leader, as the SDK does")
 	set.BoolVar(&f.printsLog, "log", false, "print the faults and the nodes' logs of one seed")
 	set.BoolVar(&f.options.SkipWitnessCheck, "skip-witness-check", false, "start nodes without asking their witnesses, which the rollback fault should expose")
 	return command
@@ -74,6 +81,14 @@ func (f *flags) completeOptions(output io.Writer) (err error) {
 		return fmt.Errorf("--workers is %d, expected at least 1", f.workerCount)
 	case f.options.Duration < 0:
 		return fmt.Errorf("--duration is %v, expected a positive duration", f.options.Duration)
+	case f.workloadName == "" && (f.options.NodeCount != 0 || f.options.ShardCount != 0):
+		return errors.New("--nodes and --shards need --workload; without it the seed draws them")
+	case f.options.NodeCount != 0 && (f.options.NodeCount < config.ReplicaCount || f.options.NodeCount > maxNodeCount):
+		return fmt.Errorf("--nodes is %d, expected %d to %d", f.options.NodeCount, config.ReplicaCount, maxNodeCount)
+	case f.options.ShardCount < 0 || f.options.ShardCount > config.MaxShardCount:
+		return fmt.Errorf("--shards is %d, expected 1 to %d", f.options.ShardCount, config.MaxShardCount)
+	case f.options.RouteToLeaders && f.options.ChangeMembership:
+		return errors.New("--route-to-leaders uses the initial placement, so it excludes --membership")
 	case f.printsLog && f.seedCount > 1:
 		return fmt.Errorf("--log needs one seed, but --seeds is %d", f.seedCount)
 	case f.printsLog:
@@ -154,6 +169,10 @@ func (f *flags) printResult(output io.Writer, result seedResult) {
 	if f.options.Workload != nil {
 		metrics, _ := json.Marshal(result.Metrics)
 		fmt.Fprintf(output, "seed %d metrics: %s\n", result.seed, metrics)
+	}
+	if result.Usage != nil {
+		usage, _ := json.Marshal(result.Usage)
+		fmt.Fprintf(output, "seed %d usage: %s\n", result.seed, usage)
 	}
 	if f.seedCount == 1 {
 		fmt.Fprintf(output, "seed %d trace hash: %016x\n", result.seed, result.TraceHash)

@@ -8,6 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -90,11 +91,19 @@ func (s *simulation) drawServer(region int) *node {
 	return drawElement(s.random, s.regions[region].servers...)
 }
 
-// sendOperation sends an API operation to a random node of a region, through the server's own conversions.
+func (s *simulation) selectServer(region int, accountID string) *node {
+	if !s.options.RouteToLeaders {
+		return s.drawServer(region)
+	}
+	home := s.regions[region]
+	return home.nodes[home.placement[ids.GetShard(accountID, s.cluster.ShardCount)][0].Index()]
+}
+
+// sendOperation sends an API operation to a node of a region, through the server's own conversions.
 func (s *simulation) sendOperation(region int, operation *pb.Operation, token string, timeout time.Duration, handle func(checker.Attempt, *pb.Result)) {
 	converter, request := s.regions[region].converter, s.newRequest(token)
 	requireValid(converter.ConvertOperation(operation, request))
-	s.sendRequest(s.drawServer(region), request, timeout, func(attempt checker.Attempt, response *wire.Response) {
+	s.sendRequest(s.selectServer(region, request.Account), request, timeout, func(attempt checker.Attempt, response *wire.Response) {
 		result := new(pb.Result)
 		switch err := server.ConvertError(response); {
 		case err != nil:

@@ -19,6 +19,7 @@ var faultKinds = []faultKind{
 	{"replay", 4, func(i *injector) { i.s.network.replayMessages(200, time.Second) }},
 	{"partition", 12, (*injector).partitionNetwork},
 	{"flapping", 4, (*injector).flapLinks},
+	{"long_partition", 1, (*injector).partitionForMinutes},
 	{"catch_up", 8, (*injector).interruptCatchUp},
 	{"kill", 6, func(i *injector) { i.stopNodes(i.drawVictims(), (*node).killProcess) }},
 	{"power_loss", 10, func(i *injector) { i.stopNodes(i.drawVictims(), (*node).cutPower) }},
@@ -50,6 +51,8 @@ type injector struct {
 	kinds   []*faultKind
 	active  []*activeFault
 	loadEnd time.Duration
+
+	hadLongPartition bool
 }
 
 type activeFault struct{ undo func() }
@@ -82,12 +85,16 @@ func (i *injector) injectFaults() (firstFaultAt time.Duration) {
 	meanGap := drawLogUniform(s.random, 100*time.Millisecond, time.Second)
 	s.runFor(s.random.drawUniform(time.Second))
 	for firstFaultAt = s.now; s.now < i.loadEnd; s.runFor(s.random.drawUniform(2 * meanGap)) {
-		kind := drawElement(s.random, i.kinds...)
-		s.logger.Info("fault", "kind", kind.name)
-		s.counters["sim_fault_"+kind.name]++
-		kind.inject(i)
+		i.injectDrawnFault()
 	}
 	return firstFaultAt
+}
+
+func (i *injector) injectDrawnFault() {
+	kind := drawElement(i.s.random, i.kinds...)
+	i.s.logger.Info("fault", "kind", kind.name)
+	i.s.counters["sim_fault_"+kind.name]++
+	kind.inject(i)
 }
 
 func (i *injector) drawDuration() time.Duration {

@@ -29,6 +29,8 @@ type region struct {
 	// servers lists the nodes that are not witnesses.
 	servers   []*node
 	converter *server.Converter
+	// placement is that of the initial configuration.
+	placement [][]config.NodeID
 	// damagedNode lost data, and has not been seen to recover since.
 	damagedNode *node
 }
@@ -80,7 +82,7 @@ func (s *simulation) startCluster() {
 	cluster := s.scenario.cluster
 	s.cluster = cluster
 	for index := range cluster.Regions {
-		s.regions = append(s.regions, &region{converter: server.NewConverter(cluster, index)})
+		s.regions = append(s.regions, &region{converter: server.NewConverter(cluster, index), placement: cluster.PlaceGroups(index)})
 	}
 	for id, settings := range cluster.IterateNodes() {
 		created := &node{s: s, id: id, name: settings.Name, index: len(s.nodes), disk: memfs.New(), cluster: cluster}

@@ -11,6 +11,9 @@ import (
 	"woodhaven.example/escrowdb/internal/topology"
 )
 
+// smallSegmentSize keeps the pre-written logs of a thousand nodes in memory.
+const smallSegmentSize = 1 << 20
+
 // scenario is everything about a run that is fixed before it starts, except for the traffic and the faults.
 type scenario struct {
 	cluster  *config.Cluster
@@ -30,7 +33,10 @@ func drawScenario(random source, options Options) scenario {
 			tickInterval: replica.TickInterval, batchDelay: 200 * time.Microsecond,
 			localDelay: time.Millisecond, diskDelay: time.Millisecond,
 		}
-		s.cluster = newCluster(s.topology.Regions, 4, func() int { return config.ReplicaCount })
+		s.cluster = newCluster(s.topology.Regions, cmp.Or(options.ShardCount, 4), func() int { return cmp.Or(options.NodeCount, config.ReplicaCount) })
+		if options.NodeCount > config.ReplicaCount {
+			s.tuning.SegmentSize = smallSegmentSize
+		}
 		return s
 	}
 	s := scenario{

@@ -33,6 +33,10 @@ type Options struct {
 	// AccountCount and Rate override those of Workload.
 	AccountCount int
 	Rate         float64
+	// NodeCount, per region, and ShardCount apply with Workload. The defaults are 3 and 4.
+	NodeCount, ShardCount int
+	// RouteToLeaders sends each operation to its shard's preferred leader, as the SDK does, instead of a random node.
+	RouteToLeaders bool
 	// ChangeMembership adds, drains and removes nodes of one region during the load.
 	ChangeMembership bool
 	// Log, if set, receives the faults and the nodes' logs, with simulated times.
@@ -50,6 +54,8 @@ type Result struct {
 	// TraceHash covers every message and its time. Two runs with equal Options have equal hashes.
 	TraceHash uint64
 	Metrics   Metrics
+	// Usage is set for a Workload without faults or membership changes.
+	Usage *UsageReport
 }
 
 // simulation is the state of one run.
@@ -74,6 +80,7 @@ type simulation struct {
 	network  *network
 	client   *client
 	checker  *checker.Checker
+	usage    *UsageReport
 }
 
 // runFailure is the panic value that ends a run early.
@@ -94,7 +101,7 @@ func newSimulation(options Options) *simulation {
 func Run(options Options) Result {
 	s := newSimulation(options)
 	result := Result{Err: s.catchFailure(s.runPhases), Counters: s.counters}
-	result.TraceHash = s.trace.Sum64()
+	result.TraceHash, result.Usage = s.trace.Sum64(), s.usage
 	s.counters["sim_milliseconds"] = uint64(s.now.Milliseconds())
 	s.counters["sim_events"] = s.sequence
 	if s.checker != nil {
@@ -141,7 +148,14 @@ func (s *simulation) runPhases() {
 	s.client.openAccounts(traffic.listOpenings())
 	s.client.isLoading = true
 	traffic.start()
+	var meter *usageMeter
+	if s.options.Workload != nil && len(s.options.Faults) == 0 && !s.options.ChangeMembership {
+		meter = startUsageMeter(s)
+	}
 	s.checker.RecordHealthyPeriod(healthySince, injector.injectFaults())
+	if meter != nil {
+		s.usage = meter.buildReport()
+	}
 	injector.healAll()
 	s.client.isLoading = false
 	s.verifyCluster()

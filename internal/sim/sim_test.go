@@ -53,6 +53,23 @@ func TestWorkloadFile(t *testing.T) {
 	require.Zero(t, result.Metrics.FalseRefusalShare)
 }
 
+func TestUsageOfLargerCluster(t *testing.T) {
+	t.Parallel()
+	spec, err := workload.Load("retail")
+	require.NoError(t, err)
+	options := Options{Seed: 1, Workload: spec, AccountCount: 1000, Rate: 2000, Duration: 300 * time.Millisecond, NodeCount: 9, ShardCount: 2}
+	random := Run(options)
+	options.RouteToLeaders = true
+	routed := Run(options)
+	require.NoError(t, random.Err)
+	require.NoError(t, routed.Err)
+	usage := routed.Usage
+	require.Less(t, usage.PerPayment.Messages, random.Usage.PerPayment.Messages)
+	require.Greater(t, usage.MedianShardLeader.Messages, usage.MedianNode.Messages)
+	require.GreaterOrEqual(t, usage.BusiestNode.Messages, usage.MedianShardLeader.Messages)
+	require.Positive(t, usage.BusiestCoordinator.Syncs)
+}
+
 func TestUnknownFault(t *testing.T) {
 	require.ErrorContains(t, Run(Options{Faults: []string{"flood"}}).Err, `unknown fault "flood"`)
 }
