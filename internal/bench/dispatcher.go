@@ -93,7 +93,9 @@ type dispatcher struct {
 	nextRetryAt   time.Duration
 	lastFinalAt   time.Duration
 	// originals holds, by sequence number, the payments whose duplicate has not been sent yet.
-	originals  map[uint64]*request
+	originals map[uint64]*request
+	// followed holds, by sequence number, the payments whose capture, void or refund has not been sent yet.
+	followed   map[uint64]*request
 	lastWrites []lastWrite
 	// failedOpening is the last result of an opening that was not confirmed, and openedCount counts the others.
 	failedOpening *pb.Result
@@ -104,6 +106,7 @@ func (r *run) newDispatcher(sender sender) *dispatcher {
 	return &dispatcher{
 		run: r, sender: sender, inboxReady: make(chan struct{}, 1), timer: time.NewTimer(maxIdleTime),
 		unsent:    make([][]*request, len(r.regions)),
+		followed:  map[uint64]*request{},
 		originals: map[uint64]*request{}, lastWrites: make([]lastWrite, tokenSlotCount), lastFinalAt: r.Now(),
 	}
 }
@@ -133,7 +136,12 @@ func (d *dispatcher) startRequest(item *request) {
 		delete(d.originals, item.schedule.Sequence)
 		item.write, item.writeIndex, item.record = original.write, original.writeIndex, original.record
 		item.schedule.At = original.schedule.At
+	case item.schedule.Kind.IsFollowUp() && !d.completeFollowUp(item):
+		return
 	default:
+		if item.schedule.HasFollowUp {
+			d.followed[item.schedule.Sequence] = item
+		}
 		item.writeIndex = d.checker.RecordWrite(item.write, now)
 		item.record = d.metrics.addPayment(item.schedule, item.writeIndex, now)
 		if item.schedule.HasRetry {
@@ -141,6 +149,17 @@ func (d *dispatcher) startRequest(item *request) {
 		}
 	}
 	d.sendAttempt(item, consistencyToken, now)
+}
+
+// completeFollowUp points a capture, void or refund at the payment that it follows. It returns false if that was
+// refused, since a client would then not send it.
+func (d *dispatcher) completeFollowUp(item *request) bool {
+	parent := d.followed[item.schedule.Sequence]
+	if delete(d.followed, item.schedule.Sequence); parent == nil || d.checker.GetOutcome(parent.writeIndex) > checker.Confirmed {
+		return false
+	}
+	item.write = parent.write.NewFollowUp(parent.writeIndex, item.write.Kind, item.write.ID, item.write.Amount)
+	return true
 }
 
 func (d *dispatcher) sendAttempt(item *request, consistencyToken string, now time.Duration) {

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
@@ -41,6 +42,11 @@ type paymentBody struct {
 	Amount int64  `json:"amount,string"`
 }
 
+// messageBody sends a request message as it is.
+type messageBody struct{ proto.Message }
+
+func (m messageBody) MarshalJSON() ([]byte, error) { return protojson.Marshal(m.Message) }
+
 func dialJSON(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Config) (unaryConnection, error) {
 	if parsed, err := url.Parse(node.HTTP); err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("http is %q, expected an http or https URL", node.HTTP)
@@ -57,7 +63,7 @@ func (c *jsonConnection) closeConnection() { c.transport.CloseIdleConnections() 
 
 func (c *jsonConnection) buildRequest(ctx context.Context, operation *pb.Operation) (*http.Request, error) {
 	var path string
-	var body paymentBody
+	var body any
 	switch request := operation.GetRequest().(type) {
 	case *pb.Operation_Transfer:
 		transfer := request.Transfer
@@ -66,6 +72,15 @@ func (c *jsonConnection) buildRequest(ctx context.Context, operation *pb.Operati
 		path, body = request.Deposit.GetAccountId()+"/deposits", paymentBody{request.Deposit.GetId(), "", request.Deposit.GetAmount()}
 	case *pb.Operation_Withdraw:
 		path, body = request.Withdraw.GetAccountId()+"/withdrawals", paymentBody{request.Withdraw.GetId(), "", request.Withdraw.GetAmount()}
+	case *pb.Operation_CreateHold:
+		path, body = request.CreateHold.GetAccountId()+"/holds", messageBody{request.CreateHold}
+	case *pb.Operation_CaptureHold:
+		capture := request.CaptureHold
+		path, body = capture.GetAccountId()+"/holds/"+capture.GetHoldId()+"/captures", messageBody{capture}
+	case *pb.Operation_VoidHold:
+		path, body = request.VoidHold.GetAccountId()+"/holds/"+request.VoidHold.GetHoldId()+"/voids", messageBody{request.VoidHold}
+	case *pb.Operation_Refund:
+		path, body = request.Refund.GetAccountId()+"/refunds", messageBody{request.Refund}
 	default:
 		return http.NewRequestWithContext(ctx, http.MethodGet, c.accountsURL+operation.GetGetAccount().GetId(), nil)
 	}

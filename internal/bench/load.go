@@ -28,6 +28,8 @@ const (
 
 var paymentKinds = map[workload.Kind]pb.PaymentKind{
 	workload.Transfer: pb.PaymentKind_transfer, workload.Deposit: pb.PaymentKind_deposit, workload.Withdrawal: pb.PaymentKind_withdrawal,
+	workload.Hold: pb.PaymentKind_hold, workload.Capture: pb.PaymentKind_capture, workload.Void: pb.PaymentKind_hold_void,
+	workload.Refund: pb.PaymentKind_refund,
 }
 
 // requestPipeline yields the requests that a goroutine builds ahead.
@@ -291,6 +293,9 @@ func (r *run) buildRequest(operation workload.Operation, start time.Duration) *r
 		item.write.ID = ids.MintOrdered(r.regions[operation.Owner], sendTime, rand.Uint64)
 		item.write.Kind, item.write.Amount = paymentKinds[operation.Kind], operation.Amount
 		item.write.Payee = checker.AccountIndex(operation.Payee)
+		if write := &item.write; operation.Kind == workload.Hold {
+			*write = checker.NewHold(write.ID, write.Account, write.Payee, write.Amount, workload.HoldTimeout)
+		}
 	}
 	return item
 }

@@ -146,6 +146,14 @@ func (c *grpcConnection) executeOperation(ctx context.Context, operation *pb.Ope
 		write, err = c.api.Deposit(ctx, request.Deposit)
 	case *pb.Operation_Withdraw:
 		write, err = c.api.Withdraw(ctx, request.Withdraw)
+	case *pb.Operation_CreateHold:
+		write, err = c.api.CreateHold(ctx, request.CreateHold)
+	case *pb.Operation_CaptureHold:
+		write, err = c.api.CaptureHold(ctx, request.CaptureHold)
+	case *pb.Operation_VoidHold:
+		write, err = c.api.VoidHold(ctx, request.VoidHold)
+	case *pb.Operation_Refund:
+		write, err = c.api.Refund(ctx, request.Refund)
 	default:
 		account, err = c.api.GetAccount(ctx, operation.GetGetAccount())
 	}

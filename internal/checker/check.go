@@ -27,6 +27,7 @@ func (c *Checker) Check() Report {
 			add(c.reads.get(index).account, index)
 		}
 	})
+	pass.followUps = c.groupFollowUps()
 	pass.runSteps(c.writes.length, func(worker *checkPass, index int) { worker.checkParties(WriteIndex(index + 1)) })
 	pass.runSteps(len(c.openings), func(worker *checkPass, index int) { worker.checkAccount(AccountIndex(index)) })
 	for index := range c.accountSets {
@@ -56,6 +57,7 @@ type checkPass struct {
 	found                           violationList
 	writesByAccount, readsByAccount accountGroups
 	timeline                        timeline
+	followUps                       map[WriteIndex][]WriteIndex
 	// falseRefusals holds the writes to flag once no worker reads the record.
 	falseRefusals []WriteIndex
 }
@@ -65,7 +67,7 @@ type checkPass struct {
 func (p *checkPass) runSteps(stepCount int, step func(worker *checkPass, index int)) {
 	workers := make([]*checkPass, max(p.options.WorkerCount, 1))
 	for index := range workers {
-		workers[index] = &checkPass{Checker: p.Checker, writesByAccount: p.writesByAccount, readsByAccount: p.readsByAccount}
+		workers[index] = &checkPass{Checker: p.Checker, writesByAccount: p.writesByAccount, readsByAccount: p.readsByAccount, followUps: p.followUps}
 	}
 	runWorker := func(first int) {
 		for index := first; index < stepCount; index += len(workers) {
@@ -117,6 +119,11 @@ func (p *checkPass) checkParties(index WriteIndex) {
 		}
 		return
 	}
+	if related := p.terms[index].Related; related != 0 {
+		p.checkFollowUp(index, related)
+	} else if write.outcome >= HoldNotFound && write.outcome.isRefusal() {
+		p.reportFalseRefusal(index, "it follows no hold or payment")
+	}
 	allOpenBefore, allOpened, sameCurrency := true, true, true
 	payerOpening := p.getOpening(write.account)
 	p.visitPostings(write, func(account AccountIndex, _ int64) {
@@ -132,8 +139,8 @@ func (p *checkPass) checkParties(index WriteIndex) {
 		p.reportFalseRefusal(index, "its accounts were open before the request")
 	case write.outcome == CurrencyMismatch && sameCurrency:
 		p.reportFalseRefusal(index, "its accounts have one currency")
-	case write.getKind() == pb.PaymentKind_deposit && (write.outcome == InsufficientFunds || write.outcome == RightsUnavailable):
-		p.reportFalseRefusal(index, "a deposit needs no funds")
+	case !needsFunds(write.getKind()) && (write.outcome == InsufficientFunds || write.outcome == RightsUnavailable):
+		p.reportFalseRefusal(index, "it needs no funds")
 	}
 }
 
@@ -213,7 +220,7 @@ func (p *checkPass) checkAuditCounts(region int) {
 	slices.SortFunc(audits, func(a, b auditRecord) int { return cmp.Compare(a.attempt.SentAt, b.attempt.SentAt) })
 	increments := make([]uint64, len(audits)+1)
 	for index := range p.writes.length {
-		if at, visible := p.getVisibleTime(WriteIndex(index+1), region); visible && p.writes.get(index).getKind() != pb.PaymentKind_opening {
+		if at, visible := p.getVisibleTime(WriteIndex(index+1), region); visible && p.writes.get(index).isCounted() {
 			increments[sort.Search(len(audits), func(position int) bool { return audits[position].attempt.SentAt > at })]++
 		}
 	}

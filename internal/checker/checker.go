@@ -53,6 +53,7 @@ type Checker struct {
 	legs       []Leg
 	repeats    []repeatRecord
 	pendingIDs pendingIDs
+	terms      map[WriteIndex]Terms
 	// openings is indexed by AccountIndex.
 	openings []WriteIndex
 
@@ -61,6 +62,7 @@ type Checker struct {
 	listings       []listingRecord
 	audits         []auditRecord
 	healthyPeriods []period
+	finalBalances  map[AccountIndex][]finalBalance
 
 	// violations holds what recording and Verify found. Check adds its findings to a copy.
 	violations violationList
@@ -73,7 +75,10 @@ func New(options Options) *Checker {
 	if len(options.Regions) == 0 || len(options.Regions) > maxRegionCount {
 		panic(fmt.Sprintf("checker: Regions has %d entries, expected 1 to %d", len(options.Regions), maxRegionCount))
 	}
-	return &Checker{options: options, pendingIDs: pendingIDs{}}
+	return &Checker{
+		options: options, pendingIDs: pendingIDs{},
+		terms: map[WriteIndex]Terms{}, finalBalances: map[AccountIndex][]finalBalance{},
+	}
 }
 
 // RecordHealthyPeriod states that all links and shards worked from start to end. A false rights_unavailable for a
@@ -103,6 +108,10 @@ const (
 	RuleConvergence   Rule = "convergence"
 	RuleFinalBalance  Rule = "final_balance"
 	RuleFinalRights   Rule = "final_rights"
+	RuleFollowUp      Rule = "follow_up"
+	RuleFreeze        Rule = "freeze"
+	RuleStatement     Rule = "statement"
+	RuleFeed          Rule = "feed"
 )
 
 // Violation is one broken promise.
@@ -134,7 +143,7 @@ type Report struct {
 	ViolationCount int
 	// Violations holds the first 100.
 	Violations []Violation
-	// The counts below are of deposits, withdrawals and transfers, by Class.
+	// The counts below are of all writes but openings, by Class.
 	ConfirmedCount, JustifiedRefusalCount, FalseRefusalCount, UnknownCount int
 }
 

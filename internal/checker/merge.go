@@ -22,6 +22,7 @@ type RecordHeader struct {
 	Legs                                []Leg
 	Repeats                             []Repeat
 	PendingIDs                          map[WriteIndex]string
+	Terms                               map[WriteIndex]Terms
 	ViolationCount                      int
 	Violations                          []Violation
 }
@@ -37,7 +38,7 @@ type Repeat struct {
 // are exported; snapshots, listings and audits must be recorded by the importing Checker.
 func (c *Checker) ExportHeader() RecordHeader {
 	header := RecordHeader{
-		AccountCount: len(c.openings), WriteCount: c.writes.length, ReadCount: c.reads.length, Legs: c.legs,
+		AccountCount: len(c.openings), WriteCount: c.writes.length, ReadCount: c.reads.length, Legs: c.legs, Terms: c.terms,
 		PendingIDs: map[WriteIndex]string{}, ViolationCount: c.violations.count, Violations: c.violations.examples,
 	}
 	for _, index := range c.pendingIDs.listIndexes() {
@@ -121,6 +122,10 @@ func (c *Checker) StartImport(header RecordHeader, offset ClockOffset) (*Importe
 	for index, id := range header.PendingIDs {
 		c.pendingIDs.add(i.TranslateIndex(index), id)
 	}
+	for index, terms := range header.Terms {
+		terms.Related = i.TranslateIndex(terms.Related)
+		c.terms[i.TranslateIndex(index)] = terms
+	}
 	c.violations.merge(violationList{header.ViolationCount, header.Violations})
 	return i, nil
 }
@@ -143,6 +148,9 @@ func (c *Checker) validateHeader(header RecordHeader) error {
 	}
 	for index := range header.PendingIDs {
 		isValid = isValid && isWrite(index)
+	}
+	for index, terms := range header.Terms {
+		isValid = isValid && isWrite(index) && (terms.Related == 0 || isWrite(terms.Related))
 	}
 	if !isValid {
 		return fmt.Errorf("record header has an index out of range: %w", codec.ErrMalformed)
@@ -200,7 +208,7 @@ func (i *Importer) importWrite(reader *codec.Reader, sentAt, answeredAt time.Dur
 			reader.Fail()
 		}
 		write.argument += uint32(i.legBase)
-	case write.getKind() == pb.PaymentKind_transfer && int(write.argument) >= i.header.AccountCount:
+	case hasPayee(write.getKind()) && int(write.argument) >= i.header.AccountCount:
 		reader.Fail()
 	}
 	*i.checker.getWrite(index) = write

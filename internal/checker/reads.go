@@ -151,7 +151,7 @@ func (c *Checker) RecordEntries(account AccountIndex, attempt Attempt, entries [
 	amounts := make(map[uint64]int64, len(entries))
 	for _, entry := range entries {
 		decidingAccountID := accountID
-		if entry.GetKind() == pb.PaymentKind_transfer && entry.GetAmount() > 0 {
+		if hasPayee(entry.GetKind()) && entry.GetAmount() > 0 {
 			decidingAccountID = entry.GetCounterparty()
 		}
 		key := getEntryKey(xxhash.Sum64String(entry.GetPaymentId()), decidingAccountID)

@@ -35,6 +35,8 @@ type query struct {
 	refusal WriteIndex
 	// atStart holds the certain sums when the request was sent.
 	atStart sums
+	// releasedAtStart is the total of the holds that were certainly closed by then.
+	releasedAtStart int64
 }
 
 // sums holds two non-negative totals.
@@ -53,14 +55,16 @@ type eventType uint8
 
 const (
 	eventSent eventType = iota
+	eventHoldSent
 	eventQueryStart
 	eventConfirmed
+	eventHoldClosed
 	eventQueryEnd
 )
 
 type event struct {
 	at time.Duration
-	// index is into postings or queries.
+	// index is into postings or queries, or the WriteIndex of a hold.
 	index     uint32
 	regions   regionMask
 	eventType eventType
@@ -101,6 +105,14 @@ func (p *checkPass) addPosting(index WriteIndex, amount int64) {
 	}
 }
 
+// addHold adds the period in which a hold may reduce the available balance.
+func (p *checkPass) addHold(index WriteIndex) {
+	p.timeline.events = append(p.timeline.events, event{p.getWrite(index).sentAt, uint32(index), 0, eventHoldSent})
+	if at, closed := p.getCloseTime(p.followUps[index]); closed {
+		p.timeline.events = append(p.timeline.events, event{at, uint32(index), 0, eventHoldClosed})
+	}
+}
+
 func (p *checkPass) checkAccount(account AccountIndex) {
 	p.timeline.reset(len(p.writesByAccount.get(account)), len(p.readsByAccount.get(account)))
 	for _, rawIndex := range p.writesByAccount.get(account) {
@@ -108,7 +120,13 @@ func (p *checkPass) checkAccount(account AccountIndex) {
 		write := p.getWrite(index)
 		amount := p.getAmount(write, account)
 		p.addPosting(index, amount)
-		if amount < 0 && (write.outcome == InsufficientFunds || write.outcome == RightsUnavailable) {
+		if write.account != account || !needsFunds(write.getKind()) {
+			continue
+		}
+		if write.getKind() == pb.PaymentKind_hold && !write.outcome.isRefusal() {
+			p.addHold(index)
+		}
+		if write.outcome == InsufficientFunds || write.outcome == RightsUnavailable {
 			p.timeline.addQuery(query{refusal: index}, write.sentAt, write.answeredAt)
 		}
 	}
@@ -116,6 +134,7 @@ func (p *checkPass) checkAccount(account AccountIndex) {
 		read := p.reads.get(int(index))
 		p.timeline.addQuery(query{read: read}, read.sentAt, read.answeredAt)
 	}
+	p.checkFreezes(account)
 	p.sweepTimeline(RuleReadBounds, func() string { return p.options.GetAccountID(account) })
 }
 
@@ -158,11 +177,16 @@ func (p *checkPass) sweepTimeline(readRule Rule, getSubject func() string) {
 		return cmp.Compare(a.eventType, b.eventType)
 	})
 	var possible, confirmed sums
+	var held, released int64
 	var certain [maxRegionCount]sums
 	for _, item := range t.events {
 		switch item.eventType {
 		case eventSent:
 			possible.add(t.postings[item.index].amount)
+		case eventHoldSent:
+			held += p.getWrite(WriteIndex(item.index)).amount
+		case eventHoldClosed:
+			released += p.getWrite(WriteIndex(item.index)).amount
 		case eventConfirmed:
 			current := &t.postings[item.index]
 			if current.certainIn == 0 {
@@ -180,7 +204,7 @@ func (p *checkPass) sweepTimeline(readRule Rule, getSubject func() string) {
 			current.certainIn |= item.regions
 		case eventQueryStart:
 			if current := &t.queries[item.index]; current.read == nil {
-				current.atStart = confirmed
+				current.atStart, current.releasedAtStart = confirmed, released
 			} else {
 				current.atStart = certain[current.read.region]
 				current.atStart.add(t.getTokenAmount(current.read))
@@ -190,7 +214,7 @@ func (p *checkPass) sweepTimeline(readRule Rule, getSubject func() string) {
 			minimum := t.openingBalance + current.atStart.credits - possible.debits
 			maximum := t.openingBalance + possible.credits - current.atStart.debits
 			if read := current.read; read == nil {
-				p.classifyRefusal(current.refusal, minimum)
+				p.classifyRefusal(current.refusal, minimum-(held-current.releasedAtStart))
 			} else if read.balance < minimum || read.balance > maximum {
 				p.found.addf(readRule, "%s: read in %s from %v to %v with token of write %d has balance %d, expected %d to %d",
 					getSubject(), p.options.Regions[read.region], read.sentAt, read.answeredAt, read.token, read.balance, minimum, maximum)
@@ -219,9 +243,7 @@ func (p *checkPass) classifyRefusal(index WriteIndex, minimumBalance int64) {
 		return
 	}
 	p.falseRefusals = append(p.falseRefusals, index)
-	healthy := slices.ContainsFunc(p.healthyPeriods, func(healthy period) bool {
-		return healthy.start <= write.sentAt && write.answeredAt <= healthy.end
-	})
+	healthy := p.isHealthy(write.sentAt, write.answeredAt)
 	if write.outcome == InsufficientFunds {
 		p.found.addf(RuleFalseRefusal, "%s: the balance was at least %d", p.describeWrite(index), minimumBalance)
 	} else if healthy && write.flags&flagLocalOnly == 0 {

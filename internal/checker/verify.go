@@ -73,8 +73,8 @@ func (c *Checker) Verify(cluster Cluster, options VerifyOptions) (convergedAt ti
 	v := c.newVerifier(cluster, options)
 	audit := v.waitForConvergence()
 	convergedAt = cluster.Now()
-	if audit != nil && len(c.pendingIDs) > 0 {
-		if audit = nil; v.resolvePendingWrites() {
+	if audit != nil && (len(c.pendingIDs) > 0 || len(c.terms) > 0) {
+		if audit = nil; v.settleWrites() {
 			audit = v.waitForConvergence()
 		}
 	}
@@ -97,10 +97,10 @@ func (c *Checker) Verify(cluster Cluster, options VerifyOptions) (convergedAt ti
 	return convergedAt, true
 }
 
-// ResolveUnknownOutcomes is the step of Verify that retries every write without a final answer. If one remains, it
-// records a violation and returns false.
+// ResolveUnknownOutcomes is the step of Verify that retries every write without a final answer, and voids the open
+// holds. If an outcome stays unknown, it records a violation and returns false.
 func (c *Checker) ResolveUnknownOutcomes(cluster Cluster, options VerifyOptions) bool {
-	return c.newVerifier(cluster, options).resolvePendingWrites()
+	return c.newVerifier(cluster, options).settleWrites()
 }
 
 // WaitForConvergence is the step of Verify that returns the audit on which all regions agree. If there is none, it
@@ -236,7 +236,7 @@ func (v *verifier) replayRecord(audit *pb.Audit) {
 		}
 		if write.getKind() == pb.PaymentKind_opening {
 			accountCount++
-		} else {
+		} else if write.isCounted() {
 			paymentCount++
 		}
 		v.visitPostings(write, func(account AccountIndex, amount int64) {
@@ -307,8 +307,8 @@ func (v *verifier) verifyBalances(region int, accounts []AccountIndex) {
 			if state != nil {
 				v.RecordRead(account, attempt, state)
 			}
-			if state.GetBalance() != strconv.FormatInt(v.balances[account], 10) {
-				v.violations.addf(RuleFinalBalance, "%s in %s: expected balance %d, got {%v}",
+			if state.GetBalance() != strconv.FormatInt(v.balances[account], 10) || state.GetHeld() != "0" {
+				v.violations.addf(RuleFinalBalance, "%s in %s: expected balance %d with nothing held, got {%v}",
 					v.options.GetAccountID(account), v.options.Regions[region], v.balances[account], result)
 			}
 		})
@@ -348,6 +348,13 @@ func (v *verifier) verifyHistory(region int, account AccountIndex) {
 }
 
 func (v *verifier) verifyRights(sample []AccountIndex) {
+	wasFrozen := map[AccountIndex]bool{}
+	for index := range v.writes.length {
+		if write := v.writes.get(index); write.getKind() == pb.PaymentKind_freeze {
+			wasFrozen[write.account] = true
+		}
+	}
+	sample = slices.DeleteFunc(slices.Clone(sample), func(account AccountIndex) bool { return wasFrozen[account] })
 	regionCount := len(v.options.Regions)
 	for region := range regionCount {
 		var writes []Write

@@ -18,7 +18,7 @@ type Leg struct {
 	Amount int64
 }
 
-// Write is the body of one opening, deposit, withdrawal or transfer.
+// Write is the body of one write request.
 type Write struct {
 	Kind pb.PaymentKind
 	// ID is the payment ID, or the account's ID for an opening.
@@ -27,13 +27,15 @@ type Write struct {
 	Account AccountIndex
 	// Amount is the total over all payees, or the opening balance.
 	Amount int64
-	// Payee applies to a transfer without Legs.
+	// Payee applies to a transfer without Legs, a hold, a capture, and a refund, whose payee is the original payer.
 	Payee AccountIndex
 	// Legs lists the distinct payees of a transfer that has several.
 	Legs []Leg
 	// Currency applies to an opening.
 	Currency  string
 	LocalOnly bool
+	// Terms applies to a hold, capture, void or refund.
+	Terms *Terms
 }
 
 // Outcome is what one attempt returned.
@@ -48,6 +50,13 @@ const (
 	RightsUnavailable
 	AccountNotFound
 	CurrencyMismatch
+	AccountFrozen
+	HoldNotFound
+	HoldClosed
+	HoldExpired
+	AmountExceedsHold
+	PaymentNotFound
+	AmountExceedsPayment
 	// Conflict is the error for an ID that was used with another body.
 	Conflict
 	// NotFound is the error of a read for an absent account or payment.
@@ -58,14 +67,15 @@ const (
 
 var outcomeNames = [...]string{
 	"unknown", "confirmed", "insufficient_funds", "rights_unavailable", "account_not_found", "currency_mismatch",
-	"conflict", "not_found", "invalid",
+	"account_frozen", "hold_not_found", "hold_closed", "hold_expired", "amount_exceeds_hold", "payment_not_found",
+	"amount_exceeds_payment", "conflict", "not_found", "invalid",
 }
 
 // String returns the outcome's name in the API's casing.
 func (o Outcome) String() string { return outcomeNames[o] }
 
 // IsFinal reports whether the outcome is a confirmation or a refusal.
-func (o Outcome) IsFinal() bool { return o >= Confirmed && o <= CurrencyMismatch }
+func (o Outcome) IsFinal() bool { return o >= Confirmed && o < Conflict }
 
 func (o Outcome) isRefusal() bool { return o.IsFinal() && o != Confirmed }
 
@@ -74,21 +84,10 @@ func ParseStatus(status pb.Status, reason pb.Reason) Outcome {
 	if status == pb.Status_confirmed && reason == pb.Reason_none {
 		return Confirmed
 	}
-	if status != pb.Status_refused {
-		return Invalid
+	if outcome := Outcome(slices.Index(outcomeNames[:], reason.String())); status == pb.Status_refused && outcome.isRefusal() {
+		return outcome
 	}
-	switch reason {
-	case pb.Reason_insufficient_funds:
-		return InsufficientFunds
-	case pb.Reason_rights_unavailable:
-		return RightsUnavailable
-	case pb.Reason_account_not_found:
-		return AccountNotFound
-	case pb.Reason_currency_mismatch:
-		return CurrencyMismatch
-	default:
-		return Invalid
-	}
+	return Invalid
 }
 
 // ParseCode converts the gRPC code of an error.
@@ -191,9 +190,12 @@ func (c *Checker) RecordWrite(write Write, sentAt time.Duration) WriteIndex {
 		for _, leg := range write.Legs {
 			c.reserveAccount(leg.Payee)
 		}
-	case write.Kind == pb.PaymentKind_transfer:
+	case hasPayee(write.Kind):
 		record.argument = uint32(write.Payee)
 		c.reserveAccount(write.Payee)
+	}
+	if write.Terms != nil {
+		c.terms[index] = *write.Terms
 	}
 	c.writes.append(record)
 	c.pendingIDs.add(index, write.ID)
@@ -292,10 +294,15 @@ func (c *Checker) GetClass(index WriteIndex) Class {
 	}
 }
 
-// visitPostings calls visit with each account that the write changes if it is confirmed, and the signed amount.
+// visitPostings calls visit with each account of the write, and what its confirmation adds to that balance.
 func (c *Checker) visitPostings(write *writeRecord, visit func(account AccountIndex, amount int64)) {
 	if kind := write.getKind(); kind == pb.PaymentKind_opening || kind == pb.PaymentKind_deposit {
 		visit(write.account, write.amount)
+		return
+	}
+	if write.getKind() == pb.PaymentKind_hold {
+		visit(write.account, 0)
+		visit(AccountIndex(write.argument), 0)
 		return
 	}
 	visit(write.account, -write.amount)
@@ -303,7 +310,7 @@ func (c *Checker) visitPostings(write *writeRecord, visit func(account AccountIn
 		for _, leg := range c.legs[write.argument:][:write.legCount] {
 			visit(leg.Payee, leg.Amount)
 		}
-	} else if write.getKind() == pb.PaymentKind_transfer {
+	} else if hasPayee(write.getKind()) {
 		visit(AccountIndex(write.argument), write.amount)
 	}
 }
@@ -325,6 +332,9 @@ func (c *Checker) getPendingWrite(index WriteIndex) Write {
 		Kind: record.getKind(), ID: c.pendingIDs.get(index), Account: record.account, Amount: record.amount,
 		LocalOnly: record.flags&flagLocalOnly != 0,
 	}
+	if terms, found := c.terms[index]; found {
+		write.Terms = &terms
+	}
 	switch {
 	case write.Kind == pb.PaymentKind_opening:
 		write.Currency = unpackCurrency(record.argument)
@@ -339,6 +349,9 @@ func (c *Checker) getPendingWrite(index WriteIndex) Write {
 // BuildOperation returns the API request for a write.
 func (c *Checker) BuildOperation(write Write) *pb.Operation {
 	accountID := c.options.GetAccountID(write.Account)
+	if operation := c.buildCardOperation(write, accountID); operation != nil {
+		return operation
+	}
 	switch write.Kind {
 	case pb.PaymentKind_opening:
 		return &pb.Operation{Request: &pb.Operation_CreateAccount{CreateAccount: &pb.CreateAccountRequest{

@@ -65,29 +65,42 @@ func isOlder(a, b *escrowdbv1.Payment) bool {
 	return cmp.Or(cmp.Compare(a.Time.GetSeconds(), b.Time.GetSeconds()), cmp.Compare(a.Time.GetNanos(), b.Time.GetNanos())) < 0
 }
 
+// feedPosition is an index into a shard's arrival log, above a checksum of the arrival before it. The checksum
+// exposes a cursor from before the region was restored or rebuilt, which would otherwise skip or repeat payments.
+type feedPosition = uint64
+
+const feedChecksumBits = 20
+
+func newFeedPosition(index uint64, previous *ledger.Record) feedPosition {
+	key := previous.GetSortKey()
+	return index<<feedChecksumBits | (key.Timestamp+key.Offset)*0x9e3779b97f4a7c15>>(64-feedChecksumBits)
+}
+
+// getFeedPosition returns the position of an index that is at most the arrival count.
+func (l *shardLeader) getFeedPosition(index uint64) feedPosition {
+	var previous ledger.Record
+	if index > 0 {
+		l.host.fail(l.ledger.ReadArrival(index-1, &previous))
+	}
+	return newFeedPosition(index, &previous)
+}
+
 // replyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
 func (l *shardLeader) replyWithArrivals(operation *operation) {
 	position, arrivalCount := operation.PageStart, l.ledger.GetArrivalCount()
-	if position > arrivalCount {
-		l.replyFailure(operation, wire.Code_INVALID, "invalid cursor: position %d is past the %d postings of shard %d", position, arrivalCount, l.shard)
-		return
-	}
-	// A token promises that the client's payments are listed, which netted ones are not yet.
-	for origin, timestamp := range operation.Token[:min(len(operation.Token), l.host.regionCount)] {
-		if missing := l.ledger.GetMissingHistory(origin); missing.Size > 0 && timestamp > missing.Timestamp && !l.requireHistory(operation) {
-			return
-		}
-	}
 	if operation.PageSize == 0 {
-		position = arrivalCount
+		position = l.getFeedPosition(arrivalCount)
+	}
+	index := position >> feedChecksumBits
+	if index > arrivalCount || position != l.getFeedPosition(index) {
+		l.replyFailure(operation, wire.Code_INVALID, "invalid cursor: the history of shard %d has been replaced since it was issued; "+
+			"read the feed from its start", l.shard)
+		return
 	}
 	page, remainingBytes := new(wire.FeedPage), maxFeedPageBytes/len(l.host.shards)
 	var record ledger.Record
-	for end := min(arrivalCount, position+maxArrivalsPerFeedRead); position < end; position++ {
-		if len(page.Payments) == int(operation.PageSize) || remainingBytes <= 0 {
-			break
-		}
-		if err := l.ledger.ReadArrival(position, &record); err != nil {
+	for end := min(arrivalCount, index+maxArrivalsPerFeedRead); index < end && len(page.Payments) < int(operation.PageSize) && remainingBytes > 0; {
+		if err := l.ledger.ReadArrival(index, &record); err != nil {
 			l.host.fail(err)
 			return
 		}
@@ -96,8 +109,9 @@ func (l *shardLeader) replyWithArrivals(operation *operation) {
 			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, position)
 			remainingBytes -= payment.SizeVT()
 		}
+		index++
+		position = newFeedPosition(index, &record)
 	}
-	_, isIncomplete := l.ledger.FindIncompleteOrigin()
-	page.Positions, page.HasMore = append(page.Positions, position), position < arrivalCount || isIncomplete
+	page.Positions, page.HasMore = append(page.Positions, position), index < arrivalCount
 	l.reply(operation, &wire.Response{Feed: page})
 }

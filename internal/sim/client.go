@@ -29,6 +29,7 @@ type client struct {
 	suspendedUntil time.Duration
 	callCount      int
 	payments       []*payment
+	feedReaders    []*feedReader
 }
 
 // payment is one write, openings included.
@@ -92,6 +93,10 @@ func (c *client) sendPayment(sent *payment, region int, timeout time.Duration, a
 		s.sendOperation(region, s.checker.BuildOperation(sent.Write), "", timeout, func(attempt checker.Attempt, result *pb.Result) {
 			outcome := checker.ParseResult(result)
 			s.checker.RecordAnswer(sent.index, attempt, outcome)
+			s.checker.RecordAppliedRegions(sent.index, attempt, result.GetWrite().GetRegions())
+			if sent.Terms != nil || outcome == checker.AccountFrozen {
+				s.counters["sim_card_"+outcome.String()]++
+			}
 			if attemptCount++; outcome.IsFinal() {
 				sent.token = result.GetWrite().GetConsistencyToken()
 				sent.isCrossRegion = sent.isCrossRegion || result.GetWrite().GetCrossRegion()

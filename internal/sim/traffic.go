@@ -32,8 +32,10 @@ type randomTraffic struct {
 	// closed accounts pay only each other. quiet accounts rarely have concurrent payments, so their reads have exact
 	// bounds. late accounts are used before, while and after they are opened, and some have another currency.
 	closed, quiet, busy, late accountRange
-	closedSet                 []checker.AccountIndex
-	nextLate                  checker.AccountIndex
+	// card accounts use holds, refunds and freezes.
+	card      accountRange
+	closedSet []checker.AccountIndex
+	nextLate  checker.AccountIndex
 
 	burstInterval time.Duration
 	meanBurstSize int
@@ -55,6 +57,7 @@ func newRandomTraffic(s *simulation) *randomTraffic {
 		busyCount, t.blindShare = drawLogUniform(s.random, 2, 500), s.random.Float64()
 	}
 	t.closed, t.quiet = addAccounts("closed", closedAccountCount), addAccounts("quiet", quietAccountCount)
+	t.card = addAccounts("card", cardAccountCount)
 	t.busy, t.late = addAccounts("busy", busyCount), addAccounts("late", lateAccountCount)
 	t.nextLate, t.paymentCounts, t.estimates = t.late.start, make([]int, len(t.accountIDs)), make([]int64, len(t.accountIDs))
 	for account := t.closed.start; account < t.closed.end; account++ {
@@ -95,6 +98,9 @@ func (t *randomTraffic) listOpenings() (openings []checker.Write) {
 
 func (t *randomTraffic) start() {
 	t.s.checker.DeclareAccountSet(t.closedSet)
+	feed := &feedReader{s: t.s, region: t.drawRegion()}
+	t.s.client.feedReaders = append(t.s.client.feedReaders, feed)
+	feed.followDuringLoad()
 	t.sendBurst()
 }
 
@@ -105,6 +111,9 @@ func (t *randomTraffic) sendBurst() {
 	}
 	for range 1 + int(t.burstInterval/(8*time.Millisecond)) {
 		t.sendProbe()
+		if random.drawChance(0.3) {
+			t.sendCardProbe()
+		}
 	}
 	t.s.client.scheduleArrival(random.drawUniform(2*t.burstInterval), t.sendBurst)
 }
@@ -186,7 +195,7 @@ func (t *randomTraffic) drawTransfer(payers, payees accountRange) checker.Write 
 
 // sendPayment gives write an ID, unless it is an opening, and sends it, sometimes twice and sometimes to a region
 // that does not own the ID.
-func (t *randomTraffic) sendPayment(write checker.Write) {
+func (t *randomTraffic) sendPayment(write checker.Write) *payment {
 	s, random := t.s, t.s.random
 	if write.ID == "" {
 		t.paymentCounts[write.Account]++
@@ -211,6 +220,7 @@ func (t *randomTraffic) sendPayment(write checker.Write) {
 	if random.drawChance(probeShare / 3) {
 		s.client.scheduleLoad(drawLogUniform(random, time.Millisecond, 4*time.Second), func() { t.sendAttempts(sent, t.drawRegion(), probeShare) })
 	}
+	return sent
 }
 
 // sendAttempts follows the final answer with a request that depends on it, with probability probeShare.
@@ -239,7 +249,7 @@ func (t *randomTraffic) sendFollowUp(sent *payment, region int, outcome checker.
 		from = reader{t.drawRegion(), sent}
 	}
 	switch draw := random.IntN(100); {
-	case draw < 10:
+	case draw < 10 && sent.Amount > 0:
 		t.sendChangedBody(sent)
 	case draw < 25 && sent.Kind != pb.PaymentKind_opening:
 		t.sendLookup(sent)

@@ -91,6 +91,9 @@ func (s *simulation) verifyCluster() {
 	}
 	s.waitUntilWhole()
 	s.logger.Info("final verification")
+	for _, feed := range s.client.feedReaders {
+		feed.verifyFeed()
+	}
 	s.checker.Verify(blockingCluster{s}, checker.VerifyOptions{
 		Seed: s.options.Seed, SampleCount: sampledAccountCount, HistoryCount: historyAccountCount, BalanceCount: balanceReadCount,
 	})

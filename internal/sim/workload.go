@@ -29,7 +29,7 @@ func (s *simulation) newTraffic() traffic {
 	if err != nil {
 		failRun("workload: %w", err)
 	}
-	return &fileTraffic{s: s, workload: source, retried: map[uint64]*payment{}}
+	return &fileTraffic{s: s, workload: source, retried: map[uint64]*payment{}, followed: map[uint64]*payment{}}
 }
 
 func (s *simulation) getOwner(id string) int {
@@ -49,10 +49,14 @@ type fileTraffic struct {
 	workload *workload.Workload
 	// retried holds, by sequence number, the payments that a retry will follow.
 	retried map[uint64]*payment
+	// followed holds those that a capture, void or refund will follow.
+	followed map[uint64]*payment
 }
 
 var paymentKinds = map[workload.Kind]pb.PaymentKind{
 	workload.Transfer: pb.PaymentKind_transfer, workload.Deposit: pb.PaymentKind_deposit, workload.Withdrawal: pb.PaymentKind_withdrawal,
+	workload.Hold: pb.PaymentKind_hold, workload.Capture: pb.PaymentKind_capture, workload.Void: pb.PaymentKind_hold_void,
+	workload.Refund: pb.PaymentKind_refund,
 }
 
 func (t *fileTraffic) getAccountID(account checker.AccountIndex) string {
@@ -94,15 +98,35 @@ func (t *fileTraffic) sendOperation(operation workload.Operation) {
 		return
 	}
 	sent := t.retried[operation.Sequence]
-	delete(t.retried, operation.Sequence)
-	if !operation.IsRetry {
-		sent = client.recordPayment(checker.Write{
-			Kind: paymentKinds[operation.Kind], ID: t.s.mintOrderedID(operation.Owner),
-			Account: account, Payee: checker.AccountIndex(operation.Payee), Amount: operation.Amount,
-		})
-	}
-	if operation.HasRetry && !operation.IsRetry {
-		t.retried[operation.Sequence] = sent
+	if operation.IsRetry {
+		delete(t.retried, operation.Sequence)
+	} else if sent = t.recordPayment(operation); sent == nil {
+		return
 	}
 	client.sendPayment(sent, operation.Region, server.DefaultTimeout, func(checker.Outcome) {})
+}
+
+// recordPayment returns nil for the follow-up of a refused payment, which a client would not send.
+func (t *fileTraffic) recordPayment(operation workload.Operation) *payment {
+	write := checker.Write{
+		Kind: paymentKinds[operation.Kind], ID: t.s.mintOrderedID(operation.Owner),
+		Account: checker.AccountIndex(operation.Account), Payee: checker.AccountIndex(operation.Payee), Amount: operation.Amount,
+	}
+	if operation.Kind == workload.Hold {
+		write = checker.NewHold(write.ID, write.Account, write.Payee, write.Amount, workload.HoldTimeout)
+	} else if operation.Kind.IsFollowUp() {
+		parent := t.followed[operation.Sequence]
+		if delete(t.followed, operation.Sequence); parent == nil || t.s.checker.GetOutcome(parent.index) > checker.Confirmed {
+			return nil
+		}
+		write = parent.NewFollowUp(parent.index, write.Kind, write.ID, write.Amount)
+	}
+	sent := t.s.client.recordPayment(write)
+	if operation.HasRetry {
+		t.retried[operation.Sequence] = sent
+	}
+	if operation.HasFollowUp {
+		t.followed[operation.Sequence] = sent
+	}
+	return sent
 }

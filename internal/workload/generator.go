@@ -19,8 +19,10 @@ const (
 	Read       Kind = "read"
 )
 
-// IsPayment reports whether the kind moves money.
-func (k Kind) IsPayment() bool { return k == Transfer || k == Deposit || k == Withdrawal }
+// IsPayment reports whether the kind is that of a write.
+func (k Kind) IsPayment() bool {
+	return k == Transfer || k == Deposit || k == Withdrawal || k == Hold || k.IsFollowUp()
+}
 
 // Operation is one request of a workload.
 type Operation struct {
@@ -44,6 +46,9 @@ type Operation struct {
 	IsRetry bool
 	// HasRetry marks a payment that a retry will follow. A runner need not keep the IDs of other payments.
 	HasRetry bool
+	// HasFollowUp marks a hold or capture that a capture, void or refund with the same Sequence, Account and Payee will
+	// follow.
+	HasFollowUp bool
 }
 
 // Part selects one of Count disjoint subsets of a workload's operations. The zero value selects all operations.
@@ -161,7 +166,7 @@ func (g *Generator) generateClassPayment(classIndex int, at time.Duration) {
 	} else {
 		payment.Account = state.payer.drawAccount(&g.random)
 	}
-	if class.Kind == Transfer {
+	if class.Kind == Transfer || class.Kind == Hold {
 		for payment.Payee = payment.Account; payment.Payee == payment.Account; {
 			payment.Payee = state.payee.drawAccount(&g.random)
 		}
@@ -202,7 +207,7 @@ func (g *Generator) schedulePayment(payment Operation, reads Reads, retries Retr
 		scheduleRead(payment.At)
 		payment.At += reads.Delay
 	}
-	payment.HasRetry = random.drawBool(retries.Share)
+	payment.HasRetry, payment.HasFollowUp = random.drawBool(retries.Share), payment.Kind == Hold
 	g.pending.pushOperation(payment)
 	if random.drawBool(reads.AfterShare) {
 		scheduleRead(payment.At + reads.Delay)
@@ -212,6 +217,9 @@ func (g *Generator) schedulePayment(payment Operation, reads Reads, retries Retr
 		retry.IsRetry, retry.HasRetry, retry.Region = true, false, drawRegion(retries.OtherRegionShare)
 		retry.At += time.Duration(random.drawFloat() * float64(retries.MaxDelay))
 		g.pending.pushOperation(retry)
+	}
+	if payment.HasFollowUp {
+		g.scheduleSettlement(payment, &random)
 	}
 }
 

@@ -89,6 +89,8 @@ type Class struct {
 	Regions Weights `yaml:"regions"`
 	Reads   Reads   `yaml:"reads"`
 	Retries Retries `yaml:"retries"`
+	// Settlement applies to the kind Hold.
+	Settlement Settlement `yaml:"settlement"`
 }
 
 // Reads are balance reads of the customer's account, Delay before or after a payment.

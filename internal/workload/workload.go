@@ -150,7 +150,8 @@ func (w *Workload) GetSpec() *Spec { return w.spec }
 func (w *Workload) GetOptions() Options { return w.options }
 
 // ListClassNames returns the names that Operation.Class indexes: the classes, and then for each hot account group
-// one name for its debits and one for its credits and top-ups.
+// one name for its debits and one for its credits and top-ups, and then for each class of holds one name each
+// for its captures, voids and refunds.
 func (w *Workload) ListClassNames() []string {
 	var names []string
 	for _, class := range w.spec.Classes {
@@ -159,7 +160,7 @@ func (w *Workload) ListClassNames() []string {
 	for _, hot := range w.spec.HotAccounts {
 		names = append(names, hot.Name, hot.Name+"/credit")
 	}
-	return names
+	return append(names, w.spec.listFollowUpClassNames()...)
 }
 
 func (w *Workload) findGroup(accountIndex int) *accountGroup {

@@ -1,0 +1,242 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// expirySlack is how far a healthy cluster's clock may be from the record's.
+const expirySlack = time.Second
+
+// Terms is the rest of the body of a hold, capture, void or refund.
+type Terms struct {
+	// RelatedID and Related identify the hold of a capture or void, or the original payment of a refund. The RelatedID
+	// of a hold is its own ID.
+	RelatedID string
+	Related   WriteIndex
+	Timeout   time.Duration
+	KeepOpen  bool
+}
+
+// NewHold returns a hold.
+func NewHold(id string, payer, payee AccountIndex, amount int64, timeout time.Duration) Write {
+	return Write{Kind: pb.PaymentKind_hold, ID: id, Account: payer, Payee: payee, Amount: amount, Terms: &Terms{RelatedID: id, Timeout: timeout}}
+}
+
+// NewFollowUp returns a capture or void of the hold w, or a refund by w.Payee of the transfer or capture w. index is
+// that of w, and id must have the prefix of w.ID.
+func (w *Write) NewFollowUp(index WriteIndex, kind pb.PaymentKind, id string, amount int64) Write {
+	followUp := Write{Kind: kind, ID: id, Account: w.Account, Payee: w.Payee, Amount: amount, Terms: &Terms{RelatedID: w.ID, Related: index}}
+	if kind == pb.PaymentKind_refund {
+		followUp.Account, followUp.Payee = w.Payee, w.Account
+	} else if kind == pb.PaymentKind_hold_void {
+		followUp.Amount = 0
+	}
+	return followUp
+}
+
+func hasPayee(kind pb.PaymentKind) bool {
+	return kind == pb.PaymentKind_transfer || kind == pb.PaymentKind_hold || kind == pb.PaymentKind_capture || kind == pb.PaymentKind_refund
+}
+
+// needsFunds reports whether a kind spends available money, which a freeze forbids.
+func needsFunds(kind pb.PaymentKind) bool {
+	return kind == pb.PaymentKind_withdrawal || (hasPayee(kind) && kind != pb.PaymentKind_capture)
+}
+
+// isCounted reports whether an audit's payment_count includes the write once it is confirmed.
+func (w *writeRecord) isCounted() bool {
+	return w.amount > 0 && w.getKind() != pb.PaymentKind_opening && w.getKind() != pb.PaymentKind_hold
+}
+
+// buildCardOperation returns nil for an opening, deposit, withdrawal or transfer.
+func (c *Checker) buildCardOperation(write Write, accountID string) *pb.Operation {
+	switch write.Kind {
+	case pb.PaymentKind_hold:
+		return &pb.Operation{Request: &pb.Operation_CreateHold{CreateHold: &pb.CreateHoldRequest{
+			AccountId: accountID, Id: write.ID, To: c.options.GetAccountID(write.Payee), Amount: write.Amount,
+			Timeout: durationpb.New(write.Terms.Timeout), LocalOnly: write.LocalOnly,
+		}}}
+	case pb.PaymentKind_capture:
+		return &pb.Operation{Request: &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
+			AccountId: accountID, HoldId: write.Terms.RelatedID, Id: write.ID, Amount: write.Amount, KeepOpen: write.Terms.KeepOpen,
+		}}}
+	case pb.PaymentKind_hold_void:
+		return &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{
+			AccountId: accountID, HoldId: write.Terms.RelatedID, Id: write.ID,
+		}}}
+	case pb.PaymentKind_refund:
+		return &pb.Operation{Request: &pb.Operation_Refund{Refund: &pb.RefundRequest{
+			AccountId: accountID, Id: write.ID, Payer: c.options.GetAccountID(write.Payee), PaymentId: write.Terms.RelatedID,
+			Amount: write.Amount, LocalOnly: write.LocalOnly,
+		}}}
+	case pb.PaymentKind_freeze:
+		return &pb.Operation{Request: &pb.Operation_FreezeAccount{FreezeAccount: &pb.FreezeRequest{AccountId: accountID, Id: write.ID}}}
+	case pb.PaymentKind_unfreeze:
+		return &pb.Operation{Request: &pb.Operation_UnfreezeAccount{UnfreezeAccount: &pb.FreezeRequest{AccountId: accountID, Id: write.ID}}}
+	default:
+		return nil
+	}
+}
+
+// RecordAppliedRegions records the regions that the confirmation of a freeze or unfreeze lists as having applied it.
+func (c *Checker) RecordAppliedRegions(index WriteIndex, attempt Attempt, progress *pb.RegionProgress) {
+	for _, name := range progress.GetApplied() {
+		attempt.Region = slices.Index(c.options.Regions, name)
+		c.RecordAnswer(index, attempt, Confirmed)
+	}
+}
+
+// groupFollowUps lists, by hold or original payment, the writes that follow it, in ascending order.
+func (c *Checker) groupFollowUps() map[WriteIndex][]WriteIndex {
+	followUps := map[WriteIndex][]WriteIndex{}
+	for _, index := range slices.Sorted(maps.Keys(c.terms)) {
+		if related := c.terms[index].Related; related != 0 {
+			followUps[related] = append(followUps[related], index)
+		}
+	}
+	return followUps
+}
+
+// closesHold reports whether a follow-up releases the rest of its hold if it is confirmed.
+func (c *Checker) closesHold(index WriteIndex) bool {
+	return c.getWrite(index).getKind() != pb.PaymentKind_refund && !c.terms[index].KeepOpen
+}
+
+// getCloseTime returns the first time at which an answer showed that a hold with these follow-ups was closed.
+func (c *Checker) getCloseTime(followUps []WriteIndex) (at time.Duration, closed bool) {
+	for _, index := range followUps {
+		write := c.getWrite(index)
+		isEvidence := write.outcome == HoldClosed || write.outcome == HoldExpired || (write.outcome == Confirmed && c.closesHold(index))
+		if isEvidence && (!closed || write.answeredAt < at) {
+			at, closed = write.answeredAt, true
+		}
+	}
+	return at, closed
+}
+
+// checkFollowUp checks the outcome of a capture, void or refund against its parent and the parent's other follow-ups.
+func (p *checkPass) checkFollowUp(index, parentIndex WriteIndex) {
+	write, parent := p.getWrite(index), p.getWrite(parentIndex)
+	limit := parent.amount
+	if write.getKind() == pb.PaymentKind_refund {
+		limit = p.getAmount(parent, write.account)
+	}
+	// The sums are over the other follow-ups that share the limit. The possible ones may have preceded write.
+	var confirmedSum, possibleSum int64
+	var isClosedByOther, isPossiblyClosed bool
+	for _, otherIndex := range p.followUps[parentIndex] {
+		other := p.getWrite(otherIndex)
+		if otherIndex == index || other.account != write.account || other.outcome.isRefusal() {
+			continue
+		}
+		if other.outcome == Confirmed {
+			confirmedSum, isClosedByOther = confirmedSum+other.amount, isClosedByOther || p.closesHold(otherIndex)
+		}
+		if other.sentAt <= write.answeredAt {
+			possibleSum, isPossiblyClosed = possibleSum+other.amount, isPossiblyClosed || p.closesHold(otherIndex)
+		}
+	}
+	closedAt, isClosed := p.getCloseTime(p.followUps[parentIndex])
+	timeout := p.terms[parentIndex].Timeout
+	isTimed := parent.getKind() == pb.PaymentKind_hold && parent.outcome == Confirmed && p.isHealthy(parent.sentAt, write.answeredAt)
+	report := func(problem string) {
+		p.found.addf(RuleFollowUp, "%s, which follows %s: %s", p.describeWrite(index), p.describeWrite(parentIndex), problem)
+	}
+	switch outcome := write.outcome; {
+	case outcome == Confirmed && parent.outcome.isRefusal():
+		report("that was refused")
+	case outcome == Confirmed && confirmedSum+write.amount > limit:
+		report(fmt.Sprintf("the confirmed total of %d exceeds %d", confirmedSum+write.amount, limit))
+	case outcome == Confirmed && (isClosed && closedAt < write.sentAt || isClosedByOther && p.closesHold(index)):
+		report("the hold was closed")
+	case outcome == Confirmed && isTimed && write.sentAt > parent.answeredAt+timeout+expirySlack:
+		report("the hold had expired")
+	case outcome == HoldExpired && isTimed && write.answeredAt < parent.sentAt+timeout-expirySlack:
+		p.reportFalseRefusal(index, "the hold's timeout had not passed")
+	case (outcome == HoldNotFound || outcome == PaymentNotFound) && parent.outcome == Confirmed && parent.answeredAt < write.sentAt:
+		p.reportFalseRefusal(index, "what it follows was confirmed before the request")
+	case outcome == HoldClosed && !isPossiblyClosed && possibleSum < limit:
+		p.reportFalseRefusal(index, "nothing can have closed the hold")
+	case (outcome == AmountExceedsHold || outcome == AmountExceedsPayment) && possibleSum+write.amount <= limit:
+		p.reportFalseRefusal(index, fmt.Sprintf("at least %d remained", limit-possibleSum))
+	}
+}
+
+func (c *Checker) isHealthy(start, end time.Duration) bool {
+	return slices.ContainsFunc(c.healthyPeriods, func(healthy period) bool { return healthy.start <= start && end <= healthy.end })
+}
+
+// checkFreezes checks an account's debits against the freezes and unfreezes that must have decided them.
+func (p *checkPass) checkFreezes(account AccountIndex) {
+	var changes []WriteIndex
+	for _, index := range p.writesByAccount.get(account) {
+		write := p.getWrite(WriteIndex(index))
+		if kind := write.getKind(); (kind == pb.PaymentKind_freeze || kind == pb.PaymentKind_unfreeze) && !write.outcome.isRefusal() {
+			changes = append(changes, WriteIndex(index))
+		}
+	}
+	for _, rawIndex := range p.writesByAccount.get(account) {
+		index := WriteIndex(rawIndex)
+		switch debit := p.getWrite(index); {
+		case debit.account != account:
+		case debit.outcome == Confirmed && needsFunds(debit.getKind()) && p.isDecidedBy(pb.PaymentKind_freeze, changes, debit):
+			p.found.addf(RuleFreeze, "%s: the account was frozen", p.describeWrite(index))
+		case debit.outcome == AccountFrozen && (!needsFunds(debit.getKind()) || p.isDecidedBy(pb.PaymentKind_unfreeze, changes, debit)):
+			p.reportFalseRefusal(index, "no freeze applied to it")
+		}
+	}
+}
+
+// isDecidedBy reports whether the winner among the changes that debit can have met is certainly of the given kind:
+// one of that kind precedes debit, and follows every possible one of the other kind. An account starts unfrozen.
+func (p *checkPass) isDecidedBy(kind pb.PaymentKind, changes []WriteIndex, debit *writeRecord) bool {
+	precedes := func(first WriteIndex, second *writeRecord) bool {
+		at, visible := p.getVisibleTime(first, int(second.owner))
+		return visible && at < second.sentAt
+	}
+	hasRival := func(isOverridden func(rival WriteIndex) bool) bool {
+		return slices.ContainsFunc(changes, func(rival WriteIndex) bool {
+			return p.getWrite(rival).getKind() != kind && p.getWrite(rival).sentAt <= debit.answeredAt && !isOverridden(rival)
+		})
+	}
+	if kind == pb.PaymentKind_unfreeze && !hasRival(func(WriteIndex) bool { return false }) {
+		return true
+	}
+	return slices.ContainsFunc(changes, func(index WriteIndex) bool {
+		change := p.getWrite(index)
+		return change.getKind() == kind && precedes(index, debit) && !hasRival(func(rival WriteIndex) bool { return precedes(rival, change) })
+	})
+}
+
+// listOpenHolds returns the confirmed holds that are not known to be closed.
+func (c *Checker) listOpenHolds() (holds []WriteIndex) {
+	followUps := c.groupFollowUps()
+	for _, index := range slices.Sorted(maps.Keys(c.terms)) {
+		write := c.getWrite(index)
+		if _, closed := c.getCloseTime(followUps[index]); write.getKind() == pb.PaymentKind_hold && write.outcome == Confirmed && !closed {
+			holds = append(holds, index)
+		}
+	}
+	return holds
+}
+
+// settleWrites gets every write a final answer and voids the open holds, so that nothing changes afterwards.
+func (v *verifier) settleWrites() bool {
+	if !v.resolvePendingWrites() {
+		return false
+	}
+	for _, index := range v.listOpenHolds() {
+		record := v.getWrite(index)
+		hold := Write{ID: v.terms[index].RelatedID, Account: record.account}
+		id := fmt.Sprintf("%s.verify-void-%d", v.options.Regions[record.owner], index)
+		v.RecordWrite(hold.NewFollowUp(index, pb.PaymentKind_hold_void, id, 0), v.cluster.Now())
+	}
+	return v.resolvePendingWrites()
+}

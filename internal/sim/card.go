@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/server"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	cardAccountCount = 12
+	// frozenAccountCount of the card accounts are frozen and unfrozen at random.
+	frozenAccountCount = 3
+	feedPollInterval   = 150 * time.Millisecond
+)
+
+// sendCardProbe starts a card flow, or sends a freeze, an unfreeze or a statement read.
+func (t *randomTraffic) sendCardProbe() {
+	random := t.s.random
+	switch draw := random.IntN(100); {
+	case draw < 55:
+		transfer := t.drawTransfer(t.card, t.card)
+		timeout := drawElement(random, time.Hour, drawLogUniform(random, time.Millisecond, time.Second))
+		t.sendCardFlow(checker.NewHold(t.s.mintOrderedID(t.drawRegion()), transfer.Account, transfer.Payee, t.drawAmount(), timeout))
+	case draw < 70:
+		transfer := t.drawTransfer(t.card, t.card)
+		transfer.ID = t.s.mintOrderedID(t.drawRegion())
+		t.sendCardFlow(transfer)
+	case draw < 80:
+		t.sendPayment(checker.Write{Kind: pb.PaymentKind_deposit, Account: t.drawAccount(t.card), Amount: t.drawAmount()})
+	case draw < 88:
+		kind := drawElement(random, pb.PaymentKind_freeze, pb.PaymentKind_unfreeze)
+		t.sendPayment(checker.Write{Kind: kind, Account: t.drawAccount(accountRange{t.card.start, t.card.start + frozenAccountCount})})
+	default:
+		end := epoch.Add(t.s.now - drawLogUniform(random, time.Millisecond, 2*time.Second))
+		t.s.client.readStatement(t.drawRegion(), t.drawAccount(t.card), t.accountIDs, end)
+	}
+}
+
+// sendCardFlow sends write, and follow-ups that race with it, with each other and with a hold's expiry.
+func (t *randomTraffic) sendCardFlow(write checker.Write) {
+	random, sent := t.s.random, t.sendPayment(write)
+	for range random.IntN(5) {
+		kind := pb.PaymentKind_refund
+		if write.Kind == pb.PaymentKind_hold {
+			kind = drawElement(random, pb.PaymentKind_capture, pb.PaymentKind_capture, pb.PaymentKind_capture, pb.PaymentKind_hold_void)
+		} else if write.Kind == pb.PaymentKind_capture && random.drawChance(0.6) {
+			continue
+		}
+		t.s.client.scheduleLoad(drawLogUniform(random, 5*time.Millisecond, time.Second), func() {
+			amount := drawElement(random, write.Amount, 1+random.Int64N(write.Amount), 1+write.Amount/3)
+			followUp := write.NewFollowUp(sent.index, kind, t.s.mintOrderedID(t.s.getOwner(write.ID)), amount)
+			if followUp.Terms.KeepOpen = kind == pb.PaymentKind_capture && random.drawChance(0.6); kind == pb.PaymentKind_capture {
+				t.sendCardFlow(followUp)
+			} else {
+				t.sendPayment(followUp)
+			}
+		})
+	}
+}
+
+// readStatement reads all pages of an account's statement from its opening to end.
+func (c *client) readStatement(region int, account checker.AccountIndex, accountIDs []string, end time.Time) {
+	converter := c.s.regions[region].converter
+	query := &pb.GetStatementRequest{AccountId: accountIDs[account], EndTime: timestamppb.New(end), PageSize: int32(drawLogUniform(c.s.random, 5, 200))}
+	var entries []*pb.Entry
+	var readPage func()
+	readPage = func() {
+		request := new(wire.Request)
+		requireValid(converter.ConvertGetStatement(query, request))
+		c.sendRead(reader{region: region}, account, request, func(attempt checker.Attempt, response *wire.Response) {
+			page := converter.RenderStatement(request, response)
+			if entries, query.PageToken = append(entries, page.GetEntries()...), page.GetNextPageToken(); query.GetPageToken() != "" {
+				c.scheduleLoad(0, readPage)
+				return
+			}
+			if page.Entries = entries; page.GetFinal() {
+				c.s.counters["sim_final_statements"]++
+			}
+			c.s.checker.RecordStatement(account, attempt, page)
+		})
+	}
+	readPage()
+}
+
+// feedReader follows one region's change feed through the faults, from any node.
+type feedReader struct {
+	s       *simulation
+	region  int
+	query   pb.ListChangesRequest
+	changes []*pb.Payment
+	// lastMessage is that of the last response, if it failed.
+	lastMessage string
+}
+
+// readPage calls done with whether the reader has reached the end of the feed.
+func (f *feedReader) readPage(done func(isAtEnd bool)) {
+	converter, request := f.s.regions[f.region].converter, new(wire.Request)
+	requireValid(converter.ConvertListChanges(&f.query, request))
+	f.s.sendRequest(f.s.drawServer(f.region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
+		f.lastMessage = response.GetMessage()
+		page := converter.RenderChanges(request, response)
+		if response.GetCode() == wire.Code_OK {
+			f.changes, f.query.Cursor = append(f.changes, page.GetChanges()...), page.GetNextCursor()
+		}
+		done(response.GetCode() == wire.Code_OK && !page.GetHasMore())
+	})
+}
+
+func (f *feedReader) followDuringLoad() {
+	f.query.PageSize = int32(drawLogUniform(f.s.random, 1, server.MaxFeedPageSize))
+	f.readPage(func(bool) { f.s.client.scheduleLoad(f.s.random.drawUniform(feedPollInterval), f.followDuringLoad) })
+}
+
+// verifyFeed reads the rest of the feed, once the regions have converged and every outcome is known.
+func (f *feedReader) verifyFeed() {
+	f.query.PageSize = server.MaxFeedPageSize
+	for isAtEnd, deadline := false, f.s.now+recoveryTimeout; !isAtEnd; {
+		if f.s.now > deadline {
+			failRun("the feed of region %d did not end within %v: %s", f.region, recoveryTimeout, f.lastMessage)
+		}
+		f.readPage(func(reached bool) { isAtEnd = reached })
+		f.s.client.waitForCalls()
+	}
+	f.s.counters["sim_feed_changes"] += uint64(len(f.changes))
+	f.s.checker.RecordFeed(f.region, f.changes)
+}
