@@ -85,6 +85,9 @@ func (l *Ledger) GetNetLimit(origin int) uint64 {
 // GetRange returns the offsets that delimit the range.
 func (b *NetBuilder) GetRange() (start, end uint64) { return b.start.Offset, b.end.Offset }
 
+// CountVerbatimPostings returns the number of postings in the range that are no sums, such as openings.
+func (b *NetBuilder) CountVerbatimPostings() int { return len(b.postings) }
+
 // IsIdle reports whether the sums are those of the range.
 func (b *NetBuilder) IsIdle() bool { return len(b.scans) == 0 }
 

@@ -21,6 +21,10 @@ const (
 	// maxTickStep limits what one tick adds to the silence, so that a replica does not blame the leader for its own
 	// stall.
 	maxTickStep = 40 * time.Millisecond
+	// The timeout grows to twice the longest recent stall, which on a saturated machine can exceed leaderTimeout. A
+	// stall is forgotten at the rate of 1/stallDecay. One above maxStall is a fault, not load, and does not count.
+	maxStall   = 800 * time.Millisecond
+	stallDecay = 64
 )
 
 type timers struct {
@@ -28,7 +32,18 @@ type timers struct {
 	// silence is the time since the last message from a leader.
 	silence         time.Duration
 	campaignSilence time.Duration
+	// longestStall is the longest recent gap in the leader's messages, or between this replica's own ticks. Replicas
+	// apply the same entries, so each predicts the other.
+	longestStall time.Duration
 }
+
+func (t *timers) observeStall(stall time.Duration) {
+	if stall <= maxStall {
+		t.longestStall = max(t.longestStall, stall)
+	}
+}
+
+func (t *timers) getExtraTimeout() time.Duration { return max(0, 2*t.longestStall-leaderTimeout) }
 
 func (g *Group) resetElectionTimer() {
 	rank := slices.Index(g.Placement, g.Self)
@@ -43,11 +58,14 @@ func (g *Group) observeMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= g.GetTerm() {
+			if message.GetFrom() == g.state.Lead {
+				g.timers.observeStall(g.timers.silence)
+			}
 			g.resetElectionTimer()
 		}
 	case raftpb.MsgVote:
 		if message.GetTerm() > g.GetTerm() {
-			g.timers.campaignSilence = max(g.timers.campaignSilence, g.timers.silence+3*campaignStagger)
+			g.timers.campaignSilence = max(g.timers.campaignSilence, g.timers.silence-g.timers.getExtraTimeout()+3*campaignStagger)
 		}
 	}
 }
@@ -55,6 +73,8 @@ func (g *Group) observeMessage(message *raftpb.Message) {
 // Tick runs the timers. now is monotonic.
 func (g *Group) Tick(now time.Duration) {
 	elapsed := min(now-g.now, maxTickStep)
+	g.timers.longestStall -= elapsed / stallDecay
+	g.timers.observeStall(now - g.now)
 	g.now = now
 	if g.checkpoints.appliedBytes >= g.CheckpointBytes {
 		g.StartCheckpoint()
@@ -73,13 +93,14 @@ func (g *Group) Tick(now time.Duration) {
 	}
 
 	g.timers.silence += elapsed
-	if g.timers.silence >= leaderTimeout && g.state.Lead != raft.None {
+	silence := g.timers.silence - g.timers.getExtraTimeout()
+	if silence >= leaderTimeout && g.state.Lead != raft.None {
 		_ = g.raft.ForgetLeader() // It cannot fail on a follower.
 	}
-	if g.timers.silence >= g.timers.campaignSilence && g.isVoter(g.id) && g.machine.CanApply() {
+	if silence >= g.timers.campaignSilence && g.isVoter(g.id) && g.machine.CanApply() {
 		// The wait grows with the silence, so that an election can finish on a disk of any speed.
 		retry := min(4*campaignStagger+g.timers.silence/8, time.Second)
-		g.timers.campaignSilence = g.timers.silence + retry + time.Duration(g.Random.Int64N(int64(retry)))
+		g.timers.campaignSilence = silence + retry + time.Duration(g.Random.Int64N(int64(retry)))
 		_ = g.raft.Campaign() // A declined campaign is repeated.
 	}
 }

@@ -21,6 +21,9 @@ const (
 // once the peer subscribes.
 type outgoingNet struct {
 	builder *ledger.NetBuilder
+	// isAbandoned means that the range holds too many postings that are no sums, as it does during an import. Its net
+	// change would be no smaller than the records, would have to fit in memory, and would restart with every leader.
+	isAbandoned bool
 	// encoder is nil until the range is final. The other fields belong to it.
 	encoder *ledger.NetEncoder
 	id      uint64
@@ -41,11 +44,24 @@ func (r *replication) needsNet(outgoing *outgoingStream, origin int, cursor stre
 		outgoing.live, outgoing.net, outgoing.isFlowing = outgoing.net.tail, outgoingNet{}, true
 	}
 	span := r.ledger.GetSpan(origin, cursor.Offset)
-	if cursor.Offset < limit && (span.End().Offset <= cursor.Offset || (!outgoing.isFlowing && limit-cursor.Offset >= r.host.Tuning.NetThreshold)) {
+	if cursor.Offset < limit && span.End().Offset <= cursor.Offset {
+		outgoing.net.isAbandoned = false
+		return true
+	}
+	if !outgoing.isFlowing && !outgoing.net.isAbandoned && limit >= cursor.Offset+r.host.Tuning.NetThreshold && r.isOld(&span, cursor) {
 		return true
 	}
 	outgoing.net, outgoing.isFlowing = outgoingNet{}, true
 	return false
+}
+
+// isOld tells a peer that was cut off from one that only has a window in flight to a leader that has changed.
+func (r *replication) isOld(source stream.Source, cursor stream.Cursor) bool {
+	records, err := stream.ReadRecords(source, cursor.Offset, 64)
+	if payload, _ := stream.SplitRecord(records); err == nil && len(payload) > 0 {
+		return r.ledger.GetClock() >= ledger.GetTimestamp(payload)+uint64(r.host.Tuning.NetAge)
+	}
+	return true // Building the net change reports the fork or the read error.
 }
 
 // continueNets does one tick's work on the net changes, for subscribers first.
@@ -78,7 +94,7 @@ func (r *replication) keepNetReady(peer int, budget *int) error {
 		*net = outgoingNet{builder: net.builder}
 	}
 	start := max(r.ledger.GetPeerOffset(peer), r.getPeerEnd(peer, origin).Offset)
-	if start > limit || limit-start < threshold {
+	if start > limit || limit-start < threshold || net.isAbandoned {
 		return nil
 	}
 	return r.moveRange(net, origin, start, budget)
@@ -97,8 +113,16 @@ func (r *replication) moveRange(net *outgoingNet, origin int, start uint64, budg
 	if err == nil {
 		err = net.builder.Continue(budget)
 	}
-	if err != nil || !net.builder.IsIdle() {
+	if err != nil {
 		return err
+	}
+	if span := r.ledger.GetSpan(origin, start); net.builder.CountVerbatimPostings() > r.host.Tuning.NetBatchSize && span.End().Offset >= limit {
+		r.host.counters["nets_abandoned"]++
+		*net = outgoingNet{isAbandoned: true}
+		return nil
+	}
+	if !net.builder.IsIdle() {
+		return nil
 	}
 	if err := net.builder.MoveEnd(limit); err != nil {
 		return err
@@ -134,7 +158,7 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 		if err == nil {
 			err = r.moveRange(net, origin, start, budget)
 		}
-		if err != nil || *budget <= 0 {
+		if err != nil || *budget <= 0 || net.isAbandoned {
 			return err
 		}
 		net.encoder, net.id = net.builder.NewEncoder(), r.host.Random.Uint64()|1

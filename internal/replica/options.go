@@ -72,8 +72,10 @@ type Tuning struct {
 	// NetThreshold is the lag, in bytes of one origin's stream on one shard, from which a returning peer is sent a net
 	// change before the records.
 	NetThreshold uint64
+	// NetAge is the age that the oldest record of such a lag must have too.
+	NetAge time.Duration
 	// NetBatchSize is the volume of a net change that a shard commits per tick. It also scales the steps of
-	// building one.
+	// building one, and is the most postings that one carries verbatim.
 	NetBatchSize int
 	// CheckpointBytes is the volume of a group's entries between two checkpoints.
 	CheckpointBytes int
@@ -99,6 +101,7 @@ func (t Tuning) applyDefaults(shardCount int) Tuning {
 	// The coordinator exchanges about four messages with each shard per cut.
 	t.CutInterval = cmp.Or(t.CutInterval, max(20*time.Millisecond, 10*t.RoundInterval, time.Duration(4*shardCount)*t.SpacingPerPeer))
 	t.NetThreshold = cmp.Or(t.NetThreshold, 512<<10)
+	t.NetAge = cmp.Or(t.NetAge, 3*time.Second)
 	t.NetBatchSize = cmp.Or(t.NetBatchSize, 64<<10)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
 	t.ImageArrivals = cmp.Or(t.ImageArrivals, 1<<20)

@@ -23,6 +23,7 @@ func startCatchUpRun(t *testing.T) *rightsRun {
 	r := startRightsRun(t, Options{Seed: 1, Workload: spec, AccountCount: 1000, Rate: 300}, func(s *scenario) {
 		s.cluster = newCluster(s.topology.Regions, 2, func() int { return 3 })
 		s.tuning.NetThreshold = 2 << 10
+		s.tuning.NetAge = time.Nanosecond
 	})
 	r.runLoad(time.Second)
 	return r
