@@ -44,6 +44,9 @@ type barrier struct {
 
 type barrierPeer struct {
 	coveredNonce uint64
+	// appliedTimestamp is the peer's component of the applied cut, and advanceTime when that last rose.
+	appliedTimestamp cut.Timestamp
+	advanceTime      time.Duration
 	// answers are not covered yet.
 	answers []*wire.BarrierAnswer
 	// unsentNonce and unsentAnswer wait for a message to the peer. They get their own at messageTime.
@@ -149,11 +152,17 @@ func (b *barrier) getPeerState(ticket barrierTicket, peer int) peerState {
 	switch {
 	case peer == b.host.region || b.peers[peer].coveredNonce >= ticket.nonce:
 		return peerCovered
-	case b.links.getState(peer) == linkUnreachable || (b.host.now-ticket.time >= unreachableTimeout && !b.replication.isCatchingUp()):
+	case b.links.getState(peer) == linkUnreachable || b.isStalled(ticket, peer):
 		return peerUnreachable
 	default:
 		return peerPending
 	}
+}
+
+// isStalled reports whether the cuts have brought nothing from peer for unreachableTimeout of the ticket's wait. A peer
+// that only lags, as under overload, must cause a timeout, which can be retried, and not a refusal, which is final.
+func (b *barrier) isStalled(ticket barrierTicket, peer int) bool {
+	return b.host.now-max(ticket.time, b.peers[peer].advanceTime) >= unreachableTimeout && !b.replication.isCatchingUp()
 }
 
 // isPending reports whether a peer that may still answer has not passed the barrier of ticket.
@@ -201,6 +210,9 @@ func (b *barrier) poll() {
 }
 
 func (b *barrier) noteCoveredAnswers(peer *barrierPeer, applied cut.Timestamp) {
+	if applied > peer.appliedTimestamp {
+		peer.appliedTimestamp, peer.advanceTime = applied, b.host.now
+	}
 	peer.answers = slices.DeleteFunc(peer.answers, func(answer *wire.BarrierAnswer) bool {
 		if answer.Timestamp <= applied && answer.Nonce > peer.coveredNonce {
 			peer.coveredNonce = answer.Nonce

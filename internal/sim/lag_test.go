@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/checker"
+)
+
+// An overloaded cluster lags in the same way: every stream keeps moving, but a barrier takes seconds.
+func TestLaggingPeerCausesNoRefusal(t *testing.T) {
+	const balance = 1_000_000
+	run := startIdleAccounts(t, 1, 1, balance)
+	for range 10 {
+		for _, other := range run.regions {
+			for _, path := range run.listLinksBetween(run.regions[regionEU], other) {
+				path.delay += 100 * time.Millisecond
+			}
+		}
+		run.runFor(300 * time.Millisecond)
+	}
+	run.sendPayment(pb.PaymentKind_withdrawal, 0, regionEU, balance)
+	run.runFor(8 * time.Second)
+	run.finishRun()
+	require.Equal(t, checker.ClassConfirmed, run.samples[0].class)
+	require.Greater(t, run.samples[0].latency, 2*time.Second)
+}
