@@ -55,6 +55,10 @@ type Options struct {
 	AccountCount int
 	Rate         float64
 	Duration     time.Duration
+	// Surge raises the rate for a part of Duration.
+	Surge Surge
+	// DeferRetries leaves a payment without an outcome to the final verification, instead of retrying it during the load.
+	DeferRetries bool
 	// Concurrency is the number of outstanding operations in a closed loop. 0 selects a default for the Interface.
 	Concurrency int
 	// SettleTimeout bounds each wait for the cluster before and after the load.
@@ -93,11 +97,11 @@ func (o *Options) validate() error {
 		return fmt.Errorf("audit interval is %v, expected at least 0", o.AuditInterval)
 	case len(o.Endpoints.Regions) > config.MaxRegions:
 		return fmt.Errorf("endpoints lists %d regions, the limit is %d", len(o.Endpoints.Regions), config.MaxRegions)
-	case !o.Spec.ClosedLoop && cmp.Or(o.Rate, o.Spec.Rate)*o.Duration.Seconds() > maxPaymentCount:
+	case !o.Spec.ClosedLoop && cmp.Or(o.Rate, o.Spec.Rate)*(o.Duration+o.Surge.getExtraTime()).Seconds() > maxPaymentCount:
 		return fmt.Errorf("rate %v for duration %v exceeds the limit of %d payments",
 			cmp.Or(o.Rate, o.Spec.Rate), o.Duration, maxPaymentCount)
 	}
-	return o.Part.validate(o.Endpoints.ListRegions())
+	return cmp.Or(o.Surge.validate(o), o.Part.validate(o.Endpoints.ListRegions()))
 }
 
 // run is the state of one call of Run.

@@ -291,7 +291,7 @@ func (d *dispatcher) handleAnswer(item *request) {
 	d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome)
 	if outcome != checker.Unknown {
 		d.lastFinalAt = item.attempt.AnsweredAt
-	} else if !item.schedule.IsRetry && (len(d.retryQueue) < maxRetryQueueLength || item.isOpening()) {
+	} else if !item.schedule.IsRetry && (len(d.retryQueue) < maxRetryQueueLength && !d.DeferRetries || item.isOpening()) {
 		d.retryQueue = append(d.retryQueue, item)
 	}
 	switch {

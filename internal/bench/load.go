@@ -218,6 +218,7 @@ func (r *run) applyLoad(ctx context.Context, dispatch *dispatcher) error {
 	metrics := dispatch.metrics
 	pipeline := startPipeline(pipelineCtx, func() *request {
 		operation := generator.GenerateOperation()
+		operation.At = r.Surge.convertTime(operation.At)
 		if !r.Spec.ClosedLoop && operation.At >= r.Duration {
 			return nil
 		}

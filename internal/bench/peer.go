@@ -75,7 +75,7 @@ type introduction struct {
 // endpoints file cannot join.
 func (r *run) computeFingerprint() ([sha256.Size]byte, error) {
 	encoded, err := json.Marshal([]any{
-		protocolVersion, r.Endpoints.Token, r.regions, r.Spec, r.AccountCount, r.Rate, r.Duration, r.Interface, r.Part.Count,
+		protocolVersion, r.Endpoints.Token, r.regions, r.Spec, r.AccountCount, r.Rate, r.Surge, r.Duration, r.Interface, r.Part.Count,
 	})
 	return sha256.Sum256(encoded), err
 }
