@@ -41,6 +41,8 @@ type borrowing struct {
 	queuesByKey  map[ledger.AccountKey]*debitQueue
 	due          []*debitQueue
 	waitingCount int
+	// waitingCalls holds the call IDs of the waiting debits.
+	waitingCalls map[uint64]struct{}
 	reviewTime   time.Duration
 }
 
@@ -93,7 +95,22 @@ const (
 )
 
 func newBorrowing(leader *shardLeader) borrowing {
-	return borrowing{shardLeader: leader, queuesByID: map[string]*debitQueue{}, queuesByKey: map[ledger.AccountKey]*debitQueue{}}
+	return borrowing{
+		shardLeader: leader, queuesByID: map[string]*debitQueue{}, queuesByKey: map[ledger.AccountKey]*debitQueue{},
+		waitingCalls: map[uint64]struct{}{},
+	}
+}
+
+// hasWaited reports whether operation repeats a debit that waits or has timed out. The repetition may find the rights
+// that the first attempt asked for, and has then waited for another region too.
+func (b *borrowing) hasWaited(operation *operation) bool {
+	queue := b.queuesByID[operation.Account]
+	if queue == nil {
+		return false
+	}
+	_, isWaiting := b.waitingCalls[operation.callID]
+	_, hasExpired := queue.expired[operation.PaymentId]
+	return isWaiting || hasExpired
 }
 
 // getReserve returns the part of the local share that a new debit must leave to the debits that wait.
@@ -145,6 +162,7 @@ func (b *borrowing) enqueue(operation *operation, key ledger.AccountKey) {
 	queue.debits = slices.Insert(queue.debits, index, debit)
 	operation.waiter, operation.crossRegion = debit, true
 	b.waitingCount++
+	b.waitingCalls[operation.callID] = struct{}{}
 	b.host.counters["debits_queued"]++
 	b.markDue(queue)
 }
@@ -154,6 +172,7 @@ func (b *borrowing) release(operation *operation) {
 	if debit := operation.waiter; debit != nil {
 		debit.state, operation.waiter = debitEnded, nil
 		b.waitingCount--
+		delete(b.waitingCalls, operation.callID)
 		b.markDue(debit.queue)
 	}
 }

@@ -92,6 +92,7 @@ func (l *shardLeader) proposeFirstAttempt(operation *operation) {
 	if l.host.getOwner(operation.Account) == l.host.region {
 		refusal = escrowdbv1.Reason_account_not_found
 	}
+	operation.crossRegion = operation.crossRegion || l.borrowing.hasWaited(operation)
 	l.proposeWrite(operation, refusal, l.borrowing.getReserve(operation))
 }
 

@@ -202,3 +202,19 @@ func TestFaultsInterruptEveryPhaseOfCatchUp(t *testing.T) {
 		})
 	}
 }
+
+// A debit that waits for a catch-up is repeated by its router, and the repetition may be the call that succeeds.
+func TestDebitThatWaitedForAnotherRegionIsNotReportedAsLocal(t *testing.T) {
+	t.Parallel()
+	spec, err := workload.Load("circular")
+	require.NoError(t, err)
+	r := startRightsRun(t, Options{Seed: 1, Workload: spec, AccountCount: 100, Rate: 500}, useOneShard)
+	r.isolateRegion(regionAP)
+	r.runLoad(testPartitionDuration)
+	r.unblockLinks()
+	r.runLoad(3 * time.Second)
+	r.finishRun()
+	for _, sample := range r.samples {
+		require.True(t, sample.isCrossRegion || sample.latency < 100*time.Millisecond, "payment sent at %v took %v", sample.sentAt, sample.latency)
+	}
+}
