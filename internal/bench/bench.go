@@ -16,6 +16,7 @@ import (
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/checker"
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/progress"
 	"woodhaven.example/escrowdb/internal/workload"
 )
 
@@ -112,7 +113,7 @@ type run struct {
 	regions  []string
 	checker  *checker.Checker
 	cluster  *sdkCluster
-	progress *progressDisplay
+	progress *progress.Display
 	// part is this process's share of the workload.
 	part       workload.Part
 	loadSender sender
@@ -136,8 +137,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	options.Endpoints = selectEndpoints(options.Endpoints, options.Part)
 	r := &run{Options: options, clock: clock{time.Now()}, regions: options.Endpoints.ListRegions()}
-	r.progress = newProgressDisplay(options.Progress)
-	defer r.progress.finishPhase()
+	r.progress = progress.NewDisplay(options.Progress)
+	defer r.progress.FinishPhase()
 	err := r.acceptAssignment(assignment{Seed: options.Seed, AccountPrefix: rand.Text()[:accountPrefixLength]})
 	if err != nil {
 		return nil, err
@@ -235,7 +236,7 @@ func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, e
 		r.checker.RecordHealthyPeriod(0, r.Now())
 	}
 
-	r.progress.startPhase("checking the record", unknownTotal)
+	r.progress.StartPhase("checking the record", progress.UnknownTotal)
 	report := r.buildReport(append(verified.peerMetrics, dispatch.metrics), r.checker.Check())
 	report.addCosts(counters, statuses.countersBySecond)
 	report.addNodeUsage(statuses)

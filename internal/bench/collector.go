@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/progress"
 	"woodhaven.example/escrowdb/internal/workload"
 )
 
@@ -28,7 +29,7 @@ func (r *run) acceptPeers(ctx context.Context) (peerGroup, error) {
 	if r.Part.Count == 0 {
 		return nil, nil
 	}
-	r.progress.startPhase("waiting for the other parts", unknownTotal)
+	r.progress.StartPhase("waiting for the other parts", progress.UnknownTotal)
 	fingerprint, err := r.computeFingerprint()
 	if err != nil {
 		return nil, err
@@ -59,7 +60,7 @@ func (r *run) acceptPeers(ctx context.Context) (peerGroup, error) {
 			err = socket.SetDeadline(time.Time{})
 		}
 		if err != nil {
-			r.progress.startPhase(fmt.Sprintf("rejected %s: %v", socket.RemoteAddr(), err), unknownTotal)
+			r.progress.StartPhase(fmt.Sprintf("rejected %s: %v", socket.RemoteAddr(), err), progress.UnknownTotal)
 			_ = errors.Join(peer.sendMessage(assignment{Rejection: err.Error()}), socket.Close()) // The peer may be gone.
 			continue
 		}

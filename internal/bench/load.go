@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/checker"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/progress"
 	"woodhaven.example/escrowdb/internal/workload"
 )
 
@@ -87,7 +88,7 @@ func (r *run) openAllAccounts(ctx context.Context, peers peerGroup) error {
 	if err != nil {
 		return err
 	}
-	r.progress.startPhase("connecting", unknownTotal)
+	r.progress.StartPhase("connecting", progress.UnknownTotal)
 	existingCount, err := r.waitForAccountCount(ctx, 0)
 	if err != nil {
 		return err
@@ -111,7 +112,7 @@ func (r *run) openAllAccounts(ctx context.Context, peers peerGroup) error {
 	}
 	r.openDuration = r.Now() - startedAt
 
-	r.progress.startPhase("waiting for replication", unknownTotal)
+	r.progress.StartPhase("waiting for replication", progress.UnknownTotal)
 	_, err = r.waitForAccountCount(ctx, existingCount+uint64(options.AccountCount))
 	return err
 }
@@ -127,7 +128,7 @@ func (r *run) openAccounts(ctx context.Context) error {
 			accountCount++
 		}
 	}
-	r.progress.startPhase("opening accounts", int64(accountCount))
+	r.progress.StartPhase("opening accounts", int64(accountCount))
 	nextIndex := 0
 	pipeline := startPipeline(ctx, func() *request {
 		for nextIndex < totalCount && !r.workload.HasAccount(r.part, nextIndex) {
@@ -155,7 +156,7 @@ func (r *run) openAccounts(ctx context.Context) error {
 		if checker.ParseResult(dispatch.failedOpening) != checker.Unknown || dispatch.isStalled() {
 			return fmt.Errorf("opened %d of %d accounts, last failure: %v", dispatch.openedCount, accountCount, dispatch.failedOpening)
 		}
-		r.progress.updatePhase(int64(dispatch.openedCount), nil)
+		r.progress.UpdatePhase(int64(dispatch.openedCount), nil)
 	}
 	return nil
 }
@@ -190,7 +191,7 @@ func (r *run) waitForAccountCount(ctx context.Context, minimum uint64) (highest 
 
 // applyAndDrainLoad applies this part's load and waits for its outcomes.
 func (r *run) applyAndDrainLoad(ctx context.Context, dispatch *dispatcher) error {
-	r.progress.startPhase("running "+r.Spec.Name, int64(r.Duration))
+	r.progress.StartPhase("running "+r.Spec.Name, int64(r.Duration))
 	cpuTimeBefore := getProcessCPUTime()
 	if r.Observer != nil {
 		r.Observer.ObserveLoadStart()
@@ -199,7 +200,7 @@ func (r *run) applyAndDrainLoad(ctx context.Context, dispatch *dispatcher) error
 		return err
 	}
 	dispatch.metrics.cpuTime = getProcessCPUTime() - cpuTimeBefore
-	r.progress.startPhase("resolving unknown outcomes", unknownTotal)
+	r.progress.StartPhase("resolving unknown outcomes", progress.UnknownTotal)
 	return dispatch.drainRequests(ctx)
 }
 
@@ -238,7 +239,7 @@ func (r *run) applyLoad(ctx context.Context, dispatch *dispatcher) error {
 		if err := dispatch.processEvents(ctx, startRequests(pipeline, max(elapsed, 0))); err != nil {
 			return err
 		}
-		r.progress.updatePhase(int64(elapsed), func() string { return metrics.formatProgress(elapsed, dispatch.getOutstandingCount()) })
+		r.progress.UpdatePhase(int64(elapsed), func() string { return metrics.formatProgress(elapsed, dispatch.getOutstandingCount()) })
 	}
 }
 

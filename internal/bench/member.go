@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/progress"
 )
 
 const redialInterval = 200 * time.Millisecond
@@ -21,7 +23,7 @@ func (r *run) runMember(ctx context.Context) error {
 	if err := r.openAccounts(ctx); err != nil {
 		return err
 	}
-	r.progress.startPhase("waiting for the other parts", unknownTotal)
+	r.progress.StartPhase("waiting for the other parts", progress.UnknownTotal)
 	if err := r.finishStep(collector); err != nil {
 		return err
 	}
@@ -35,7 +37,7 @@ func (r *run) runMember(ctx context.Context) error {
 		return err
 	}
 
-	r.progress.startPhase("sending the record to part 0", unknownTotal)
+	r.progress.StartPhase("sending the record to part 0", progress.UnknownTotal)
 	if err := r.finishStep(collector); err != nil {
 		return err
 	}
@@ -61,7 +63,7 @@ func (r *run) finishStep(collector *peerConnection) error {
 
 // joinCollector dials for up to SettleTimeout, so that the parts may start in any order.
 func (r *run) joinCollector(ctx context.Context) (*peerConnection, assignment, error) {
-	r.progress.startPhase("joining part 0", unknownTotal)
+	r.progress.StartPhase("joining part 0", progress.UnknownTotal)
 	var assigned assignment
 	fingerprint, err := r.computeFingerprint()
 	if err != nil {

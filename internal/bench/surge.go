@@ -30,7 +30,9 @@ func (s Surge) validate(options *Options) error {
 }
 
 // getExtraTime returns how much more of the workload's schedule a run covers because of the surge.
-func (s Surge) getExtraTime() time.Duration { return time.Duration((s.Factor - 1) * float64(s.Duration)) }
+func (s Surge) getExtraTime() time.Duration {
+	return time.Duration((s.Factor - 1) * float64(s.Duration))
+}
 
 // convertTime maps a time of the workload's schedule to the time of the run. The schedule runs Factor times as fast
 // during the surge, so the mix of operations and their order stay the same.

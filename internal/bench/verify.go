@@ -9,6 +9,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/progress"
 	"woodhaven.example/escrowdb/internal/workload"
 )
 
@@ -100,16 +101,16 @@ func (r *run) verifyCluster(ctx context.Context, peers peerGroup, statuses *stat
 		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
 		BatchSize: verifiedBatchSize,
 	}
-	r.progress.startPhase("verifying", unknownTotal)
+	r.progress.StartPhase("verifying", progress.UnknownTotal)
 	options.HistoryCount = dividedRunHistoryCount
 	// Convergence is timed first, because the history and the other parts' records can take minutes to arrive.
 	result.converged = r.checker.WaitForEqualBalances(cluster, options)
 	result.convergedAt = r.Now()
-	r.progress.startPhase("waiting for the history", unknownTotal)
+	r.progress.StartPhase("waiting for the history", progress.UnknownTotal)
 	statuses.waitForHistory(ctx, r.SettleTimeout)
-	r.progress.startPhase("collecting the other parts' records", unknownTotal)
+	r.progress.StartPhase("collecting the other parts' records", progress.UnknownTotal)
 	if result.peerMetrics, err = r.collectRecords(peers); err == nil && result.converged {
-		r.progress.startPhase("verifying balances and history", unknownTotal)
+		r.progress.StartPhase("verifying balances and history", progress.UnknownTotal)
 		_, result.converged = r.checker.Verify(cluster, options)
 	}
 	return result, err

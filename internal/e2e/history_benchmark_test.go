@@ -1,0 +1,124 @@
+package e2e
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+)
+
+// The benchmarks in this file run once each, on the cluster that scripts/bench-history.sh starts.
+
+func openBenchmarkClient(b *testing.B) *client.Client {
+	path := os.Getenv("ESCROWDB_ENDPOINTS")
+	if path == "" {
+		b.Skip("ESCROWDB_ENDPOINTS is not set")
+	}
+	endpoints, err := client.LoadEndpoints(path)
+	require.NoError(b, err)
+	ledger, err := client.New(endpoints, client.Options{Region: "us", Timeout: 5 * time.Minute})
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, ledger.Close()) })
+	return ledger
+}
+
+func reportLatencies(b *testing.B, name string, latencies []time.Duration) {
+	slices.Sort(latencies)
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, name+"-p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, name+"-p99-ms")
+}
+
+// measureCalls reports the latency of sequential calls.
+func measureCalls(b *testing.B, name string, call func() error) {
+	latencies := make([]time.Duration, 500)
+	for index := range latencies {
+		start := time.Now()
+		require.NoError(b, call())
+		latencies[index] = time.Since(start)
+	}
+	reportLatencies(b, name, latencies)
+}
+
+// BenchmarkLongHistory reads pages at random positions of an account with 10 million entries.
+func BenchmarkLongHistory(b *testing.B) {
+	const entryCount, batchSize = 10_000_000, 25_000
+	ledger, ctx, start := openBenchmarkClient(b), b.Context(), time.Now()
+	accountID := ledger.MintID()
+	_, err := ledger.CreateAccount(ctx, accountID, "USD", 0)
+	require.NoError(b, err)
+	for range entryCount / batchSize {
+		operations := make([]*escrowdbv1.Operation, batchSize)
+		for index := range operations {
+			operations[index] = &escrowdbv1.Operation{Request: &escrowdbv1.Operation_Deposit{
+				Deposit: &escrowdbv1.DepositRequest{AccountId: accountID, Amount: 1},
+			}}
+		}
+		_, errs := submitAll(ctx, ledger, operations)
+		require.NoError(b, errors.Join(errs...))
+	}
+	loadDuration := time.Since(start)
+
+	var pageTokens []string
+	for request := (&escrowdbv1.ListEntriesRequest{AccountId: accountID, PageSize: client.MaxPageSize}); len(pageTokens) == 0 || request.PageToken != ""; {
+		page, err := ledger.ListEntries(ctx, request)
+		require.NoError(b, err)
+		pageTokens, request.PageToken = append(pageTokens, request.PageToken), page.GetNextPageToken()
+	}
+	require.Len(b, pageTokens, entryCount/client.MaxPageSize+1)
+	for name, pageSize := range map[string]int32{"entries100": 100, "entries1000": 1000} {
+		measureCalls(b, name, func() error {
+			_, err := ledger.ListEntries(ctx, &escrowdbv1.ListEntriesRequest{AccountId: accountID, PageSize: pageSize, PageToken: pageTokens[rand.N(len(pageTokens))]})
+			return err
+		})
+	}
+
+	firstStart := time.Now()
+	balance, err := ledger.GetBalance(ctx, accountID, firstStart)
+	require.NoError(b, err)
+	require.Equal(b, formatAmount(entryCount), balance.GetBalance())
+	b.ReportMetric(time.Since(firstStart).Seconds(), "first-statement-s")
+	measureCalls(b, "statement100", func() error {
+		_, err := ledger.GetStatement(ctx, &escrowdbv1.GetStatementRequest{AccountId: accountID, StartTime: timestamppb.New(start.Add(rand.N(loadDuration)))})
+		return err
+	})
+}
+
+// BenchmarkFollowFeed follows the feed while another process applies load, until the feed has been idle for 3 s. It
+// reports the age of the transfers when they are read, which includes their replication, and then rereads them all.
+func BenchmarkFollowFeed(b *testing.B) {
+	ledger := openBenchmarkClient(b)
+	var ages []time.Duration
+	var firstTime, lastTime time.Time
+	for page, err := range ledger.FollowChanges(b.Context(), "") {
+		require.NoError(b, err)
+		now := time.Now()
+		for _, change := range page.GetChanges() {
+			if change.GetKind() == escrowdbv1.PaymentKind_transfer {
+				ages, firstTime, lastTime = append(ages, now.Sub(change.GetTime().AsTime())), cmp.Or(firstTime, now), now
+			}
+		}
+		if len(ages) > 0 && now.Sub(lastTime) > 3*time.Second {
+			break
+		}
+	}
+	b.ReportMetric(float64(len(ages))/lastTime.Sub(firstTime).Seconds(), "followed-transfers/s")
+	reportLatencies(b, "age", ages)
+
+	start, changeCount := time.Now(), 0
+	for page, err := range ledger.FollowChanges(b.Context(), "") {
+		require.NoError(b, err)
+		if changeCount += len(page.GetChanges()); !page.GetHasMore() {
+			break
+		}
+	}
+	b.ReportMetric(float64(changeCount)/time.Since(start).Seconds(), "reread-changes/s")
+}
