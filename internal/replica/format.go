@@ -57,12 +57,12 @@ func FormatWithCheckpoints(fs storage.FS, cluster *config.Cluster, node config.N
 	}
 
 	// Only the disks that are formatted along with this one are known to be at their initial position.
-	table := new(wire.WitnessTable)
+	table, assignment := new(wire.WitnessTable), witness.NewAssignment(cluster, placeAllGroups(cluster))
 	for region := range cluster.Regions {
-		other, groups := &cluster.Regions[region], cluster.PlaceGroups(region)
+		other := &cluster.Regions[region]
 		for index := range other.Nodes {
 			peer := config.NewNodeID(region, index)
-			if other.Restore.Version == restore.Version && slices.Contains(witness.ListWitnesses(cluster, groups, peer), node) {
+			if other.Restore.Version == restore.Version && slices.Contains(assignment.ListWitnesses(peer), node) {
 				position := &wire.DiskPosition{Incarnation: witness.GetFirstIncarnation(other.Restore.Count)}
 				table.Records = append(table.Records, &wire.WitnessRecord{Node: uint32(peer), Position: position})
 			}

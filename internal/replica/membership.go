@@ -61,15 +61,13 @@ func (h *Host) SetCluster(cluster *config.Cluster) {
 // adoptCluster derives the placement and the witnesses from h.Cluster.
 func (h *Host) adoptCluster() error {
 	cluster := h.Cluster
-	h.placement = nil
-	for region := range cluster.Regions {
-		h.placement = append(h.placement, cluster.PlaceGroups(region))
-	}
+	h.placement = placeAllGroups(cluster)
 	h.membership.groups, h.membership.isReconciled = cluster.GetGroups(h.region), false
 	h.fitUntil = append(h.fitUntil, make([]time.Duration, len(cluster.Regions[h.region].Nodes)-len(h.fitUntil))...)
-	h.startup.witnesses, h.startup.sendTime = witness.ListWitnesses(cluster, h.placement[h.region], h.Node), 0
+	assignment := witness.NewAssignment(cluster, h.placement)
+	h.startup.witnesses, h.startup.sendTime = assignment.ListWitnesses(h.Node), 0
 	for node := range cluster.IterateNodes() {
-		if slices.Contains(witness.ListWitnesses(cluster, h.placement[node.Region()], node), h.Node) {
+		if slices.Contains(assignment.ListWitnesses(node), h.Node) {
 			h.disk.witnessTable.Register(node)
 		}
 	}
@@ -77,6 +75,13 @@ func (h *Host) adoptCluster() error {
 		return ErrRemoved
 	}
 	return h.checkRestore()
+}
+
+func placeAllGroups(cluster *config.Cluster) (placements [][][]config.NodeID) {
+	for region := range cluster.Regions {
+		placements = append(placements, cluster.PlaceGroups(region))
+	}
+	return placements
 }
 
 // stampVersions marks an outgoing envelope, and the region messages in it that this node does not merely relay.

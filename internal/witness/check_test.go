@@ -132,7 +132,7 @@ func TestWitnessesIncludePeersAndOtherRegions(t *testing.T) {
 	cluster := configtest.NewCluster(8, 9, 3, "us", "eu", "sa")
 	groups := cluster.PlaceGroups(0)
 	for _, placement := range groups {
-		witnesses := ListWitnesses(cluster, groups, placement[0])
+		witnesses := NewAssignment(cluster, [][][]config.NodeID{groups}).ListWitnesses(placement[0])
 		require.NotContains(t, witnesses, placement[0])
 		require.Subset(t, witnesses, placement[1:])
 		require.Len(t, slices.DeleteFunc(witnesses, func(node config.NodeID) bool { return node.Region() == 0 }), remoteWitnessCount)

@@ -28,37 +28,47 @@ const (
 	remoteWitnessCount = 2
 )
 
-// ListWitnesses returns the witnesses of node, sorted. groups is the placement of its region.
-func ListWitnesses(cluster *config.Cluster, groups [][]config.NodeID, node config.NodeID) []config.NodeID {
-	var witnesses []config.NodeID
-	for _, placement := range groups {
-		if slices.Contains(placement, node) {
-			witnesses = append(witnesses, placement...)
+// Assignment says which nodes witness which. Building it and listing the witnesses of every node take linear time.
+type Assignment struct {
+	// nodes lists, by region, the nodes that have not been removed, and dedicated those of them that only witness.
+	nodes, dedicated [][]config.NodeID
+	groupPeers       map[config.NodeID][]config.NodeID
+}
+
+// NewAssignment takes the placement of the groups of every region.
+func NewAssignment(cluster *config.Cluster, placements [][][]config.NodeID) *Assignment {
+	a := &Assignment{
+		nodes: make([][]config.NodeID, len(cluster.Regions)), dedicated: make([][]config.NodeID, len(cluster.Regions)),
+		groupPeers: map[config.NodeID][]config.NodeID{},
+	}
+	for id, node := range cluster.IterateNodes() {
+		if region := id.Region(); node.State != config.NodeRemoved {
+			if a.nodes[region] = append(a.nodes[region], id); node.Witness {
+				a.dedicated[region] = append(a.dedicated[region], id)
+			}
 		}
 	}
-	nodes := listNodes(cluster, node.Region())
+	for _, group := range slices.Concat(placements...) {
+		for _, member := range group {
+			a.groupPeers[member] = append(a.groupPeers[member], group...)
+		}
+	}
+	return a
+}
+
+// ListWitnesses returns the witnesses of node, sorted.
+func (a *Assignment) ListWitnesses(node config.NodeID) []config.NodeID {
+	witnesses, nodes := slices.Concat(a.groupPeers[node], a.dedicated[node.Region()]), a.nodes[node.Region()]
 	position, _ := slices.BinarySearch(nodes, node)
-	for index, other := range nodes {
-		if distance := (index - position + len(nodes)) % len(nodes); cluster.GetNode(other).Witness || distance <= localWitnessCount {
-			witnesses = append(witnesses, other)
-		}
+	for distance := range localWitnessCount + 1 {
+		witnesses = append(witnesses, nodes[(position+distance)%len(nodes)])
 	}
-	for distance := 1; distance <= min(remoteWitnessCount, len(cluster.Regions)-1); distance++ {
-		remote := listNodes(cluster, (node.Region()+distance)%len(cluster.Regions))
+	for distance := 1; distance <= min(remoteWitnessCount, len(a.nodes)-1); distance++ {
+		remote := a.nodes[(node.Region()+distance)%len(a.nodes)]
 		witnesses = append(witnesses, remote[node.Index()%len(remote)])
 	}
 	slices.Sort(witnesses)
 	return slices.DeleteFunc(slices.Compact(witnesses), func(witness config.NodeID) bool { return witness == node })
-}
-
-// listNodes returns the nodes of a region that have not been removed.
-func listNodes(cluster *config.Cluster, region int) (nodes []config.NodeID) {
-	for index := range cluster.Regions[region].Nodes {
-		if id := config.NewNodeID(region, index); cluster.GetNode(id).State != config.NodeRemoved {
-			nodes = append(nodes, id)
-		}
-	}
-	return nodes
 }
 
 func comparePositions(a, b *wire.DiskPosition) int {
