@@ -97,6 +97,12 @@ func (l *shardLeader) replyWithArrivals(operation *operation) {
 			"read the feed from its start", l.shard)
 		return
 	}
+	// A token promises that the client's payments are listed, which netted ones are not yet.
+	for origin, timestamp := range operation.Token[:min(len(operation.Token), l.host.regionCount)] {
+		if missing := l.ledger.GetMissingHistory(origin); missing.Size > 0 && timestamp > missing.Timestamp && !l.requireHistory(operation) {
+			return
+		}
+	}
 	page, remainingBytes := new(wire.FeedPage), maxFeedPageBytes/len(l.host.shards)
 	var record ledger.Record
 	for end := min(arrivalCount, index+maxArrivalsPerFeedRead); index < end && len(page.Payments) < int(operation.PageSize) && remainingBytes > 0; {
@@ -112,6 +118,7 @@ func (l *shardLeader) replyWithArrivals(operation *operation) {
 		index++
 		position = newFeedPosition(index, &record)
 	}
-	page.Positions, page.HasMore = append(page.Positions, position), index < arrivalCount
+	_, isIncomplete := l.ledger.FindIncompleteOrigin()
+	page.Positions, page.HasMore = append(page.Positions, position), index < arrivalCount || isIncomplete
 	l.reply(operation, &wire.Response{Feed: page})
 }
