@@ -79,7 +79,10 @@ type Audit struct {
 	key       AccountKey
 	rewind    rewinder
 
-	balanceSums   map[money.Currency]money.Sum
+	balanceSums map[money.Currency]money.Sum
+	// runSum is the sum of the latest consecutive accounts in runCurrency, which balanceSums does not include yet.
+	runCurrency   money.Currency
+	runSum        money.Sum
 	accountCount  uint64
 	balanceDigest uint64
 }
@@ -113,6 +116,11 @@ func (a *Audit) Continue(budget int) (*wire.ShardAudit, error) {
 			if a.key, a.rewinding = a.iterator.next(&a.ledger.accounts); !a.rewinding {
 				return a.getResult(), nil
 			}
+			if account := a.ledger.accounts.getRow(a.key); uint64(account.getNewest()) <= a.snapshot.Floor {
+				a.addAccount(a.ledger.getBalance(a.key, account))
+				a.rewinding = false
+				continue
+			}
 			a.rewind = a.ledger.startRewind(a.key)
 		}
 		if finished, err := a.ledger.continueRewind(&a.rewind, &a.snapshot, &budget); !finished {
@@ -120,22 +128,43 @@ func (a *Audit) Continue(budget int) (*wire.ShardAudit, error) {
 		}
 		a.rewinding = false
 		if a.rewind.exists {
-			a.addAccount(&a.rewind.account)
+			a.addAccount(a.rewind.account.GetBalance())
 		}
 	}
 	return nil, nil
 }
 
 // addAccount leaves the shares out of the digest, since rights may move while balances agree.
-func (a *Audit) addAccount(account *Account) {
-	balance := account.GetBalance()
-	a.balanceSums[account.Currency] = a.balanceSums[account.Currency].Add(balance)
+func (a *Audit) addAccount(balance money.Sum) {
+	account := a.ledger.accounts.getRow(a.key)
+	if currency := account.getCurrency(); currency != a.runCurrency {
+		a.finishRun()
+		a.runCurrency = currency
+	}
+	a.runSum = a.runSum.Add(balance)
 	a.accountCount++
-	idHash := xxhash.Sum64(a.ledger.accounts.getID(a.ledger.accounts.getRow(a.key)))
-	a.balanceDigest += mixHash(mixHash(idHash, balance.Low), uint64(balance.High)<<16|uint64(account.Currency))
+	idHash := xxhash.Sum64(a.ledger.accounts.getID(account))
+	a.balanceDigest += mixHash(mixHash(idHash, balance.Low), uint64(balance.High)<<16|uint64(a.runCurrency))
+}
+
+func (a *Audit) finishRun() {
+	if a.runCurrency != 0 {
+		a.balanceSums[a.runCurrency] = a.balanceSums[a.runCurrency].Add(a.runSum)
+	}
+	a.runSum = money.Sum{}
+}
+
+// getBalance is GetAccount(key).GetBalance() without the copy.
+func (l *Ledger) getBalance(key AccountKey, account row) (balance money.Sum) {
+	l.foldAccount(key)
+	for region := range l.origins {
+		balance = balance.Add(l.accounts.getShare(key, account, region)).Add(l.accounts.getHeld(key, account, region))
+	}
+	return balance
 }
 
 func (a *Audit) getResult() *wire.ShardAudit {
+	a.finishRun()
 	result := &wire.ShardAudit{
 		AccountCount: a.accountCount, PaymentCount: a.totals.paymentCount,
 		BalanceDigest: a.balanceDigest, HistoryDigest: a.totals.historyDigest,

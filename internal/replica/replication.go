@@ -312,24 +312,31 @@ func (r *replication) afterApply() {
 	}
 }
 
-// tick works on the outgoing net changes, and proposes one batch of a net change or else of backfill. The origins take
-// turns. While the proposer has a queue, backfill pauses, and net changes get at most one batch per entry.
+// netBatchesPerEntry is the number of batches of net changes that a shard proposes while one entry commits. Staging
+// them is only a copy, and the 5 s convergence depends on it.
+const netBatchesPerEntry = 8
+
+// tick works on the outgoing net changes, and proposes batches of net changes or else one of backfill. The origins take
+// turns. Backfill pauses while the proposer has a queue, and until the balances have caught up.
 func (r *replication) tick() {
 	r.continueNets()
 	hasRoom := r.proposer.hasRoom()
-	if !hasRoom && !r.hasApplied {
+	if !hasRoom && (!r.hasApplied || len(r.proposer.queued) > maxEntriesInFlight) {
 		return
 	}
 	r.hasApplied = false
-	for range r.incoming {
+	for idleCount, batchCount := 0, 0; idleCount < len(r.incoming) && batchCount < netBatchesPerEntry; idleCount++ {
 		r.turn = (r.turn + 1) % len(r.incoming)
+		net := r.incoming[r.turn].net
 		worked, err := r.stageNet(r.turn)
-		if r.handleStreamError(r.incoming[r.turn].source, r.turn, err); worked {
-			return
+		if r.handleStreamError(r.incoming[r.turn].source, r.turn, err); worked && net.builder != nil && net.proposed.Offset == 0 {
+			return // A step of subtracting an overlap is a whole tick's work.
+		} else if worked {
+			idleCount, batchCount = -1, batchCount+1
 		}
 	}
 	for range r.incoming {
-		if r.turn = (r.turn + 1) % len(r.incoming); hasRoom && r.proposeBackfill(r.turn) {
+		if r.turn = (r.turn + 1) % len(r.incoming); hasRoom && !r.isCatchingUp() && r.proposeBackfill(r.turn) {
 			return
 		}
 	}
