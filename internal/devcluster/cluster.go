@@ -167,6 +167,7 @@ func (c *Cluster) assignNodeAddresses(home int, node *config.Node) error {
 
 func (c *Cluster) createProcesses(executable string) {
 	environment := os.Environ()
+	var cpuSets [][]int
 	if os.Getenv("GOMAXPROCS") == "" {
 		// With one thread per CPU in every node, idle threads that spin for work take the cores from the other nodes.
 		apiNodeCount := 0
@@ -176,10 +177,17 @@ func (c *Cluster) createProcesses(executable string) {
 			}
 		}
 		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(max(2, 2*runtime.GOMAXPROCS(0)/apiNodeCount)))
+		// A CPU quota lowers GOMAXPROCS, and leaves no CPU to one node.
+		if cpus := listAllowedCPUs(); len(cpus) <= runtime.GOMAXPROCS(0) {
+			cpuSets = divideCPUs(cpus, apiNodeCount)
+		}
 	}
 	c.executable, c.environment = executable, environment
 	for _, node := range c.configuration.IterateNodes() {
 		c.createProcess(node.Name)
+		if !node.Witness && len(cpuSets) > 0 {
+			c.processes[node.Name].cpus, cpuSets = cpuSets[0], cpuSets[1:]
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ type process struct {
 	environment   []string
 	lockFile      *os.File
 	logger        *log.Logger
+	// cpus is empty if the node may run on any CPU.
+	cpus []int
 
 	current atomic.Pointer[child]
 }
@@ -73,7 +75,7 @@ func (p *process) spawnChild(extraArguments ...string) (*child, error) {
 		// The parent-death signal follows the starting thread, so that thread must outlive the child.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := startWithTimerSlack(command)
+		err := startCommand(command, p.cpus)
 		started <- err
 		if err == nil {
 			spawned.exitError = command.Wait()

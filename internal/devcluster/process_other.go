@@ -10,4 +10,6 @@ import (
 // NewChildAttributes returns the defaults, since only Linux has a parent-death signal.
 func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{} }
 
-func startWithTimerSlack(command *exec.Cmd) error { return command.Start() }
+func startCommand(command *exec.Cmd, _ []int) error { return command.Start() }
+
+func listAllowedCPUs() []int { return nil }
