@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"strings"
 	"time"
@@ -17,6 +18,10 @@ import (
 
 // maxRandomSeed keeps a random seed exact in JSON parsers that use floating point.
 const maxRandomSeed = 1 << 53
+
+// generatorThreadCount caps GOMAXPROCS. With 32 threads the generator's lag p99 was 5 ms instead of 2, beside a dev
+// cluster (journal/single-machine-performance.md).
+const generatorThreadCount = 8
 
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
@@ -46,6 +51,9 @@ func newBenchCommand() *cobra.Command {
 				}
 			}
 			options.Progress = command.ErrOrStderr()
+			if os.Getenv("GOMAXPROCS") == "" {
+				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), generatorThreadCount))
+			}
 			defer runtime.KeepAlive(bench.ConfigureGC())
 			report, err := bench.Run(command.Context(), options)
 			if err != nil || report == nil {
@@ -81,6 +89,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
 	flags.DurationVar(&options.BatchInterval, "batch-interval", client.DefaultBatchInterval, "minimum time between the SDK's messages to a node")
+	flags.BoolVar(&options.DisableLeaderRouting, "disable-leader-routing", false, "with sdk: send to any node, which forwards to the shard's leader")
 	flags.StringVar(&part, "part", "", "INDEX/COUNT: run as one of several generators; part 0 checks and reports the run")
 	flags.StringVar(&options.Part.CollectorAddress, "collector", "", "with --part: the HOST:PORT on which part 0 listens")
 	flags.StringVar(&options.Part.Region, "region", "", "with --part: send only the payments that arrive in this region")

@@ -72,6 +72,8 @@ type Options struct {
 	Exclusive bool
 	// BatchInterval is the SDK's minimum time between messages on a stream. 0 sends at once.
 	BatchInterval time.Duration
+	// DisableLeaderRouting makes the SDK spread operations over all nodes of a region.
+	DisableLeaderRouting bool
 	// Part divides the run among several processes.
 	Part PartOptions
 	// CheckDeadlines makes an answer after its timeout a violation. With a unary Interface, no node may be paused.

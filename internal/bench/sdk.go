@@ -52,7 +52,8 @@ func dialCluster(ctx context.Context, options *Options) (*sdkCluster, error) {
 		// One client stands for many customers, so a token of its own would make each wait for the others' writes.
 		regionClient, err := client.New(options.Endpoints, client.Options{
 			Region: region, Timeout: attemptTimeout + responseGrace, AttemptTimeout: attemptTimeout, DisableConsistencyToken: true,
-			DisableLeaderRouting: options.Part.isRemote(region), BatchInterval: max(options.BatchInterval, time.Nanosecond),
+			DisableLeaderRouting: options.DisableLeaderRouting || options.Part.isRemote(region),
+			BatchInterval:        max(options.BatchInterval, time.Nanosecond),
 		})
 		if err != nil {
 			cluster.closeConnections()
