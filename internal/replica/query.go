@@ -98,8 +98,11 @@ func (l *shardLeader) replyWithSnapshot(operation *operation) {
 }
 
 const (
-	// auditStepSize is the number of accounts that a shard audits per tick, which takes about a millisecond.
-	auditStepSize    = 16384
+	// A shard audits in auditTickCount ticks, unless the number of accounts per tick would leave this range. Payments
+	// wait for each step, so a small shard takes small ones.
+	auditTickCount   = 256
+	minAuditStepSize = 2048
+	maxAuditStepSize = 16384
 	maxRunningAudits = 16
 )
 
@@ -128,7 +131,7 @@ func (l *shardLeader) continueAudits() {
 		l.audits = slices.Delete(l.audits, 0, 1)
 		return
 	}
-	result, err := running.audit.Continue(auditStepSize)
+	result, err := running.audit.Continue(min(max(l.ledger.CountAccounts()/auditTickCount, minAuditStepSize), maxAuditStepSize))
 	if l.host.fail(err); result != nil {
 		l.reply(running.operation, &wire.Response{ShardAudit: result})
 	}
