@@ -114,7 +114,7 @@ func (r *replication) proposeBackfill(origin int) bool {
 		backfill.startTime = r.host.now
 	}
 	backfill.proposedSize += uint64(len(batch.Records))
-	r.host.counters["backfill_bytes"] += uint64(len(batch.Records))
+	r.host.counters["backfill_bytes_proposed"] += uint64(len(batch.Records))
 	return true
 }
 

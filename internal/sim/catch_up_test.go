@@ -128,7 +128,7 @@ func TestEveryShapeOfPartitionConvergesByNetChanges(t *testing.T) {
 				require.False(t, sample.sentAt > healedAt+time.Second && sample.class == checker.ClassFalseRefusal, "payment sent at %v", sample.sentAt)
 			}
 			r.waitForConvergence()
-			for _, counter := range []string{"nets_applied", "backfill_bytes", test.counter} {
+			for _, counter := range []string{"nets_applied", "backfill_bytes_proposed", test.counter} {
 				require.True(t, counter == "" || r.sumCounter(counter) > 0, counter)
 			}
 			require.Zero(t, r.sumCounter("stream_forks"))
