@@ -33,9 +33,10 @@ func NewHold(id string, payer, payee AccountIndex, amount int64, timeout time.Du
 // that of w, and id must have the prefix of w.ID.
 func (w *Write) NewFollowUp(index WriteIndex, kind pb.PaymentKind, id string, amount int64) Write {
 	followUp := Write{Kind: kind, ID: id, Account: w.Account, Payee: w.Payee, Amount: amount, Terms: &Terms{RelatedID: w.ID, Related: index}}
-	if kind == pb.PaymentKind_refund {
+	switch kind {
+	case pb.PaymentKind_refund:
 		followUp.Account, followUp.Payee = w.Payee, w.Account
-	} else if kind == pb.PaymentKind_hold_void {
+	case pb.PaymentKind_hold_void:
 		followUp.Amount = 0
 	}
 	return followUp

@@ -34,11 +34,11 @@ func (c *devCluster) getJSON(t *testing.T, region, path string) jsonObject {
 	return response.body
 }
 
-// readFeed returns the changes from cursor to the end, and the next cursor.
-func (c *devCluster) readFeed(t *testing.T, region, cursor string, pageSize int32) (changes []*escrowdbv1.Payment, next string) {
+// readFeed returns the changes in us from cursor to the end, and the next cursor.
+func (c *devCluster) readFeed(t *testing.T, cursor string, pageSize int32) (changes []*escrowdbv1.Payment, next string) {
 	t.Helper()
 	for {
-		page, err := c.clients[region].ListChanges(newContext(t), &escrowdbv1.ListChangesRequest{Cursor: cursor, PageSize: pageSize})
+		page, err := c.clients["us"].ListChanges(newContext(t), &escrowdbv1.ListChangesRequest{Cursor: cursor, PageSize: pageSize})
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(page.GetChanges()), int(pageSize))
 		if changes, cursor = append(changes, page.GetChanges()...), page.GetNextCursor(); !page.GetHasMore() {
@@ -49,7 +49,7 @@ func (c *devCluster) readFeed(t *testing.T, region, cursor string, pageSize int3
 
 func TestEveryWriteRouteIsIdempotentAndExact(t *testing.T) {
 	c := getSharedCluster(t)
-	_, cursor := c.readFeed(t, "us", client.LatestCursor, 1)
+	_, cursor := c.readFeed(t, client.LatestCursor, 1)
 	payer, payee := newID("us"), c.openAccount(t, "us", 0)
 	payerPath := "/v1/accounts/" + payer
 	writes := []httpRequest{
@@ -89,7 +89,7 @@ func TestEveryWriteRouteIsIdempotentAndExact(t *testing.T) {
 		entries = append(entries, fmt.Sprint(entry.(jsonObject)["kind"], " ", entry.(jsonObject)["amount"]))
 	}
 	require.Equal(t, []string{"opening 0", "transfer " + exact, "capture " + exact, "refund -" + exact}, entries)
-	changes, _ := c.readFeed(t, "us", cursor, 3)
+	changes, _ := c.readFeed(t, cursor, 3)
 	require.Len(t, changes, len(writes)+1)
 
 	rows := c.getStatementCSV(t, "eu", payee)
@@ -190,7 +190,7 @@ func TestFreezeStatementAndFeedAcrossAPartition(t *testing.T) {
 	c := getSharedCluster(t)
 	account, ctx, ledger := c.openAccount(t, "us", 100), newContext(t), c.clients["us"]
 	c.waitForConvergence(t)
-	_, cursor := c.readFeed(t, "us", client.LatestCursor, 1)
+	_, cursor := c.readFeed(t, client.LatestCursor, 1)
 	c.applyFault(t, "isolate af")
 	c.requireConfirmed(t, newPayment("af", account, "deposits", 7))
 	c.requireConfirmed(t, newPayment("us", account, "withdrawals", 30))
@@ -204,7 +204,7 @@ func TestFreezeStatementAndFeedAcrossAPartition(t *testing.T) {
 	provisional, err := ledger.GetStatement(ctx, &escrowdbv1.GetStatementRequest{AccountId: account, PageSize: 1})
 	require.NoError(t, err)
 	require.False(t, provisional.GetFinal())
-	changes, cursor := c.readFeed(t, "us", cursor, 100)
+	changes, cursor := c.readFeed(t, cursor, 100)
 	require.Len(t, changes, 2)
 
 	c.applyFault(t, "heal")
@@ -222,7 +222,7 @@ func TestFreezeStatementAndFeedAcrossAPartition(t *testing.T) {
 	balance, err := ledger.GetBalance(ctx, account, final.GetEntries()[0].GetTime().AsTime())
 	require.NoError(t, err)
 	require.Equal(t, "100", balance.GetBalance())
-	changes, _ = c.readFeed(t, "us", cursor, 100)
+	changes, _ = c.readFeed(t, cursor, 100)
 	require.Len(t, changes, 1)
 	require.EqualValues(t, 7, changes[0].GetAmount())
 	waitUntil(t, "every region has applied the freeze", func() bool {

@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
 )
 
 func TestHeldMoneyCannotBeSpentOrGranted(t *testing.T) {
@@ -102,4 +104,31 @@ func TestManyHoldsSurviveAFuzzyImageAndExpireInBatches(t *testing.T) {
 	}
 	require.False(t, target.HasDueHold(c.now))
 	c.requireBalance(us, bob, holdCount, 0)
+}
+
+// BenchmarkExpireHolds opens a million holds with one deadline, and times their expiry in the leader's batch size.
+func BenchmarkExpireHolds(b *testing.B) {
+	const holdCount, batchSize = 1_000_000, 512
+	for b.Loop() {
+		b.StopTimer()
+		c := newTestCluster(b)
+		shard := c.getReplica(us, bob).options.Shard
+		target := openTestReplica(b, Options{RegionCount: testRegionCount, Shard: shard, ShardCount: testShardCount}, memfs.New(), nil, nil)
+		c.replicas[us][shard] = target
+		c.requireConfirmed(us, newOpening(bob, holdCount), newOpening(shop))
+		for batch := range slices.Chunk(make([]Write, holdCount), batchSize) {
+			for index := range batch {
+				batch[index] = newHold(bob, fmt.Sprint(target.CountOpenHolds()+index), shop, 1)
+			}
+			c.applyWrites(us, batch...)
+			require.NoError(b, target.scheduler.RunAll())
+		}
+		c.now += cut.Timestamp(2 * testHoldTimeout)
+		b.StartTimer()
+		for target.CountOpenHolds() > 0 {
+			c.expireHolds(us, batchSize)
+			require.NoError(b, target.scheduler.RunAll())
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*holdCount), "ns/hold")
 }
