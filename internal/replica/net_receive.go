@@ -37,10 +37,14 @@ type incomingNet struct {
 	proposeTime time.Duration
 }
 
+// hasRecords is false until the first batch has arrived, which never happens if a late duplicate created n.
+func (n *incomingNet) hasRecords() bool { return n != nil && len(n.received.Records) > 0 }
+
 func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatch, batch stream.Batch) error {
 	incoming := &r.incoming[origin]
 	if incoming.net == nil || incoming.net.id != encoded.NetId {
-		if peer != incoming.source {
+		// A late batch of an earlier net change must not replace one that is arriving.
+		if peer != incoming.source || (incoming.net.hasRecords() && batch.Start.Offset > 0) {
 			return nil
 		}
 		incoming.net = &incomingNet{id: encoded.NetId, source: peer, startTime: r.host.now}
@@ -82,7 +86,10 @@ func (n *incomingNet) holdTail(batch stream.Batch) bool {
 func (r *replication) stageNet(origin int) (bool, error) {
 	incoming := &r.incoming[origin]
 	net := incoming.net
-	if net == nil || len(net.received.Records) == 0 {
+	if !net.hasRecords() {
+		if net != nil && r.host.now-net.startTime >= restageTimeout {
+			incoming.net = nil
+		}
 		return false, nil
 	}
 	if net.received.RangeEnd.Offset <= r.ledger.GetReceiveCursor(origin).Offset {
@@ -208,7 +215,7 @@ func (r *replication) fillReport(report *wire.ShardReport) {
 func (r *replication) isCatchingUp() bool {
 	for origin := range r.incoming {
 		staged, isStaged := r.ledger.GetStagedNet(origin)
-		if net := r.incoming[origin].net; (net != nil && r.links.isDirect(net.source)) || (isStaged && r.links.isDirect(staged.Source)) {
+		if net := r.incoming[origin].net; (net.hasRecords() && r.links.isDirect(net.source)) || (isStaged && r.links.isDirect(staged.Source)) {
 			return true
 		}
 	}
