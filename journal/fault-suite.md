@@ -26,9 +26,23 @@ A full disk is a file size limit of 0 on the running node. A small tmpfs would n
 The 13 scenarios then passed at 150 payments/s (seed 2) and at 1,400 payments/s (seed 3), in about 18 s each.
 
 Pinned to two cores of a busy machine, with two scenarios at a time, five scenarios failed the deadline check by up to
-0.9 s, and broke no other rule. One cluster uses about 2.5 cores, so the 24 processes and the generator were starved.
+1.8 s, and broke no other rule. One cluster uses about 2.5 cores, so the 24 processes and the generator were starved.
 The limits stayed as they were; the harness now runs one cluster per three cores. All 13 then passed on the same two
 cores with the same seed, in about 250 s.
+
+A review of that change, by a model that did not write it:
+
+- No limit, rate, seed, fault or assertion changed, and on a large machine ten clusters still run at once.
+- Two of the five failures were of the SDK's own 2.5 s timeout, which is a timer in the test process that no node can
+  delay. In two more, unary calls returned after up to 3.8 s although the generator cancels them at 2.5 s. So the process
+  that takes the times was itself up to 1.3 s late, and those runs could not judge the nodes. The fifth was 48 ms
+  over the allowed 400 ms, in the same run. That is starvation, not a hidden bug.
+- What the suite lost is an accidental test of starved nodes. The deadline promise holds only for a process that gets
+  CPU. Saturation is now tested on purpose, and that did find bugs: see [overload.md](overload.md).
+
+`TestGrowReplaceAndRestartUnderLoad` failed once in that run, after 108 s: 60 s of waiting for a confirmation, which
+began about 45 s into a test whose load lasts 40 s. The commands had outlasted the load, so no payment was left to
+confirm. Timed again on two cores they took 33 s. The load now lasts 70 s, with the same checks.
 
 ## Failover
 
