@@ -19,9 +19,8 @@ const (
 	resetTimeout = 3 * time.Second
 	// maxRoundTrip bounds the measured round trip, which is too high if the node stalled during the measurement.
 	maxRoundTrip = 500 * time.Millisecond
-	// maxUnansweredOperations is the number of operations at which a server stops reading a stream. Staying within it
-	// keeps probes answered, so that a busy node is not taken for a silent one.
-	maxUnansweredOperations = 4 * MaxBatchOperations
+	// Once an unsent operation has waited for the attempt timeout over backlogDivisor, the newest go first.
+	backlogDivisor = 4
 )
 
 // node is the client's state for one server process.
@@ -53,6 +52,7 @@ type node struct {
 	unsent []attempt
 	// unansweredCount is the number of operations sent on the stream without a result, abandoned ones included.
 	unansweredCount int
+	window          sendWindow
 	unaryCalls      map[*call]context.CancelFunc
 	// streamStart is zero while there is no stream.
 	streamStart time.Time
@@ -76,9 +76,14 @@ func newNode(client *Client, index int, name string, connection *connection) *no
 
 func (n *node) isResponsive() bool { return n.failure.Load() == nil }
 
+// getDueTime returns when to give up on an attempt that was enqueued at enqueueTime.
+func (n *node) getDueTime(enqueueTime time.Time) time.Time {
+	return enqueueTime.Add(n.client.options.BatchInterval + n.client.options.AttemptTimeout + resultGracePeriod)
+}
+
 // enqueue takes ownership of operations, unless the node is not responsive.
 func (n *node) enqueue(operations []*operation, now time.Time) bool {
-	dueTime := now.Add(n.client.options.BatchInterval + n.client.options.AttemptTimeout + resultGracePeriod)
+	dueTime := n.getDueTime(now)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if !n.isResponsive() {
@@ -95,19 +100,22 @@ func (n *node) enqueue(operations []*operation, now time.Time) bool {
 	return true
 }
 
-// takeUnsent moves as many unsent attempts to buffer as the stream has capacity for.
-func (n *node) takeUnsent(buffer []attempt) (attempts []attempt, needsProbe bool) {
+// takeUnsent moves as many unsent attempts to buffer as the window has room for. Of a backlog it takes the newest:
+// in order of arrival, every operation of a long overload would reach the node just before its deadline.
+func (n *node) takeUnsent(buffer []attempt, now time.Time) (attempts []attempt, needsProbe bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	count := min(len(n.unsent), maxUnansweredOperations-n.unansweredCount)
+	count := min(len(n.unsent), max(0, n.window.getSize(now)-n.unansweredCount))
 	n.unansweredCount += count
-	buffer = append(buffer, n.unsent[:count]...)
-	clear(n.unsent[:count])
-	if count == len(n.unsent) {
-		n.unsent = n.unsent[:0]
+	var taken []attempt
+	restCount := len(n.unsent) - count
+	if restCount == 0 || n.unsent[0].operation.dueTime.Before(n.getDueTime(now.Add(-n.client.options.AttemptTimeout/backlogDivisor))) {
+		n.unsent, taken = n.unsent[:restCount], n.unsent[restCount:]
 	} else {
-		n.unsent = n.unsent[count:]
+		taken, n.unsent = n.unsent[:count], n.unsent[count:]
 	}
+	buffer = append(buffer, taken...)
+	clear(taken)
 	needsProbe, n.isProbeUnsent = n.isProbeUnsent, false
 	return buffer, needsProbe
 }
@@ -125,13 +133,18 @@ func (n *node) takeAnswered(results []*escrowdbv1.Result, buffer []*operation) [
 		n.client.retries.nodeRecovered.notify()
 		n.client.staleLeaders.notify()
 	}
-	if n.unansweredCount == maxUnansweredOperations {
+	if len(n.unsent) > 0 {
 		n.hasWork.notify()
 	}
-	n.unansweredCount -= len(results)
+	rejectedCount := 0
 	for _, result := range results {
 		buffer = append(buffer, n.attempts.remove(result.GetTag()))
+		if codes.Code(result.GetError().GetCode()) == codes.ResourceExhausted {
+			rejectedCount++
+		}
 	}
+	n.window.observeResults(time.Now(), n.unansweredCount, len(results)-rejectedCount, rejectedCount)
+	n.unansweredCount -= len(results)
 	return buffer
 }
 

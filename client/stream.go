@@ -80,7 +80,7 @@ func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
 			// The scheduler runs a woken goroutine next. Yielding lets callers that are already runnable join the batch.
 			runtime.Gosched()
 		}
-		attempts, needsProbe := n.takeUnsent(buffer)
+		attempts, needsProbe := n.takeUnsent(buffer, time.Now())
 		if len(attempts) > 0 {
 			nextSendTime = time.Now().Add(n.client.options.BatchInterval)
 		}

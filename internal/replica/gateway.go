@@ -24,9 +24,9 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 		done(index, &wire.Response{Status: status})
 	case h.err != nil || h.disk.stalled:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, "the node's disk is failing or stalled"))
-	case h.router.countPending() >= maxPendingCalls:
+	case !h.router.admission.admit(h.router.countPending()):
 		h.counters["overload_rejections"]++
-		done(index, wire.NewFailure(wire.Code_OVERLOADED, fmt.Sprintf("the node has %d requests in flight", maxPendingCalls)))
+		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:
 		read := &snapshotRead{host: h, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
 		read.start()

@@ -13,9 +13,7 @@ const (
 	sweepInterval = 20 * time.Millisecond
 	// callResendInterval repeats a call in case it or its reply was lost. Every call is idempotent.
 	callResendInterval = 700 * time.Millisecond
-	// maxPendingCalls bounds the memory of the calls that a node has in flight.
-	maxPendingCalls = 1 << 17
-	slotBits        = 24
+	slotBits           = 24
 )
 
 // leaderRecord is the newest known leader of a group. Its term is 0 if none is known.
@@ -33,9 +31,14 @@ type pendingCall struct {
 	id                   uint64
 	request              *wire.Request
 	shard                int
+	startTime            time.Duration
 	deadline, resendTime time.Duration
 	index                int
 	done                 responseHandler
+}
+
+func (c *pendingCall) isWrite() bool {
+	return c.request.Operation == wire.Operation_OPEN || c.request.PaymentId != "" && c.request.Operation != wire.Operation_GET_PAYMENT
 }
 
 // router sends calls to the leaders of this region's shards, and repeats them until they are answered or expire.
@@ -50,10 +53,14 @@ type router struct {
 	// before a restart matches no call.
 	sequence  uint64
 	sweepTime time.Duration
+	admission admission
 }
 
 func newRouter(host *Host) router {
-	return router{host: host, leaders: make([]leaderRecord, host.Cluster.ShardCount+1), sequence: host.Random.Uint64()}
+	return router{
+		host: host, leaders: make([]leaderRecord, host.Cluster.ShardCount+1), sequence: host.Random.Uint64(),
+		admission: admission{limit: maxPendingCalls},
+	}
 }
 
 func (r *router) countPending() int { return len(r.slots) - len(r.freeSlots) }
@@ -67,7 +74,8 @@ func (r *router) call(shard int, request *wire.Request, deadline time.Duration, 
 	r.freeSlots = r.freeSlots[:len(r.freeSlots)-1]
 	r.sequence++
 	r.slots[slot] = pendingCall{
-		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, deadline: deadline, index: index, done: done,
+		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, index: index, done: done,
+		startTime: r.host.now, deadline: deadline,
 	}
 	r.send(&r.slots[slot])
 }
@@ -92,6 +100,9 @@ func (r *router) receiveReply(reply *wire.Reply) {
 	case reply.Response.Code == wire.Code_NOT_LEADER:
 		r.slots[slot].resendTime = r.host.now + 5*sweepInterval
 	default:
+		if call, response := &r.slots[slot], reply.Response; call.isWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
+			r.admission.observeWrite(r.host.now - call.startTime)
+		}
 		r.finish(slot, reply.Response)
 	}
 }
@@ -104,6 +115,7 @@ func (r *router) finish(slot int, response *wire.Response) {
 
 func (r *router) tick() {
 	now := r.host.now
+	r.admission.updateLimit(now)
 	if now < r.sweepTime || r.countPending() == 0 {
 		return
 	}

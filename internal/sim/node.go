@@ -67,6 +67,8 @@ type process struct {
 	inputs    []func()
 	// flushTime is when the earliest delayed flush is scheduled.
 	flushTime time.Duration
+	// nextCost is the CPU time of the next batch. The node counts as paused during it.
+	nextCost time.Duration
 	// spareInputs is the buffer that inputs alternates with.
 	spareInputs []func()
 	lanes       [storage.LaneCount][]diskTask
@@ -244,6 +246,9 @@ func (p *process) runBatch() {
 		p.s.scheduleAfter(p.pausedUntil-p.s.now, p.runBatch)
 		return
 	}
+	if p.nextCost > 0 {
+		p.pausedUntil, p.nextCost = p.s.now+p.nextCost, 0
+	}
 	batch := p.inputs
 	p.inputs = p.spareInputs[:0]
 	for _, input := range batch {
@@ -290,7 +295,11 @@ func (p *process) scheduleDiskTask(lane storage.Lane) {
 
 // Send implements replica.Network.
 func (p *process) Send(to config.NodeID, bulk bool, payload []byte) {
-	p.s.network.sendMessage(message{p.node, p.s.regions[to.Region()].nodes[to.Index()], payload}, bulk)
+	receiver := p.s.regions[to.Region()].nodes[to.Index()]
+	if receiver.process != nil {
+		receiver.process.nextCost += time.Duration(len(payload)) * p.s.scenario.byteCost
+	}
+	p.s.network.sendMessage(message{p.node, receiver, payload}, bulk)
 }
 
 // Elapsed implements replica.Clock.

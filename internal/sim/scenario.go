@@ -24,6 +24,8 @@ type scenario struct {
 	tickInterval time.Duration
 	// The three delays are upper bounds. batchDelay is the wait of an input for its node's event loop.
 	batchDelay, localDelay, diskDelay time.Duration
+	// byteCost is the CPU time that a node needs for each byte from a peer. It is 0 except in tests of overload.
+	byteCost time.Duration
 }
 
 func drawScenario(random source, options Options) scenario {

@@ -1,0 +1,60 @@
+package replica
+
+import "time"
+
+const (
+	// maxPendingCalls bounds the memory of the calls that a node has in flight.
+	maxPendingCalls = 1 << 17
+	// minPendingCalls keeps a light load flowing when it is slow for another reason, such as a slow disk or a shared core.
+	minPendingCalls = 1 << 7
+	// A period is congested if fewer than one in fastShareDivisor of its local writes took less than targetLatency.
+	admissionPeriod  = 200 * time.Millisecond
+	targetLatency    = 200 * time.Millisecond
+	fastShareDivisor = 10
+)
+
+// admission limits a node's calls in flight, so that an overload waits at the clients and not in the cluster.
+//
+// An overloaded node queues in its sockets, its run queue, its event loop and its followers, so no one queue shows it.
+// Latency sums them all. A burst, a partition or a shard without a leader delays some writes, but only a standing queue
+// delays even the fastest. The limit falls while they are slow, and rises otherwise (journal/overload.md).
+type admission struct {
+	limit                 int
+	periodEnd             time.Duration
+	writeCount, fastCount int
+	leastLatency          time.Duration
+	// peakCount is the most calls in flight during the period. Their number drops with every commit.
+	peakCount int
+}
+
+// admit reports whether a request may join pendingCount calls in flight.
+func (a *admission) admit(pendingCount int) bool {
+	a.peakCount = max(a.peakCount, pendingCount)
+	return pendingCount < a.limit
+}
+
+func (a *admission) observeWrite(latency time.Duration) {
+	if a.writeCount == 0 || latency < a.leastLatency {
+		a.leastLatency = latency
+	}
+	if a.writeCount++; latency < targetLatency {
+		a.fastCount++
+	}
+}
+
+func (a *admission) updateLimit(now time.Duration) {
+	if now < a.periodEnd {
+		return
+	}
+	// The limit doubles while it is far from causing a queue, so that it recovers quickly from a stall.
+	switch {
+	case a.fastCount*fastShareDivisor < a.writeCount:
+		factor := min(max(float64(targetLatency)/float64(a.leastLatency), 0.5), 0.875)
+		a.limit = max(minPendingCalls, int(factor*float64(min(a.limit, a.peakCount))))
+	case a.writeCount == a.fastCount && (a.peakCount < a.limit/2 || a.writeCount > 0 && a.leastLatency < targetLatency/8):
+		a.limit = min(maxPendingCalls, 2*a.limit)
+	case a.writeCount > 0:
+		a.limit = min(maxPendingCalls, a.limit+a.limit/10)
+	}
+	a.periodEnd, a.writeCount, a.fastCount, a.peakCount = now+admissionPeriod, 0, 0, 0
+}

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runPeriod ends a period of 100 writes, slowCount of them slow.
+func (a *admission) runPeriod(pendingCount, slowCount int) {
+	for index := range 100 {
+		if index < slowCount {
+			a.observeWrite(time.Second)
+		} else {
+			a.observeWrite(time.Millisecond)
+		}
+	}
+	a.admit(pendingCount)
+	a.updateLimit(a.periodEnd)
+}
+
+func TestAdmissionIgnoresPartitions(t *testing.T) {
+	a := admission{limit: maxPendingCalls}
+	for range 50 {
+		a.runPeriod(5000, 80)
+	}
+	require.Equal(t, maxPendingCalls, a.limit)
+}
+
+func TestAdmissionLeavesRoomAfterAnElection(t *testing.T) {
+	a := admission{limit: maxPendingCalls}
+	a.runPeriod(5000, 100)
+	require.True(t, a.admit(2000))
+}
+
+func TestAdmissionFollowsCapacity(t *testing.T) {
+	const capacityPerSecond = 50_000
+	a := admission{limit: maxPendingCalls}
+	for period := range 100 {
+		pendingCount := min(a.limit, 40_000)
+		latency := time.Duration(pendingCount) * time.Second / capacityPerSecond
+		if period > 20 {
+			require.InEpsilon(t, targetLatency, latency, 0.25)
+		}
+		a.observeWrite(latency)
+		a.admit(pendingCount)
+		a.updateLimit(a.periodEnd)
+	}
+	for range 10 {
+		a.runPeriod(100, 0)
+	}
+	require.Equal(t, maxPendingCalls, a.limit)
+}
+
+func TestAdmissionLetsLightLoadThroughSlowDisk(t *testing.T) {
+	a := admission{limit: maxPendingCalls}
+	for range 50 {
+		a.runPeriod(10, 100)
+	}
+	require.Equal(t, minPendingCalls, a.limit)
+	for range 10 {
+		a.runPeriod(a.limit, 0)
+	}
+	require.Equal(t, maxPendingCalls, a.limit)
+}
