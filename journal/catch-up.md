@@ -12,7 +12,7 @@ has the table and the plot.
 | --- | --- | --- | --- |
 | 0.2 million | 1.66 s | 1.65 s | 5.9 s |
 | 1 million | 3.57 s, 4.34 s | 2.07 s | 21 s |
-| 3 million | 11.29 s | 1.87 s | 36 s |
+| 3 million | 11.29 s | 1.87 s, 1.83 s | 36 s, 59 s |
 
 Replay costs about 3.4 s per million payments, so 36 million would take two minutes. Replay wins for short lags: the
 balances take as long, and the history is complete at the same time. It is also several times faster for the history
@@ -82,7 +82,7 @@ transfer, a staged net change, a fold or a backfill. It catches five planted cat
   to the history too. Batches of 128 bytes per 20 ms tick were the cause. They are now 16 KiB everywhere, and the limit stayed.
 - **Backfill paced per shard.** At 16 KiB per tick and shard, event loop steps above 2 ms of thread CPU time rose from about
   40 to about 230 per second over 15 nodes, the longest from 6 to 16 ms. The cost grows with a node's replicas, so the budget is now 6 MiB/s per
-  node. The step times were not measured again. In that run, the step that applied net changes took 1 to 7 ms, and once 14 ms for two shards together.
+  node. That lengthened the history of 3 million payments from 36 s to 59 s. The step times were not measured again. In that run, the step that applied net changes took 1 to 7 ms, and once 14 ms for two shards together.
 - **Starvation.** Net changes first yielded to live commands as backfill does, so an overloaded shard could
   postpone them forever. This was found by reading the proposer. They now get one batch per entry.
 - **The planner's list of candidates** kept the 63 oldest cuts and the newest. If the oldest are below a floor and the newest
@@ -91,6 +91,12 @@ transfer, a staged net change, a fold or a backfill. It catches five planted cat
   repetition that found the borrowed rights was answered without `cross_region`. After the fix it was 8 to 12 ms.
 - **The tail waited for an acknowledgement** of the net change, a round trip. It now follows at once, and a first status is
   answered at once. With 0.6 million payments, a run before both changes took 2.79 s and one after them 2.19 s.
+- **A late duplicate paused backfill forever.** A batch of a finished net change created an empty transfer that never
+  ended. That did little harm until backfill was made to wait for transfers; then 3 of 120 seeds never completed their
+  history. Empty transfers now expire and do not count.
+- **One backfill batch per tick** lowered the rate when ticks were late. One seed took 5.09 s: 2.6 s for the balances, after a
+  replaced net change discarded two others, and 2.4 s for the history. Backfill now keeps its rate for up to 20 ms of delay.
+  The discard is still for the whole region, and the senders then rebuild on demand.
 
 ## Not done
 

@@ -18,6 +18,9 @@ var backfillLimits = stream.Limits{BatchSize: 16 << 10, WindowSize: 768 << 10, R
 // postings, or a tenth of a core.
 const backfillNodeRate = 6 << 20
 
+// maxBackfillCredit is how much unused time counts toward that rate, so that late ticks do not lower it.
+const maxBackfillCredit = 20 * time.Millisecond
+
 // incomingBackfill is the receiver's side of the missing history of one origin.
 type incomingBackfill struct {
 	// queued holds the batches that are not proposed yet, and received is the cursor after them.
@@ -107,7 +110,7 @@ func (r *replication) proposeBackfill(origin int) bool {
 	}
 	batch, open := backfill.queued[0], r.proposer.getOpenProposal()
 	interval := time.Duration(len(batch.Records)*len(r.host.replicas)) * time.Second / backfillNodeRate
-	r.backfillTime = max(r.backfillTime, r.host.now-TickInterval) + interval
+	r.backfillTime = max(r.backfillTime, r.host.now-maxBackfillCredit) + interval
 	open.entry = ledger.AppendBackfill(open.entry, origin, batch)
 	backfill.queued[0], backfill.queued = stream.Batch{}, backfill.queued[1:]
 	if backfill.proposedSize == 0 {

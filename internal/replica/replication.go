@@ -316,7 +316,7 @@ func (r *replication) afterApply() {
 // them is only a copy, and the 5 s convergence depends on it.
 const netBatchesPerEntry = 8
 
-// tick works on the outgoing net changes, and proposes batches of net changes or else one of backfill. The origins take
+// tick works on the outgoing net changes, and proposes batches of net changes or else of backfill. The origins take
 // turns. Backfill pauses while the proposer has a queue, and until the balances have caught up.
 func (r *replication) tick() {
 	r.continueNets()
@@ -335,9 +335,9 @@ func (r *replication) tick() {
 			idleCount, batchCount = -1, batchCount+1
 		}
 	}
-	for range r.incoming {
-		if r.turn = (r.turn + 1) % len(r.incoming); hasRoom && !r.isCatchingUp() && r.proposeBackfill(r.turn) {
-			return
+	for idleCount := 0; idleCount < len(r.incoming) && r.proposer.hasRoom() && !r.isCatchingUp(); idleCount++ {
+		if r.turn = (r.turn + 1) % len(r.incoming); r.proposeBackfill(r.turn) {
+			idleCount = -1
 		}
 	}
 }
