@@ -24,6 +24,14 @@ link. Comparing per donor sends 4.
 With a nonce in every batch, barriers were 8% of the bytes of a hot account that ran dry at 1,000 withdrawals/s. A barrier now waits
 for 10 requests or 60 ms, which brings that under 5%.
 
+## When a peer with a working link is unreachable
+
+The first rule was 1.5 s of a debit's wait without a cut from the peer. On a busy dev cluster with `loss 5`, that refused 5 of 30
+covered debits in one run. It is rare: 1,500 further debits had no refusal, and their slowest took 1.45 s. Statuses and replication
+use separate TCP connections, and one stalled connection of any shard stops the region's cuts while every link is still up. A refusal
+is final and a timeout is not, so cuts must now stall for 5 s. A silent link still counts after 1.5 s, so partitions are answered as
+before. The cost: in the first 5 s after a peer loses the majority of another shard, a debit that needs it times out.
+
 ## Thin accounts
 
 `circular` at 500 payments/s with few accounts is overloaded by design: 8 accounts hold 28 payments in all, and most payments must

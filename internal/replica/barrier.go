@@ -19,6 +19,9 @@ const (
 	barrierTicketCount = 10
 	// maxCarrierSize keeps nonces and answers out of the full batches of a backlog.
 	maxCarrierSize = 32 << 10
+	// cutStallTimeout applies to a peer whose link is up. It covers the second between an idle region's cuts, plus a
+	// replication connection that stalls until the transport replaces it.
+	cutStallTimeout = 5 * time.Second
 )
 
 // barrier brings a shard up to everything that was confirmed anywhere before a request arrived, which it needs before
@@ -159,10 +162,12 @@ func (b *barrier) getPeerState(ticket barrierTicket, peer int) peerState {
 	}
 }
 
-// isStalled reports whether the cuts have brought nothing from peer for unreachableTimeout of the ticket's wait. A peer
-// that only lags, as under overload, must cause a timeout, which can be retried, and not a refusal, which is final.
+// isStalled reports whether the ticket has waited for unreachableTimeout, and the cuts have brought nothing from peer
+// for cutStallTimeout. A peer that only lags, as under overload or packet loss, must cause a timeout, which can be
+// retried, and not a refusal, which is final.
 func (b *barrier) isStalled(ticket barrierTicket, peer int) bool {
-	return b.host.now-max(ticket.time, b.peers[peer].advanceTime) >= unreachableTimeout && !b.replication.isCatchingUp()
+	return b.host.now-ticket.time >= unreachableTimeout && b.host.now-b.peers[peer].advanceTime >= cutStallTimeout &&
+		!b.replication.isCatchingUp()
 }
 
 // isPending reports whether a peer that may still answer has not passed the barrier of ticket.

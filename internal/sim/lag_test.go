@@ -28,3 +28,19 @@ func TestLaggingPeerCausesNoRefusal(t *testing.T) {
 	require.Equal(t, checker.ClassConfirmed, run.samples[0].class)
 	require.Greater(t, run.samples[0].latency, 2*time.Second)
 }
+
+// Packet loss stalls one TCP connection for seconds, while the statuses on another keep arriving.
+func TestStalledReplicationConnectionCausesNoRefusal(t *testing.T) {
+	const balance, stallDuration = 1_000_000, 3800 * time.Millisecond
+	run := startIdleAccounts(t, 1, 1, balance)
+	for _, other := range run.regions {
+		for _, path := range run.listLinksBetween(run.regions[regionEU], other) {
+			path.lastArrivals[1] = run.now + stallDuration
+		}
+	}
+	run.sendPayment(pb.PaymentKind_withdrawal, 0, regionEU, balance)
+	run.runFor(2 * stallDuration)
+	run.finishRun()
+	require.Equal(t, checker.ClassConfirmed, run.samples[0].class)
+	require.Greater(t, run.samples[0].latency, stallDuration)
+}
