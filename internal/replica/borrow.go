@@ -36,15 +36,17 @@ const (
 type borrowing struct {
 	*shardLeader
 	// queues is in order of creation, and the maps index it.
-	queues       []*debitQueue
-	queuesByID   map[string]*debitQueue
-	queuesByKey  map[ledger.AccountKey]*debitQueue
-	due          []*debitQueue
+	queues      []*debitQueue
+	queuesByID  map[string]*debitQueue
+	queuesByKey map[ledger.AccountKey]*debitQueue
+	due         []*debitQueue
+	debitsByID  map[debitID]*waitingDebit
+	// waitingCount includes the repeats.
 	waitingCount int
-	// waitingCalls holds the call IDs of the waiting debits.
-	waitingCalls map[uint64]struct{}
 	reviewTime   time.Duration
 }
+
+type debitID struct{ accountID, paymentID string }
 
 type debitQueue struct {
 	accountID string
@@ -80,6 +82,8 @@ type waitingDebit struct {
 	priority cut.Timestamp
 	ticket   barrierTicket
 	state    debitState
+	// repeats are later calls with the same ID. They claim no rights, and are proposed when this one ends.
+	repeats []*operation
 }
 
 type debitState uint8
@@ -97,20 +101,26 @@ const (
 func newBorrowing(leader *shardLeader) borrowing {
 	return borrowing{
 		shardLeader: leader, queuesByID: map[string]*debitQueue{}, queuesByKey: map[ledger.AccountKey]*debitQueue{},
-		waitingCalls: map[uint64]struct{}{},
+		debitsByID: map[debitID]*waitingDebit{},
 	}
 }
 
-// hasWaited reports whether operation repeats a debit that waits or has timed out. The repetition may find the rights
-// that the first attempt asked for, and has then waited for another region too.
-func (b *borrowing) hasWaited(operation *operation) bool {
+// joinEarlierAttempt reports whether operation repeats a debit that still waits, and if so defers it until that ends.
+// A repeat of a debit that timed out may find the rights that it asked for, and has then waited for another region too.
+func (b *borrowing) joinEarlierAttempt(operation *operation) bool {
 	queue := b.queuesByID[operation.Account]
 	if queue == nil {
 		return false
 	}
-	_, isWaiting := b.waitingCalls[operation.callID]
+	first := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
 	_, hasExpired := queue.expired[operation.PaymentId]
-	return isWaiting || hasExpired
+	operation.crossRegion = operation.crossRegion || first != nil || hasExpired
+	if first == nil || b.waitingCount >= maxWaitingDebits {
+		return false
+	}
+	first.repeats = append(first.repeats, operation)
+	b.waitingCount++
+	return true
 }
 
 // getReserve returns the part of the local share that a new debit must leave to the debits that wait.
@@ -143,6 +153,9 @@ func (b *borrowing) enqueue(operation *operation, key ledger.AccountKey) {
 		b.markDue(operation.waiter.queue)
 		return
 	}
+	if b.joinEarlierAttempt(operation) {
+		return
+	}
 	if b.waitingCount >= maxWaitingDebits {
 		b.replyFailure(operation, wire.Code_OVERLOADED, "shard %d has %d debits waiting for rights", b.shard, maxWaitingDebits)
 		return
@@ -162,18 +175,25 @@ func (b *borrowing) enqueue(operation *operation, key ledger.AccountKey) {
 	queue.debits = slices.Insert(queue.debits, index, debit)
 	operation.waiter, operation.crossRegion = debit, true
 	b.waitingCount++
-	b.waitingCalls[operation.callID] = struct{}{}
+	b.debitsByID[debitID{operation.Account, operation.PaymentId}] = debit
 	b.host.counters["debits_queued"]++
 	b.markDue(queue)
 }
 
-// release removes a decided operation from its queue, if it is in one.
+// release removes a decided or expired operation from its queue, if it is in one.
 func (b *borrowing) release(operation *operation) {
-	if debit := operation.waiter; debit != nil {
-		debit.state, operation.waiter = debitEnded, nil
-		b.waitingCount--
-		delete(b.waitingCalls, operation.callID)
-		b.markDue(debit.queue)
+	debit := operation.waiter
+	if debit == nil {
+		return
+	}
+	debit.state, operation.waiter = debitEnded, nil
+	delete(b.debitsByID, debitID{operation.Account, operation.PaymentId})
+	b.waitingCount -= 1 + len(debit.repeats)
+	b.markDue(debit.queue)
+	for _, repeat := range debit.repeats {
+		if !b.isExpired(repeat) {
+			b.proposeWrite(repeat, escrowdbv1.Reason_none, debit.queue.getReserve(repeat.Amount))
+		}
 	}
 }
 

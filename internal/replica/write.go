@@ -82,6 +82,9 @@ func (l *shardLeader) proposeWrite(operation *operation, refusal escrowdbv1.Reas
 
 // proposeFirstAttempt proposes a write optimistically. Most are decided by this one commit.
 func (l *shardLeader) proposeFirstAttempt(operation *operation) {
+	if l.borrowing.joinEarlierAttempt(operation) {
+		return
+	}
 	for _, payee := range operation.payees {
 		if l.credits.isBacklogged(payee.Shard) {
 			l.replyFailure(operation, wire.Code_OVERLOADED, "shard %d, which holds a payee, is not taking credits", payee.Shard)
@@ -92,7 +95,6 @@ func (l *shardLeader) proposeFirstAttempt(operation *operation) {
 	if l.host.getOwner(operation.Account) == l.host.region {
 		refusal = escrowdbv1.Reason_account_not_found
 	}
-	operation.crossRegion = operation.crossRegion || l.borrowing.hasWaited(operation)
 	l.proposeWrite(operation, refusal, l.borrowing.getReserve(operation))
 }
 
