@@ -1,10 +1,14 @@
 package devcluster
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // FaultUsage lists the actions that ApplyFault accepts.
@@ -34,7 +38,7 @@ var faultActions = map[string]faultAction{
 	"heal":      {apply: (*Cluster).healLinks},
 	"kill":      newNodeAction((*process).kill),
 	"stop":      newNodeAction(func(target *process) error { target.terminate(); return nil }),
-	"start":     newNodeAction((*process).start),
+	"start":     {argumentCount: 1, apply: (*Cluster).startNode},
 	"pause":     newNodeAction((*process).pause),
 	"resume":    newNodeAction((*process).resume),
 
@@ -74,6 +78,32 @@ func newNodeAction(apply func(*process) error) faultAction {
 		}
 		return fmt.Errorf("unknown node %q, expected one of: %s", arguments[0], strings.Join(names, ", "))
 	}}
+}
+
+// listenTimeout bounds the wait for a started node's sockets.
+const listenTimeout = 2 * time.Second
+
+// startNode returns once the node accepts connections, so that the next request is not refused one. It needs no quorum.
+func (c *Cluster) startNode(arguments []string) error {
+	if err := newNodeAction((*process).start).apply(c, arguments); err != nil {
+		return err
+	}
+	id, found := c.configuration.FindNode(arguments[0])
+	if !found {
+		return nil
+	}
+	node := c.configuration.GetNode(id)
+	ctx, cancel := context.WithTimeout(context.Background(), listenTimeout)
+	defer cancel()
+	for c.processes[node.Name].isRunning() {
+		if connection, err := new(net.Dialer).DialContext(ctx, "tcp", cmp.Or(node.HTTPAddress, node.PeerAddress)); err == nil {
+			return connection.Close()
+		}
+		if !waitForNextPoll(ctx) {
+			break
+		}
+	}
+	return nil
 }
 
 // findRegions returns the indexes of distinct regions.

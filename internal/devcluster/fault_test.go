@@ -56,7 +56,7 @@ func TestNodeFaults(t *testing.T) {
 		require.False(t, isAnswering(t, baseURL, testTimeout))
 		require.ErrorContains(t, sendFaultLine(t, cluster, "pause "+name), "not running")
 		require.NoError(t, sendFaultLine(t, cluster, "start "+name))
-		waitUntil(t, func() bool { return isAnswering(t, baseURL, testTimeout) })
+		require.True(t, isAnswering(t, baseURL, testTimeout))
 		require.NoError(t, sendFaultLine(t, cluster, "pause "+name))
 		waitUntil(t, func() bool { return !isAnswering(t, baseURL, silenceDuration) })
 		require.NoError(t, sendFaultLine(t, cluster, "resume "+name))
