@@ -54,3 +54,21 @@ would let a stream of small debits starve a large one, so the last row is the ch
 
 This still misses the goal of 1.2 s. Refusing a debit because older ones claim the balance would meet it, but the older ones may be
 refused too, which would make that a false refusal.
+
+### Repeated calls
+
+The router repeats a call every 700 ms, and each repeat was queued as another debit: 4,011 payments made 5,772 queue entries. A repeat
+now waits behind the first attempt and claims nothing. The table gives p99 / p99.9 in ms, for 8 s with seeds 3 and 4. The p99.9 is
+the fourth slowest payment, so it is noisy. The later rows all include the first change, and none was kept.
+
+| | 8 accounts, seed 3 | 8, seed 4 | 30, seed 3 | 100, seed 3 |
+| --- | --- | --- | --- | --- |
+| Repeats queued | 1,877 / 3,342 | 3,212 / 4,766 | 1,271 / 1,808 | 898 / 1,269 |
+| **Repeats wait behind the first attempt** | 1,862 / 4,544 | 1,686 / 1,944 | 1,164 / 1,597 | 910 / 1,240 |
+| Each region reserves for its oldest debit after 600 ms | 6,113 / 6,928 | 5,926 / 6,553 | 1,352 / 2,495 | 874 / 1,190 |
+| The same after 1,200 ms | 5,449 / 6,197 | 5,319 / 6,419 | 1,207 / 1,772 | 910 / 1,240 |
+| After 600 ms, unless a peer has asked for an older debit | 3,075 / 5,423 | 2,097 / 3,558 | 1,270 / 1,884 | 860 / 1,264 |
+| The same after 1,500 ms | 2,480 / 4,908 | 1,904 / 3,667 | 1,140 / 1,600 | 910 / 1,240 |
+
+Every reserve by age made 8 accounts worse. The likely cause: 40 queues that each keep most of a payment hold nearly all the money,
+so more debits age, and those reserve too.
