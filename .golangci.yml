@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [faultsuite, external]
+  build-tags: [external, faultsuite, plantedbugs]
   allow-parallel-runners: true
 
 linters:

@@ -70,7 +70,8 @@ func (l *Ledger) continueImage() error {
 		return nil
 	}
 
-	block := append(l.payloadBuffer[:0], make([]byte, imageBlockHeaderSize)...)
+	block := l.payloadBuffer[:0]
+	block = append(block, make([]byte, imageBlockHeaderSize)...)
 	for count := 0; count < accountsPerStep; count++ {
 		key, found := images.iterator.next(&l.accounts)
 		if !found {
