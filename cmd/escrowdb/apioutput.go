@@ -7,19 +7,17 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/server"
 )
 
 // apiJSON makes encoding/json write a message as the HTTP API does.
 type apiJSON struct{ proto.Message }
 
-func (m apiJSON) MarshalJSON() ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(m.Message)
-}
+func (m apiJSON) MarshalJSON() ([]byte, error) { return server.MarshalJSON(m.Message) }
 
 // outputTable is a header row followed by data rows.
 type outputTable [][]string

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -28,6 +29,8 @@ const (
 	maxHeaderSize    = 32 << 10
 	handshakeTimeout = 10 * time.Second
 	readTimeout      = 30 * time.Second
+	discardTimeout   = 2 * time.Second
+	maxDiscardedSize = 64 << 20
 	idleTimeout      = 2 * time.Minute
 )
 
@@ -72,10 +75,9 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			writeError(writer, err)
 			return
 		}
-		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxBodySize))
-		if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-			writeErrorWithStatus(writer, http.StatusRequestEntityTooLarge,
-				status.Errorf(codes.InvalidArgument, "request body exceeds the limit of %d bytes", MaxBodySize))
+		body, err := io.ReadAll(io.LimitReader(request.Body, MaxBodySize+1))
+		if len(body) > MaxBodySize {
+			rejectOversizedBody(writer, request)
 			return
 		}
 		if err != nil {
@@ -97,6 +99,21 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 		request.Body, request.Form = io.NopCloser(bytes.NewReader(body)), query
 		next(writer, request, pathParameters)
 	}
+}
+
+// rejectOversizedBody answers at once, and then discards the rest of the body. Closing a socket with unread input
+// resets it, so a client that reads only after it has sent everything would never see the status.
+func rejectOversizedBody(writer http.ResponseWriter, request *http.Request) {
+	body := marshalError(status.Errorf(codes.InvalidArgument, "request body exceeds the limit of %d bytes", MaxBodySize))
+	controller := http.NewResponseController(writer)
+	// If any of these calls fails, the connection closes early, which is all that they try to avoid.
+	_ = controller.EnableFullDuplex()
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.Header().Set("Connection", "close")
+	writeJSON(writer, http.StatusRequestEntityTooLarge, body)
+	_ = controller.Flush()
+	_ = controller.SetReadDeadline(time.Now().Add(discardTimeout))
+	_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedSize)
 }
 
 func (s *service) serveReadiness(writer http.ResponseWriter, request *http.Request) {

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"math"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -144,6 +146,8 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 	} {
 		requireRejected(400, expectedMessage, "POST /v1/accounts", body)
 	}
+	requireRejected(400, `timeout "10m": expected a string of seconds`, "POST /v1/accounts/us.a/holds", `{"timeout":"10m"}`)
+	requireRejected(400, `localOnly "yes": expected a value of type bool`, transferRoute, `{"localOnly":"yes"}`)
 	const batchGetRoute = "POST /v1/accounts:batchGet"
 	requireRejected(400, "ids length 0", batchGetRoute, `{}`)
 	requireRejected(400, "ids length 1001", batchGetRoute, `{"ids":[`+strings.Repeat(`"us.a",`, MaxBatchGetIDs)+`"us.a"]}`)
@@ -163,6 +167,22 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 	requireRejected(404, "no route", "GET /v1/missing", "")
 	requireRejected(405, "no route", "POST /v1/audit", "")
 	requireRejected(413, "262144 bytes", depositRoute, strings.Repeat(" ", MaxBodySize+1))
+}
+
+func TestClientThatSendsOversizedBodyBeforeReadingSeesStatus(t *testing.T) {
+	f := startFixture(t, &fixedBackend{response: &wire.Response{}}, nil)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+f.httpAddress+"/v1/accounts",
+		strings.NewReader(strings.Repeat(" ", 16<<20)))
+	require.NoError(t, err)
+	request.Header.Set(authorizationHeader, f.writeHeader)
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.httpAddress)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, request.Write(connection))
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusRequestEntityTooLarge, response.StatusCode)
 }
 
 func TestHeadersReachBackendAndResponseToken(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -13,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 // jsonMarshaler is protojson with snake_case names, explicit zero values, and integers in integer notation only.
@@ -25,6 +28,9 @@ func newJSONMarshaler() *jsonMarshaler {
 		MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true},
 	}}
 }
+
+// MarshalJSON returns message as the HTTP API writes it.
+func MarshalJSON(message proto.Message) ([]byte, error) { return newJSONMarshaler().Marshal(message) }
 
 // Marshal returns one line of JSON.
 func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
@@ -70,19 +76,47 @@ func unmarshalStrict(data []byte, message proto.Message) error {
 		return err
 	}
 	if err := protojson.Unmarshal(data, message); err != nil {
-		return fmt.Errorf("invalid request body: %.256s", err.Error())
+		return cmp.Or(findMistypedField(object, message), fmt.Errorf("invalid request body: %.256s", err.Error()))
 	}
 	return nil
+}
+
+// findMistypedField returns an error for the first field of object that protojson rejects, or nil. The errors of
+// protojson give a position, and often no field name.
+func findMistypedField(object map[string]any, message proto.Message) error {
+	for _, name := range slices.Sorted(maps.Keys(object)) {
+		// Encoding a decoded value cannot fail.
+		data, _ := json.Marshal(map[string]any{name: object[name]})
+		if protojson.Unmarshal(data, message.ProtoReflect().New().Interface()) != nil {
+			field := findField(message.ProtoReflect().Descriptor(), name)
+			return newFieldError(name, fmt.Sprint(object[name]), "expected %s", describeJSONType(field))
+		}
+	}
+	return nil
+}
+
+func describeJSONType(field protoreflect.FieldDescriptor) string {
+	switch {
+	case field.IsMap():
+		return "an object whose values are strings"
+	case field.IsList():
+		return "an array; GET /openapi.json gives the type of its elements"
+	case field.Message() == new(durationpb.Duration).ProtoReflect().Descriptor():
+		return `a string of seconds, such as "600s"`
+	default:
+		return "a value of type " + field.Kind().String()
+	}
+}
+
+func findField(descriptor protoreflect.MessageDescriptor, name string) protoreflect.FieldDescriptor {
+	return cmp.Or(descriptor.Fields().ByTextName(name), descriptor.Fields().ByJSONName(name))
 }
 
 // validateObject rejects unknown fields, and int64 values such as "100.00" and 1e3, which protojson accepts. A client
 // that sends "100.00" most likely means major units. Other type errors are left to protojson.
 func validateObject(prefix string, object map[string]any, descriptor protoreflect.MessageDescriptor) error {
 	for name, value := range object {
-		field := descriptor.Fields().ByTextName(name)
-		if field == nil {
-			field = descriptor.Fields().ByJSONName(name)
-		}
+		field := findField(descriptor, name)
 		if field == nil {
 			return fmt.Errorf("unknown field %s", quoteValue(prefix+name))
 		}
