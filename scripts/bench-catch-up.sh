@@ -9,34 +9,21 @@
 # PARTITION and AFTER are the seconds of load before and after the heal. The balances agree once every shard has applied
 # a cut of every other region that is newer than the heal.
 set -euo pipefail
+# shellcheck source=scripts/lib.sh
+source "$(dirname "$0")/lib.sh"
 
-escrowdb=${ESCROWDB:-bin/escrowdb}
 rate=${RATE:-30000}
 partition=${PARTITION:-100}
 after=${AFTER:-20}
 warmup=3
-directory=$(mktemp -d)
-cluster=(--data-dir "$directory/cluster")
-report=${REPORT:-$directory/report.json}
-read -ra dev_flags <<<"${DEV_FLAGS:-}"
 read -ra fault <<<"${FAULT:-isolate ap}"
 
-"$escrowdb" dev "${cluster[@]}" --base-port 0 "${dev_flags[@]}" >"$directory/dev.log" 2>&1 &
-dev_pid=$!
-trap 'kill "$dev_pid" ${bench_pid:-} 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
-until [ -f "$directory/cluster/endpoints.json" ]; do
-  kill -0 "$dev_pid" || { cat "$directory/dev.log" >&2; exit 1; }
-  sleep 0.1
-done
+start_cluster
 
-"$escrowdb" bench --endpoints "$directory/cluster/endpoints.json" --json --workload peak --rate "$rate" \
+"$escrowdb" bench --endpoints "$endpoints" --json --workload peak --rate "$rate" \
   --duration "$((warmup + partition + after))s" "$@" >"$report" 2>"$directory/bench.log" &
 bench_pid=$!
-# Openings are not payments, so the first payment marks the start of the load.
-until "$escrowdb" audit "${cluster[@]}" --json | grep -Eq '"payment_count": *"?[1-9]'; do
-  kill -0 "$bench_pid" || { cat "$directory/bench.log" >&2; exit 1; }
-  sleep 0.2
-done
+wait_for_load || { cat "$directory/bench.log" >&2; exit 1; }
 sleep "$warmup"
 "$escrowdb" fault "${cluster[@]}" "${fault[@]}" >&2
 sleep "$partition"
@@ -69,6 +56,6 @@ for field in local_p99_ms false_refusal_share; do
   echo "$field by second, from 3 s before the heal: $(sed -E 's/.*"per_second":\[([^]]*)\].*/\1/' "$report" |
     grep -Eo "\"$field\":[-+.e0-9]+" | tail -n "$((after + 3))" | awk -F: '{ printf "%.3g ", $2 }')"
 done
-sed -E 's/,"(counters|per_class|per_second)":.*/}/' "$report"
+print_summary "$report"
 ((status == 0)) || tail -n 5 "$directory/bench.log" >&2
 exit "$status"

@@ -3,21 +3,12 @@
 #
 #   [ESCROWDB=bin/escrowdb] [DEV_FLAGS="--nodes 3 --shards 4"] [REPORT=report.json] scripts/bench-dev.sh BENCH_FLAGS...
 set -euo pipefail
+# shellcheck source=scripts/lib.sh
+source "$(dirname "$0")/lib.sh"
 
-escrowdb=${ESCROWDB:-bin/escrowdb}
-directory=$(mktemp -d)
-report=${REPORT:-$directory/report.json}
-read -ra dev_flags <<<"${DEV_FLAGS:-}"
-
-"$escrowdb" dev --data-dir "$directory/cluster" --base-port 0 "${dev_flags[@]}" >"$directory/dev.log" 2>&1 &
-dev_pid=$!
-trap 'kill "$dev_pid"; wait "$dev_pid"; rm -rf "$directory"' EXIT
-until [ -f "$directory/cluster/endpoints.json" ]; do
-  kill -0 "$dev_pid" || { cat "$directory/dev.log" >&2; exit 1; }
-  sleep 0.1
-done
+start_cluster
 
 status=0
-"$escrowdb" bench --endpoints "$directory/cluster/endpoints.json" --json "$@" >"$report" || status=$?
-sed -E 's/,"(counters|per_class|per_second)":.*/}/' "$report"
+"$escrowdb" bench --endpoints "$endpoints" --json "$@" >"$report" || status=$?
+print_summary "$report"
 exit "$status"

@@ -5,26 +5,19 @@
 #   [RATE=60000] scripts/bench-history.sh feed                 # the change feed under the retail workload
 #   [ACCOUNTS=2000000] scripts/bench-history.sh import
 set -euo pipefail
+# shellcheck source=scripts/lib.sh
+source "$(dirname "$0")/lib.sh"
 cd "$(dirname "$0")/.."
 
 mode=${1:?expected entries, feed or import}
-escrowdb=${ESCROWDB:-bin/escrowdb}
-directory=$(mktemp -d)
-export ESCROWDB_ENDPOINTS=$directory/cluster/endpoints.json
-dev_flags=()
+export ESCROWDB_ENDPOINTS=$endpoints
 if [ "$mode" = entries ]; then
   echo '{"regions": ["us"]}' >"$directory/topology.json"
   dev_flags=(--topology "$directory/topology.json")
 fi
 go test -c -o "$directory/e2e.test" ./internal/e2e
 
-"$escrowdb" dev --data-dir "$directory/cluster" --base-port 0 "${dev_flags[@]}" >"$directory/dev.log" 2>&1 &
-dev_pid=$!
-trap 'kill "$dev_pid"; wait; rm -rf "$directory"' EXIT
-until [ -f "$ESCROWDB_ENDPOINTS" ]; do
-  kill -0 "$dev_pid" || { cat "$directory/dev.log" >&2; exit 1; }
-  sleep 0.1
-done
+start_cluster
 
 run_benchmark() { "$directory/e2e.test" -test.run '^$' -test.bench "$1" -test.benchtime 1x; }
 
@@ -34,7 +27,7 @@ feed)
   run_benchmark FollowFeed &
   follower_pid=$!
   "$escrowdb" bench --endpoints "$ESCROWDB_ENDPOINTS" --workload retail --accounts 500000 --rate "${RATE:-60000}" --duration 10s --json |
-    sed -E 's/,"(counters|per_class|per_second)":.*/}/'
+    print_summary
   wait "$follower_pid"
   ;;
 import)

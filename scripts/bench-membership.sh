@@ -7,35 +7,23 @@
 #
 # It fails if the benchmark does, or if the changes take longer than DURATION seconds.
 set -euo pipefail
+# shellcheck source=scripts/lib.sh
+source "$(dirname "$0")/lib.sh"
 
-escrowdb=${ESCROWDB:-bin/escrowdb}
 region=${REGION:-us}
 duration=${DURATION:-90}
-directory=$(mktemp -d)
-report=${REPORT:-$directory/report.json}
-read -ra dev_flags <<<"${DEV_FLAGS:-}"
 
-"$escrowdb" dev --data-dir "$directory/cluster" --base-port 0 "${dev_flags[@]}" >"$directory/dev.log" 2>&1 &
-dev_pid=$!
-trap 'kill "$dev_pid" ${bench_pid:-} 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
-until [ -f "$directory/cluster/endpoints.json" ]; do
-  kill -0 "$dev_pid" || { cat "$directory/dev.log" >&2; exit 1; }
-  sleep 0.1
-done
+start_cluster
 
-"$escrowdb" bench --endpoints "$directory/cluster/endpoints.json" --json --workload peak --duration "${duration}s" "$@" >"$report" &
+"$escrowdb" bench --endpoints "$endpoints" --json --workload peak --duration "${duration}s" "$@" >"$report" &
 bench_pid=$!
-# Openings are not payments, so the first payment marks the start of the load.
-until "$escrowdb" audit --data-dir "$directory/cluster" --region "$region" --json | grep -Eq '"payment_count": *"?[1-9]'; do
-  kill -0 "$bench_pid"
-  sleep 1
-done
+wait_for_load --region "$region"
 SECONDS=0
 sleep 8
 
 run_step() {
   echo "${SECONDS}s: cluster $*" >&2
-  "$escrowdb" cluster "$@" --data-dir "$directory/cluster" --region "$region" >&2
+  "$escrowdb" cluster "$@" "${cluster[@]}" --region "$region" >&2
 }
 run_step add "$region-4" --zone "$region-a" --no-rebalance
 run_step add "$region-5" --zone "$region-b" --no-rebalance
@@ -48,7 +36,7 @@ change_seconds=$SECONDS
 status=0
 wait "$bench_pid" || status=$?
 bench_pid=
-sed -E 's/,"(counters|per_class|per_second)":.*/}/' "$report"
+print_summary "$report"
 if ((change_seconds > duration)); then
   echo "the changes took ${change_seconds}s, longer than DURATION=$duration" >&2
   exit 1

@@ -6,24 +6,17 @@
 #
 # MULTIPLE is 2 by default. The sustainable rate is the highest at which MULTIPLE 1 confirms all that it is offered.
 set -euo pipefail
+# shellcheck source=scripts/lib.sh
+source "$(dirname "$0")/lib.sh"
 
 sustainable_rate=${1:?expected the sustainable rate in payments per second}
 multiple=${2:-2}
 surge_start=5 surge_seconds=10
-escrowdb=${ESCROWDB:-bin/escrowdb}
-directory=$(mktemp -d)
-report=${REPORT:-$directory/report.json}
 
-taskset -c "${CLUSTER_CORES:-0-2}" "$escrowdb" dev --data-dir "$directory/cluster" --base-port 0 >"$directory/dev.log" 2>&1 &
-dev_pid=$!
-trap 'kill "$dev_pid"; wait "$dev_pid"; rm -rf "$directory"' EXIT
-until [ -f "$directory/cluster/endpoints.json" ]; do
-  kill -0 "$dev_pid" || { cat "$directory/dev.log" >&2; exit 1; }
-  sleep 0.1
-done
+start_cluster taskset -c "${CLUSTER_CORES:-0-2}"
 
 status=0
-"$escrowdb" bench --endpoints "$directory/cluster/endpoints.json" --json --workload peak --accounts 100000 --duration 22s \
+"$escrowdb" bench --endpoints "$endpoints" --json --workload peak --accounts 100000 --duration 22s \
   --rate $((sustainable_rate / 2)) --surge-factor "$(jq -n "2 * $multiple")" --surge-start ${surge_start}s \
   --surge-duration ${surge_seconds}s --defer-retries --assume-healthy --exclusive "${@:3}" >"$report" || status=$?
 jq -r --argjson start $surge_start --argjson stop $((surge_start + surge_seconds)) '
