@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/money"
 )
 
 // annotationFlags are the flags of every write.
@@ -57,6 +59,21 @@ func (f *paymentFlags) registerDebitFlags(command *cobra.Command) {
 
 // sendFunction calls one write method of the SDK.
 type sendFunction = func(*client.Client, []client.CallOption) (*escrowdbv1.WriteResponse, error)
+
+// newExternalPaymentRunner returns the RunE of a deposit or withdrawal, whose arguments are ACCOUNT and AMOUNT.
+func (f *paymentFlags) newExternalPaymentRunner(
+	send func(*client.Client, context.Context, string, int64, ...client.CallOption) (*escrowdbv1.WriteResponse, error),
+) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		amount, err := money.ParseAmount("AMOUNT", arguments[1], 1)
+		if err != nil {
+			return err
+		}
+		return f.runPayment(command, arguments[0], func(ledger *client.Client, options []client.CallOption) (*escrowdbv1.WriteResponse, error) {
+			return send(ledger, command.Context(), arguments[0], amount, options...)
+		})
+	}
+}
 
 // runFollowUp is runPayment for a capture, void or refund, whose ID has the prefix of relatedID.
 func (f *paymentFlags) runFollowUp(command *cobra.Command, relatedID string, send sendFunction) error {

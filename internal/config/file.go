@@ -32,18 +32,9 @@ func Load(path string) (*Cluster, error) {
 
 // Parse decodes and validates the content of a configuration file.
 func Parse(content []byte) (*Cluster, error) {
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
 	var file clusterFile
-	if err := decoder.Decode(&file); err != nil {
-		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
-			line := 1 + bytes.Count(content[:min(int(syntaxError.Offset), len(content))], []byte("\n"))
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
-		return nil, fmt.Errorf("decode JSON: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("unexpected data after the JSON object")
+	if err := DecodeJSON(content, &file); err != nil {
+		return nil, err
 	}
 	if file.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, formatVersion)
@@ -52,6 +43,23 @@ func Parse(content []byte) (*Cluster, error) {
 		return nil, err
 	}
 	return &file.Cluster, nil
+}
+
+// DecodeJSON decodes one JSON value into target. Unknown fields and trailing data are errors.
+func DecodeJSON(content []byte, target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+			line := 1 + bytes.Count(content[:min(int(syntaxError.Offset), len(content))], []byte("\n"))
+			return fmt.Errorf("line %d: %w", line, err)
+		}
+		return fmt.Errorf("decode JSON: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("unexpected data after the JSON object")
+	}
+	return nil
 }
 
 // Save validates the configuration and writes it to path with WriteFile.

@@ -49,17 +49,8 @@ func Format(cluster *config.Cluster, name, dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	directory, err := lockDataDirectory(dataDirectory)
-	if err != nil {
-		return err
-	}
-	defer directory.unlock()
-	fs, err := storage.NewOSFS(dataDirectory)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(replica.Format(fs, cluster, id), fs.Close()); err != nil {
-		return fmt.Errorf("format %s: %w", dataDirectory, err)
+	if err := useDisk(dataDirectory, func(disk storage.FS) error { return replica.Format(disk, cluster, id) }); err != nil {
+		return fmt.Errorf("format: %w", err)
 	}
 	return nil
 }

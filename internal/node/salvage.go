@@ -13,6 +13,11 @@ func UseStoppedDisk(dataDirectory string, use func(disk storage.FS) error) error
 	if _, err := os.Stat(dataDirectory); err != nil {
 		return err
 	}
+	return useDisk(dataDirectory, use)
+}
+
+// useDisk calls use with a locked data directory, which it creates if necessary.
+func useDisk(dataDirectory string, use func(disk storage.FS) error) error {
 	directory, err := lockDataDirectory(dataDirectory)
 	if err != nil {
 		return err

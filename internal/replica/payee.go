@@ -79,12 +79,19 @@ func (l *shardLeader) resolvePayees(operation *operation) {
 		if failure.Code == wire.Code_NOT_FOUND {
 			operation.payees, operation.crossRegion = nil, failure.CrossRegion
 			l.proposeFirstAttempt(operation)
-		} else if outcome := l.findOutcome(operation); outcome != nil {
-			l.replyWithOutcome(operation, outcome)
 		} else {
-			l.reply(operation, failure)
+			l.replyAfterFailedLookup(operation, failure)
 		}
 	})
+}
+
+// replyAfterFailedLookup answers with the stored outcome of operation's ID if it has one, and otherwise with failure.
+func (l *shardLeader) replyAfterFailedLookup(operation *operation, failure *wire.Response) {
+	if outcome := l.findOutcome(operation); outcome != nil {
+		l.replyWithOutcome(operation, outcome)
+	} else {
+		l.reply(operation, failure)
+	}
 }
 
 // callAll is Host.callAll on behalf of operation. It calls neither function once this leader's term has ended.

@@ -20,10 +20,8 @@ func (l *shardLeader) resolveOriginal(operation *operation) {
 	}, func(failure *wire.Response) {
 		if failure.Code == wire.Code_NOT_FOUND {
 			l.proposeFirstAttempt(operation)
-		} else if outcome := l.findOutcome(operation); outcome != nil {
-			l.replyWithOutcome(operation, outcome)
 		} else {
-			l.reply(operation, failure)
+			l.replyAfterFailedLookup(operation, failure)
 		}
 	})
 }

@@ -2,9 +2,6 @@
 package topology
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -88,14 +85,9 @@ func ParseJSON(data []byte) (*Topology, error) {
 	if len(data) > maxFileSize {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxFileSize)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
 	var topology Topology
-	if err := decoder.Decode(&topology); err != nil {
-		return nil, fmt.Errorf("invalid JSON: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("invalid JSON: unexpected data after the top-level object")
+	if err := config.DecodeJSON(data, &topology); err != nil {
+		return nil, err
 	}
 	if err := topology.Validate(); err != nil {
 		return nil, err
