@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"net"
-	"net/netip"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
 )
 
 const (
@@ -92,35 +92,26 @@ func (e *Endpoints) usesTLS(address string) bool {
 		for _, node := range region.Nodes {
 			isHTTPS := strings.HasPrefix(node.HTTP, "https://")
 			if node.GRPC == address {
-				return isHTTPS || !isLoopback(address)
+				return isHTTPS || !config.IsLoopback(address)
 			}
 			anyUsesTLS = anyUsesTLS || isHTTPS
 		}
 	}
-	return anyUsesTLS || !isLoopback(address)
+	return anyUsesTLS || !config.IsLoopback(address)
 }
 
 func newTransportCredentials(useTLS bool, caCertificate string) (credentials.TransportCredentials, error) {
 	if !useTLS {
 		return insecure.NewCredentials(), nil
 	}
-	config := &tls.Config{MinVersion: tls.VersionTLS13}
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13}
 	if caCertificate != "" {
-		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM([]byte(caCertificate)) {
+		tlsConfig.RootCAs = x509.NewCertPool()
+		if !tlsConfig.RootCAs.AppendCertsFromPEM([]byte(caCertificate)) {
 			return nil, errors.New("ca_certificate contains no PEM certificate")
 		}
 	}
-	return credentials.NewTLS(config), nil
-}
-
-func isLoopback(address string) bool {
-	host, _, err := net.SplitHostPort(address)
-	if err != nil {
-		return false
-	}
-	ip, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && ip.IsLoopback()
+	return credentials.NewTLS(tlsConfig), nil
 }
 
 // bearerToken adds the Authorization header to every call.

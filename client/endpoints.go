@@ -7,8 +7,9 @@ import (
 	"maps"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
+
+	"woodhaven.example/escrowdb/internal/config"
 )
 
 // Endpoints is the content of an endpoints file: the addresses of a cluster's nodes and the credentials to call them.
@@ -91,16 +92,5 @@ func (e *Endpoints) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode endpoints: %w", err)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
-	if err != nil {
-		return fmt.Errorf("save endpoints to %s: %w", path, err)
-	}
-	_, err = file.Write(append(content, '\n'))
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("save endpoints to %s: %w", path, errors.Join(err, os.Remove(file.Name())))
-	}
-	return nil
+	return config.WriteFile(path, append(content, '\n'))
 }
