@@ -10,7 +10,7 @@ another region, so each region must own part of every balance, and one small mac
 | Option | Why not |
 | --- | --- |
 | One Raft group per region | It needs no cuts, but one machine must hold 40 million accounts and apply every payment. |
-| Replicate each transfer once, re-send its credit in every region, and queue a remote debit until its share covers it | It needs no coordinator and was safe in the design's model. But replaying a 10-minute backlog took 2 credit hops for 1,000,000 well-funded accounts, 2,580 for 100 thin ones and 28,103 for 8. It needs five times the credit traffic, and cannot send net changes. |
+| Replicate each transfer once, re-send its credit in every region, and queue a remote debit until its share covers it | It needs no coordinator and was safe in the starting design's model. But replaying a 10-minute backlog took 2 credit hops for 1,000,000 well-funded accounts, 2,580 for 100 thin ones and 28,103 for 8. It needs five times the credit traffic, and cannot send net changes. |
 | Accept an ID anywhere and deduplicate on merge | The payee may have spent the duplicate by then. |
 | **Shards with credit streams, replication streams and a coordinator of cuts** | Chosen. |
 

@@ -26,7 +26,7 @@ the start that it names. That also exposes a disk that was rolled back and has r
 | Identity of an empty disk | Random | A replayed message from an older identity looks like a newer one, and evicts a healthy replica | One more than the highest generation that the witnesses know, then 32 random bits |
 | | Wall time | A clock step orders disks wrongly | |
 | When to store it | At once | After a crash no witness knows it, so nobody can ever vouch | After the witnesses have synced it |
-| Vote after catching up from a leader | As in the design | A rolled-back node and a deposed leader form a majority | Not allowed. If a leader exists, both peers are up and can vouch. |
+| Vote after catching up from a leader | As in the starting design | A rolled-back node and a deposed leader form a majority | Not allowed. If a leader exists, both peers are up and can vouch. |
 
 These were found by reasoning before the code ran. A record older than the rollback cannot expose it; `docs/guarantees.md`
 states that limit.

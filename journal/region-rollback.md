@@ -2,7 +2,7 @@
 
 ## Problem
 
-A review of the witness check against the design ("a starting node checks its disk against every witness that it can
+A review of the witness check against the starting design ("a starting node checks its disk against every witness that it can
 reach") found two gaps that together defeated the remote witnesses:
 
 1. A starting node waited only for the witnesses of its own region. If all of them had been rolled back too, as a
