@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"net"
 	"sync"
 	"testing"
@@ -9,14 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/porttest"
 )
 
 func findFreeAddress(t *testing.T) string {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().String()
+	return fmt.Sprint("127.0.0.1:", porttest.FindFreePort(t))
 }
 
 // runParts runs one generator for each of parts, and returns the report of part 0 and the error of each.

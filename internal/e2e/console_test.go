@@ -31,8 +31,8 @@ type browser struct {
 }
 
 func startBrowser(t *testing.T) *browser {
-	// The sandbox does not start as root. The resolver rule keeps the browser from contacting any other host.
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.Flag("no-proxy-server", true),
+	// The resolver rule keeps the browser from contacting any other host.
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	ctx, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(cancelAllocator)

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/porttest"
 )
 
 // deployment is one region that was set up as docs/deployment.md describes, with one directory in place of each host.
@@ -107,18 +107,6 @@ func (d *deployment) waitUntilReady() {
 	}
 }
 
-// listFreePorts returns ports below the ephemeral range, which no outgoing connection takes before the nodes bind them.
-func listFreePorts(t *testing.T, count int) (ports []any) {
-	for port := 10_000 + os.Getpid()%400*count; len(ports) < count; port++ {
-		require.Less(t, port, 32_768)
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
-			require.NoError(t, listener.Close())
-			ports = append(ports, port)
-		}
-	}
-	return ports
-}
-
 func startDeployment(t *testing.T) *deployment {
 	directory, err := os.MkdirTemp(workDirectory, "deployment-")
 	require.NoError(t, err)
@@ -129,7 +117,7 @@ func startDeployment(t *testing.T) *deployment {
 		}
 	})
 	hosts := strings.Repeat("us 127.0.0.1 tls peer_port=%d http_port=%d grpc_port=%d\n", 3) + "us 127.0.0.1 witness peer_port=%d\n"
-	require.NoError(t, os.WriteFile(d.getPath("hosts.txt"), fmt.Appendf(nil, hosts, listFreePorts(t, 10)...), 0o600))
+	require.NoError(t, os.WriteFile(d.getPath("hosts.txt"), fmt.Appendf(nil, hosts, porttest.ListFreePorts(t, 10)...), 0o600))
 	d.requireCLI("init --hosts hosts.txt --output-dir cluster")
 	for _, node := range deployedNodes {
 		for _, path := range []string{"cluster.json", "credentials/ca.pem", "credentials/nodes/" + node + ".pem"} {

@@ -5,7 +5,6 @@ package faultsuite
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/devcluster"
+	"woodhaven.example/escrowdb/internal/porttest"
 )
 
 // deployment is a cluster from `escrowdb init`. Unlike in a dev cluster, each node has its own configuration file.
@@ -63,18 +63,8 @@ func (d *deployment) killNode(name string) {
 	require.Error(d.t, d.processes[name].Wait())
 }
 
-func findFreePorts(t *testing.T, count int) (ports []any) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
-	}
-	return ports
-}
-
 func TestDeployedClusterIsChangedAndRestored(t *testing.T) {
-	d, ports := &deployment{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}, findFreePorts(t, 13)
+	d, ports := &deployment{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}, porttest.ListFreePorts(t, 13)
 	const host = " --host us,127.0.0.1,peer_port=%d,http_port=%d,grpc_port=%d,zone="
 	d.run("init"+host+"a"+host+"b"+host+"c --host us,127.0.0.1,witness,name=us-witness,peer_port=%d", ports[:10]...)
 	for _, name := range listProcesses("us") {
