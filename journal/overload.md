@@ -1,0 +1,78 @@
+# Overload
+
+## Goal and method
+
+At twice the sustainable rate, confirmed throughput should stay above 90% of its maximum, memory should stay bounded,
+latency should be normal 2 s after the overload, and no funded debit should be refused.
+
+`scripts/overload.sh` confines a dev cluster (20 processes) to three cores and runs `peak`: 5 s at half the sustainable
+rate, 10 s at twice that rate, 7 s at half. The SDK retries for 2.5 s. A payment that is still unanswered then is resolved
+and checked after the load. The data was on tmpfs, except in the first run.
+
+The machine had a load average of 35 to 120 from other work, some of it on the same cores, and the generator's lag
+reached 150 ms at p99, and 480 ms in the run that collapsed. Capacity varied by a factor of two between runs, so the
+real runs show collapse or its absence, but cannot show 90%. The simulator therefore got a CPU cost per received byte.
+
+## What failed
+
+| Run | Result |
+| --- | --- |
+| 40,000/s on four cores, which they could just confirm | 487 funded debits refused with `rights_unavailable` |
+| 80,000/s on three cores | Confirmations fell from 28,000/s to 3,000/s; 7,662 false refusals, 43 elections; p50 still 1.3 s, 7 s after the end |
+
+**False refusals.** A peer was unreachable once its barrier answer had not been covered for 1.5 s, and an overloaded
+peer lags by that much. Now its component of the cut must have stood still for 1.5 s. A partition or a leaderless shard
+does that, and a lag does not. `TestLaggingPeerCausesNoRefusal` fails without the change.
+
+**Collapse.** The limits were per queue: 1,024 writes at a proposer, 4,096 requests in an inbox, 131,072 calls in a
+router. Work also queues in sockets, run queues and followers, and a node that confirms 2,000 payments/s has seconds of
+work before any of these limits applies. It then works on requests that have timed out.
+
+## Design
+
+1. A node limits its requests in flight. If under a tenth of the local writes of a 200 ms period took under 200 ms, the
+   limit falls by an eighth to a half; otherwise it rises. A partition delays only some writes, so it sheds nothing.
+2. After a rejection, the SDK keeps a window per node, which settles at one rejection per eight accepted operations.
+3. Once its backlog is old, the SDK sends the newest operations first. In order, each would arrive just before its deadline.
+
+Parts 2 and 3 were not measured apart from part 1, except that the simulator has no SDK.
+
+## Options, in the simulator
+
+Nodes that sustain about 4,500 payments/s are offered 9,000/s for 8 s, and then 2,000/s. One seed.
+
+| Admission | Confirmed/s in the last three seconds of overload | Local p50 and p99 in the third second after it |
+| --- | --- | --- |
+| Queue limits only | 940, 1,143, 264 | No recovery: nothing confirmed in that second |
+| At least 512 in flight, from the second slow period | 4,232, 4,026, 3,200, and a false refusal | 1,035 ms, 14 s |
+| **At least 128, from the first slow period** | 5,151, 4,797, 4,996 | 12 ms, 42 ms |
+| The same with a target of 150 ms | 4,865, 4,895, 4,807 | 12 ms, 66 ms |
+| The same with a period of 100 ms | 4,716, 4,984, 4,892 | 12 ms, 55 ms |
+
+Without overload the latencies are 11 and 21 ms. `TestOverloadKeepsThroughputAndEnds` keeps the chosen row.
+
+A target of 80 ms was the first guess. On two real cores it rejected payments at 6,000/s, although the cluster confirmed
+over 14,000/s at times: 20 processes on two cores have a p50 of 200 ms at any load.
+
+## Real processes, with the chosen design
+
+| Offered in the surge | Confirmed/s | Worst local p99 before, ms | Local p99 in the 3rd, 4th and 5th second after, ms | Largest node, MiB |
+| --- | --- | --- | --- | --- |
+| 24,000 (sustainable) | 21,761 | 258 | 183, 139, 145 | 140 to 234 |
+| 48,000 | 30,680 | 420 | 459, 356, 209 | 145 to 257 |
+| 48,000 | 26,513 | 516 | 1,692, 870, 428 | 141 to 253 |
+| 48,000 | 18,577 | 753 | 2,275, 445, 572 | 139 to 243 |
+| 60,000 | 21,563 | 625 | 1,124, 1,043, 1,428 | 134 to 266 |
+| 30,000, on cores that were busier | 15,614 | 1,566 | 2,365, 2,298, 2,443 | 138 to 219 |
+
+None had a false refusal or a violation. Memory grows no more than at the sustainable rate, apart from about 20 MiB. Two
+more runs shared their cores with another pinned cluster, confirmed about 5,000/s, and were stopped.
+
+## Open
+
+- The worst of the three runs at 48,000/s confirmed 85% of the sustainable run, and fell from 29,500/s to 13,700/s within
+  the surge. Whether other work or the controller caused that is not known. Repeat on an idle machine.
+- Latency was normal after 2 s in one of the three, and after 3 to 4 s in the others. The SDK holds up to 2.5 s of the
+  excess, which the cluster must still serve.
+- Where latency exceeds 200 ms at any load, as on starved cores or a very slow disk, the limit falls to 128 although
+  larger batches would confirm more.
