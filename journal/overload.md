@@ -68,6 +68,9 @@ over 14,000/s at times: 20 processes on two cores have a p50 of 200 ms at any lo
 None had a false refusal or a violation. Memory grows no more than at the sustainable rate, apart from about 20 MiB. Two
 more runs shared their cores with another pinned cluster, confirmed about 5,000/s, and were stopped.
 
+A target and period of 400 ms, in one run at 48,000/s, confirmed 32,939/s, but its local p99 was still 1,709 to 2,365 ms
+from 2 s to 7 s after the surge. It was not adopted.
+
 ## Open
 
 - The worst of the three runs at 48,000/s confirmed 85% of the sustainable run, and fell from 29,500/s to 13,700/s within
