@@ -12,7 +12,7 @@ import (
 
 // Backfill yields to live traffic. Its window is small, so it never queues much ahead of a live stream on a link. A
 // receiver proposes small batches at its share of backfillNodeRate, and none while its proposer has a queue.
-var backfillLimits = stream.Limits{BatchSize: 16 << 10, WindowSize: 768 << 10, ResendTimeout: time.Second}
+var backfillLimits = stream.Limits{BatchSize: 32 << 10, WindowSize: 768 << 10, ResendTimeout: time.Second}
 
 // backfillNodeRate is the volume of history per second that all replicas on a node apply together. It is about 100,000
 // postings, or a tenth of a core.

@@ -15,6 +15,8 @@ const (
 	// scanStepFactor times Tuning.NetBatchSize is the volume of postings that a leader sums per tick. With the
 	// default that takes 1 to 3 ms.
 	scanStepFactor = 8
+	// subscriberStepFactor enlarges that step, and the window, while a peer waits for the result.
+	subscriberStepFactor = 4
 )
 
 // outgoingNet is the net change of one origin for one peer. It is summed while the peer lags, and encoded and sent
@@ -66,7 +68,8 @@ func (r *replication) isOld(source stream.Source, cursor stream.Cursor) bool {
 
 // continueNets does one tick's work on the net changes, for subscribers first.
 func (r *replication) continueNets() {
-	budget := scanStepFactor * r.host.Tuning.NetBatchSize
+	step := scanStepFactor * r.host.Tuning.NetBatchSize
+	budget := subscriberStepFactor * step
 	for peer := range r.outgoing {
 		for origin := range r.incoming {
 			if r.isSubscribed(peer, origin) && r.needsNet(&r.outgoing[peer][origin], origin, r.getPeerCursor(peer, origin)) {
@@ -74,7 +77,7 @@ func (r *replication) continueNets() {
 			}
 		}
 	}
-	budget /= 4
+	budget = min(budget, step) / 4
 	for peer := range r.outgoing {
 		if peer != r.host.region && !r.links.isDirect(peer) {
 			r.handleStreamError(peer, r.host.region, r.keepNetReady(peer, &budget))
@@ -186,7 +189,7 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 
 func (r *replication) getNetLimits() stream.Limits {
 	limits := replicationLimits
-	limits.BatchSize = r.host.Tuning.NetBatchSize
+	limits.BatchSize, limits.WindowSize = r.host.Tuning.NetBatchSize, subscriberStepFactor*limits.WindowSize
 	return limits
 }
 
