@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // CallNode calls call with the plain gRPC client of the node at address, on a connection of its own and without
 // retries. It is for administration, where it matters which node answers.
-func CallNode(ctx context.Context, endpoints *Endpoints, address string, call func(context.Context, escrowdbv1.LedgerClient) error) error {
+func CallNode(ctx context.Context, endpoints *Endpoints, address string, call func(context.Context, pb.LedgerClient) error) error {
 	connection, err := newConnection(address, endpoints)
 	if err != nil {
 		return fmt.Errorf("connect to %s: %w", address, err)

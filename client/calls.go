@@ -3,15 +3,15 @@ package client
 import (
 	"context"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // The final statuses of a write.
 const (
 	// Confirmed means that the write is durable in its region, and will appear exactly once in every region.
-	Confirmed = escrowdbv1.Status_confirmed
+	Confirmed = pb.Status_confirmed
 	// Refused means that the write changed nothing, and never will under this ID. The response has the reason.
-	Refused = escrowdbv1.Status_refused
+	Refused = pb.Status_refused
 )
 
 // CallOption configures one call of a blocking method. Methods ignore the options that do not apply to them.
@@ -59,81 +59,81 @@ func WithConsistencyToken(token string) CallOption {
 // CreateAccount opens an account. id is the idempotency key, and currency is three upper-case letters.
 func (c *Client) CreateAccount(
 	ctx context.Context, id, currency string, openingBalance int64, options ...CallOption,
-) (*escrowdbv1.WriteResponse, error) {
+) (*pb.WriteResponse, error) {
 	collected := collectOptions(options)
-	request := &escrowdbv1.CreateAccountRequest{Id: id, Currency: currency, OpeningBalance: openingBalance}
+	request := &pb.CreateAccountRequest{Id: id, Currency: currency, OpeningBalance: openingBalance}
 	request.Reference, request.Metadata = collected.reference, collected.metadata
-	result, err := c.execute(ctx, collected, &escrowdbv1.Operation{
-		Request: &escrowdbv1.Operation_CreateAccount{CreateAccount: request},
+	result, err := c.executeOperation(ctx, collected, &pb.Operation{
+		Request: &pb.Operation_CreateAccount{CreateAccount: request},
 	})
 	return result.GetWrite(), err
 }
 
 // Deposit credits an account with amount minor units from outside the ledger.
-func (c *Client) Deposit(ctx context.Context, accountID string, amount int64, options ...CallOption) (*escrowdbv1.WriteResponse, error) {
+func (c *Client) Deposit(ctx context.Context, accountID string, amount int64, options ...CallOption) (*pb.WriteResponse, error) {
 	collected := collectOptions(options)
-	request := &escrowdbv1.DepositRequest{AccountId: accountID, Id: collected.id, Amount: amount}
+	request := &pb.DepositRequest{AccountId: accountID, Id: collected.id, Amount: amount}
 	request.Reference, request.Metadata = collected.reference, collected.metadata
-	result, err := c.execute(ctx, collected, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_Deposit{Deposit: request}})
+	result, err := c.executeOperation(ctx, collected, &pb.Operation{Request: &pb.Operation_Deposit{Deposit: request}})
 	return result.GetWrite(), err
 }
 
 // Withdraw debits an account by amount minor units, which leave the ledger.
-func (c *Client) Withdraw(ctx context.Context, accountID string, amount int64, options ...CallOption) (*escrowdbv1.WriteResponse, error) {
+func (c *Client) Withdraw(ctx context.Context, accountID string, amount int64, options ...CallOption) (*pb.WriteResponse, error) {
 	collected := collectOptions(options)
-	request := &escrowdbv1.WithdrawRequest{AccountId: accountID, Id: collected.id, Amount: amount, LocalOnly: collected.localOnly}
+	request := &pb.WithdrawRequest{AccountId: accountID, Id: collected.id, Amount: amount, LocalOnly: collected.localOnly}
 	request.Reference, request.Metadata = collected.reference, collected.metadata
-	result, err := c.execute(ctx, collected, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_Withdraw{Withdraw: request}})
+	result, err := c.executeOperation(ctx, collected, &pb.Operation{Request: &pb.Operation_Withdraw{Withdraw: request}})
 	return result.GetWrite(), err
 }
 
 // Transfer moves amount minor units from the account payerID to the account payeeID.
 func (c *Client) Transfer(
 	ctx context.Context, payerID, payeeID string, amount int64, options ...CallOption,
-) (*escrowdbv1.WriteResponse, error) {
-	return c.executeTransfer(ctx, &escrowdbv1.TransferRequest{AccountId: payerID, To: payeeID, Amount: amount}, options)
+) (*pb.WriteResponse, error) {
+	return c.executeTransfer(ctx, &pb.TransferRequest{AccountId: payerID, To: payeeID, Amount: amount}, options)
 }
 
 // TransferToPayees pays several accounts from the account payerID, atomically.
 func (c *Client) TransferToPayees(
-	ctx context.Context, payerID string, payees []*escrowdbv1.Payee, options ...CallOption,
-) (*escrowdbv1.WriteResponse, error) {
-	return c.executeTransfer(ctx, &escrowdbv1.TransferRequest{AccountId: payerID, Payees: payees}, options)
+	ctx context.Context, payerID string, payees []*pb.Payee, options ...CallOption,
+) (*pb.WriteResponse, error) {
+	return c.executeTransfer(ctx, &pb.TransferRequest{AccountId: payerID, Payees: payees}, options)
 }
 
 func (c *Client) executeTransfer(
-	ctx context.Context, request *escrowdbv1.TransferRequest, options []CallOption,
-) (*escrowdbv1.WriteResponse, error) {
+	ctx context.Context, request *pb.TransferRequest, options []CallOption,
+) (*pb.WriteResponse, error) {
 	collected := collectOptions(options)
 	request.Id, request.LocalOnly = collected.id, collected.localOnly
 	request.Reference, request.Metadata = collected.reference, collected.metadata
-	result, err := c.execute(ctx, collected, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_Transfer{Transfer: request}})
+	result, err := c.executeOperation(ctx, collected, &pb.Operation{Request: &pb.Operation_Transfer{Transfer: request}})
 	return result.GetWrite(), err
 }
 
 // GetAccount reads one account, linearizably within the region.
-func (c *Client) GetAccount(ctx context.Context, id string, options ...CallOption) (*escrowdbv1.Account, error) {
-	result, err := c.execute(ctx, collectOptions(options), &escrowdbv1.Operation{
-		Request: &escrowdbv1.Operation_GetAccount{GetAccount: &escrowdbv1.GetAccountRequest{Id: id}},
+func (c *Client) GetAccount(ctx context.Context, id string, options ...CallOption) (*pb.Account, error) {
+	result, err := c.executeOperation(ctx, collectOptions(options), &pb.Operation{
+		Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: id}},
 	})
 	return result.GetAccount(), err
 }
 
 // GetPayment returns the outcome of a payment. accountID is the account that it debits, or that a deposit credits.
 // [ErrNotFound] does not rule out that an attempt still in flight takes effect later; only repeating the write does.
-func (c *Client) GetPayment(ctx context.Context, accountID, paymentID string, options ...CallOption) (*escrowdbv1.Payment, error) {
-	request := &escrowdbv1.GetPaymentRequest{AccountId: accountID, PaymentId: paymentID}
-	result, err := c.execute(ctx, collectOptions(options), &escrowdbv1.Operation{
-		Request: &escrowdbv1.Operation_GetPayment{GetPayment: request},
+func (c *Client) GetPayment(ctx context.Context, accountID, paymentID string, options ...CallOption) (*pb.Payment, error) {
+	request := &pb.GetPaymentRequest{AccountId: accountID, PaymentId: paymentID}
+	result, err := c.executeOperation(ctx, collectOptions(options), &pb.Operation{
+		Request: &pb.Operation_GetPayment{GetPayment: request},
 	})
 	return result.GetPayment(), err
 }
 
-// execute submits one operation and waits for it.
-func (c *Client) execute(ctx context.Context, options callOptions, request *escrowdbv1.Operation) (*escrowdbv1.Result, error) {
-	var result *escrowdbv1.Result
+// executeOperation submits one operation and waits for it.
+func (c *Client) executeOperation(ctx context.Context, options callOptions, request *pb.Operation) (*pb.Result, error) {
+	var result *pb.Result
 	completion := make(chan error, 1)
-	c.Submit(ctx, []*escrowdbv1.Operation{request}, options.SubmitOptions, func(_ int, answer *escrowdbv1.Result, err error) {
+	c.Submit(ctx, []*pb.Operation{request}, options.SubmitOptions, func(_ int, answer *pb.Result, err error) {
 		result = answer
 		completion <- err
 	})

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // WithKeepOpen keeps the rest of a hold for later captures. By default a capture releases it.
@@ -16,15 +16,15 @@ func WithKeepOpen() CallOption { return func(o *callOptions) { o.keepOpen = true
 // voided, or timeout has passed. A timeout of 0 selects 7 days. The response's ID identifies the hold.
 func (c *Client) CreateHold(
 	ctx context.Context, payerID, payeeID string, amount int64, timeout time.Duration, options ...CallOption,
-) (*escrowdbv1.WriteResponse, error) {
+) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	request := &escrowdbv1.CreateHoldRequest{
+	request := &pb.CreateHoldRequest{
 		AccountId: payerID, Id: o.id, To: payeeID, Amount: amount, LocalOnly: o.localOnly, Reference: o.reference, Metadata: o.metadata,
 	}
 	if timeout != 0 {
 		request.Timeout = durationpb.New(timeout)
 	}
-	result, err := c.execute(ctx, o, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_CreateHold{CreateHold: request}})
+	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: &pb.Operation_CreateHold{CreateHold: request}})
 	return result.GetWrite(), err
 }
 
@@ -32,36 +32,36 @@ func (c *Client) CreateHold(
 // minted one does.
 func (c *Client) CaptureHold(
 	ctx context.Context, payerID, holdID string, amount int64, options ...CallOption,
-) (*escrowdbv1.WriteResponse, error) {
+) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	result, err := c.execute(ctx, o, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_CaptureHold{CaptureHold: &escrowdbv1.CaptureHoldRequest{
+	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
 		AccountId: payerID, HoldId: holdID, Id: o.id, Amount: amount, KeepOpen: o.keepOpen, Reference: o.reference, Metadata: o.metadata,
 	}}})
 	return result.GetWrite(), err
 }
 
 // VoidHold releases the rest of a hold. The void's ID must have the prefix of holdID, as a minted one does.
-func (c *Client) VoidHold(ctx context.Context, payerID, holdID string, options ...CallOption) (*escrowdbv1.WriteResponse, error) {
+func (c *Client) VoidHold(ctx context.Context, payerID, holdID string, options ...CallOption) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	result, err := c.execute(ctx, o, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_VoidHold{VoidHold: &escrowdbv1.VoidHoldRequest{
+	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{
 		AccountId: payerID, HoldId: holdID, Id: o.id, Reference: o.reference, Metadata: o.metadata,
 	}}})
 	return result.GetWrite(), err
 }
 
 // GetHold returns the state of a confirmed hold in the client's region.
-func (c *Client) GetHold(ctx context.Context, payerID, holdID string, options ...CallOption) (*escrowdbv1.Hold, error) {
-	request := &escrowdbv1.GetHoldRequest{AccountId: payerID, HoldId: holdID}
-	return callUnary(ctx, c, escrowdbv1.LedgerClient.GetHold, request, c.options.AttemptTimeout, options)
+func (c *Client) GetHold(ctx context.Context, payerID, holdID string, options ...CallOption) (*pb.Hold, error) {
+	request := &pb.GetHoldRequest{AccountId: payerID, HoldId: holdID}
+	return callUnary(ctx, c, pb.LedgerClient.GetHold, request, c.options.AttemptTimeout, options)
 }
 
 // Refund returns amount minor units from the account payeeID to the account payerID, which paid them with the transfer
 // or capture paymentID. The refund's ID must have the prefix of paymentID, as a minted one does.
 func (c *Client) Refund(
 	ctx context.Context, payeeID, payerID, paymentID string, amount int64, options ...CallOption,
-) (*escrowdbv1.WriteResponse, error) {
+) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	result, err := c.execute(ctx, o, &escrowdbv1.Operation{Request: &escrowdbv1.Operation_Refund{Refund: &escrowdbv1.RefundRequest{
+	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: &pb.Operation_Refund{Refund: &pb.RefundRequest{
 		AccountId: payeeID, Id: o.id, Payer: payerID, PaymentId: paymentID, Amount: amount, LocalOnly: o.localOnly,
 		Reference: o.reference, Metadata: o.metadata,
 	}}})
@@ -69,21 +69,21 @@ func (c *Client) Refund(
 }
 
 // FreezeAccount makes an account refuse new debits. The response's Regions tells where that is in effect already.
-func (c *Client) FreezeAccount(ctx context.Context, accountID string, options ...CallOption) (*escrowdbv1.WriteResponse, error) {
+func (c *Client) FreezeAccount(ctx context.Context, accountID string, options ...CallOption) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	request := &escrowdbv1.Operation_FreezeAccount{FreezeAccount: o.newFreezeRequest(accountID)}
-	result, err := c.execute(ctx, o, &escrowdbv1.Operation{Request: request})
+	request := &pb.Operation_FreezeAccount{FreezeAccount: o.newFreezeRequest(accountID)}
+	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: request})
 	return result.GetWrite(), err
 }
 
 // UnfreezeAccount undoes [Client.FreezeAccount].
-func (c *Client) UnfreezeAccount(ctx context.Context, accountID string, options ...CallOption) (*escrowdbv1.WriteResponse, error) {
+func (c *Client) UnfreezeAccount(ctx context.Context, accountID string, options ...CallOption) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	request := &escrowdbv1.Operation_UnfreezeAccount{UnfreezeAccount: o.newFreezeRequest(accountID)}
-	result, err := c.execute(ctx, o, &escrowdbv1.Operation{Request: request})
+	request := &pb.Operation_UnfreezeAccount{UnfreezeAccount: o.newFreezeRequest(accountID)}
+	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: request})
 	return result.GetWrite(), err
 }
 
-func (o *callOptions) newFreezeRequest(accountID string) *escrowdbv1.FreezeRequest {
-	return &escrowdbv1.FreezeRequest{AccountId: accountID, Id: o.id, Reference: o.reference, Metadata: o.metadata}
+func (o *callOptions) newFreezeRequest(accountID string) *pb.FreezeRequest {
+	return &pb.FreezeRequest{AccountId: accountID, Id: o.id, Reference: o.reference, Metadata: o.metadata}
 }

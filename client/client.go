@@ -160,7 +160,7 @@ func (c *Client) Close() (err error) {
 		c.discoveryMutex.Unlock()
 		c.goroutines.Wait()
 		for _, operation := range c.retries.close() {
-			c.giveUp(operation, ErrClosed)
+			c.abandonOperation(operation, ErrClosed)
 		}
 	})
 	return err

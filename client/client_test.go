@@ -15,16 +15,16 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/token"
 )
 
 type (
-	batch     = escrowdbv1.OperationBatch
-	operation = escrowdbv1.Operation
-	result    = escrowdbv1.Result
+	batch     = pb.OperationBatch
+	operation = pb.Operation
+	result    = pb.Result
 )
 
 const testTimeout = time.Minute
@@ -44,8 +44,8 @@ func openClient(t testing.TB, options client.Options, nodes ...*clienttest.Node)
 func newDeposits(count int) []*operation {
 	operations := make([]*operation, count)
 	for index := range operations {
-		deposit := &escrowdbv1.DepositRequest{AccountId: fmt.Sprintf("us.account-%d", index), Amount: 1}
-		operations[index] = &operation{Tag: uint64(index), Request: &escrowdbv1.Operation_Deposit{Deposit: deposit}}
+		deposit := &pb.DepositRequest{AccountId: fmt.Sprintf("us.account-%d", index), Amount: 1}
+		operations[index] = &operation{Tag: uint64(index), Request: &pb.Operation_Deposit{Deposit: deposit}}
 	}
 	return operations
 }
@@ -69,8 +69,8 @@ func TestBlockingMethodsSendTheirArguments(t *testing.T) {
 		received <- o
 		return clienttest.Confirm(b, o)
 	}})
-	requireSent := func(expected *operation) func(*escrowdbv1.WriteResponse, error) {
-		return func(response *escrowdbv1.WriteResponse, err error) {
+	requireSent := func(expected *operation) func(*pb.WriteResponse, error) {
+		return func(response *pb.WriteResponse, err error) {
 			require.NoError(t, err)
 			require.Equal(t, client.Confirmed, response.GetStatus())
 			actual := <-received
@@ -78,31 +78,31 @@ func TestBlockingMethodsSendTheirArguments(t *testing.T) {
 			require.Equal(t, expected.String(), actual.String())
 		}
 	}
-	id, payees := client.WithID("eu.k1"), []*escrowdbv1.Payee{{To: "us.b", Amount: 2}, {To: "us.c", Amount: 3}}
-	requireSent(&operation{Request: &escrowdbv1.Operation_CreateAccount{
-		CreateAccount: &escrowdbv1.CreateAccountRequest{Id: "us.a", Currency: "USD", OpeningBalance: 7},
+	id, payees := client.WithID("eu.k1"), []*pb.Payee{{To: "us.b", Amount: 2}, {To: "us.c", Amount: 3}}
+	requireSent(&operation{Request: &pb.Operation_CreateAccount{
+		CreateAccount: &pb.CreateAccountRequest{Id: "us.a", Currency: "USD", OpeningBalance: 7},
 	}})(ledger.CreateAccount(t.Context(), "us.a", "USD", 7))
-	requireSent(&operation{Request: &escrowdbv1.Operation_Deposit{
-		Deposit: &escrowdbv1.DepositRequest{AccountId: "us.a", Id: "eu.k1", Amount: 5},
+	requireSent(&operation{Request: &pb.Operation_Deposit{
+		Deposit: &pb.DepositRequest{AccountId: "us.a", Id: "eu.k1", Amount: 5},
 	}})(ledger.Deposit(t.Context(), "us.a", 5, id))
-	requireSent(&operation{Request: &escrowdbv1.Operation_Withdraw{
-		Withdraw: &escrowdbv1.WithdrawRequest{AccountId: "us.a", Id: "eu.k1", Amount: 5, LocalOnly: true},
+	requireSent(&operation{Request: &pb.Operation_Withdraw{
+		Withdraw: &pb.WithdrawRequest{AccountId: "us.a", Id: "eu.k1", Amount: 5, LocalOnly: true},
 	}})(ledger.Withdraw(t.Context(), "us.a", 5, id, client.WithLocalOnly()))
-	requireSent(&operation{Request: &escrowdbv1.Operation_Transfer{
-		Transfer: &escrowdbv1.TransferRequest{AccountId: "us.a", Id: "eu.k1", To: "us.b", Amount: 5},
+	requireSent(&operation{Request: &pb.Operation_Transfer{
+		Transfer: &pb.TransferRequest{AccountId: "us.a", Id: "eu.k1", To: "us.b", Amount: 5},
 	}})(ledger.Transfer(t.Context(), "us.a", "us.b", 5, id))
-	requireSent(&operation{Request: &escrowdbv1.Operation_Transfer{
-		Transfer: &escrowdbv1.TransferRequest{AccountId: "us.a", Id: "eu.k1", Payees: payees, LocalOnly: true},
+	requireSent(&operation{Request: &pb.Operation_Transfer{
+		Transfer: &pb.TransferRequest{AccountId: "us.a", Id: "eu.k1", Payees: payees, LocalOnly: true},
 	}})(ledger.TransferToPayees(t.Context(), "us.a", payees, id, client.WithLocalOnly()))
 }
 
 func TestRefusalIsAResponse(t *testing.T) {
 	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
-		return clienttest.NewWriteResult(&escrowdbv1.WriteResponse{Status: client.Refused, Reason: escrowdbv1.Reason_insufficient_funds})
+		return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Refused, Reason: pb.Reason_insufficient_funds})
 	}})
 	response, err := ledger.Withdraw(t.Context(), "us.a", 1)
 	require.NoError(t, err)
-	require.Equal(t, escrowdbv1.Reason_insufficient_funds, response.GetReason())
+	require.Equal(t, pb.Reason_insufficient_funds, response.GetReason())
 }
 
 func TestFinalErrorsAreNotRetried(t *testing.T) {
@@ -185,12 +185,12 @@ func TestConsistencyToken(t *testing.T) {
 		return &clienttest.Node{
 			HandleOperation: func(b *batch, o *operation) *result {
 				if o.GetGetAccount() != nil {
-					return &result{Response: &escrowdbv1.Result_Account{Account: &escrowdbv1.Account{Id: b.GetConsistencyToken()}}}
+					return &result{Response: &pb.Result_Account{Account: &pb.Account{Id: b.GetConsistencyToken()}}}
 				}
-				return clienttest.NewWriteResult(&escrowdbv1.WriteResponse{ConsistencyToken: clienttest.GetWriteID(o)})
+				return clienttest.NewWriteResult(&pb.WriteResponse{ConsistencyToken: clienttest.GetWriteID(o)})
 			},
 			HandleUnary: func(ctx context.Context, _ any) (any, error) {
-				return &escrowdbv1.Audit{Digest: strings.Join(metadata.ValueFromIncomingContext(ctx, "consistency-token"), "")}, nil
+				return &pb.Audit{Digest: strings.Join(metadata.ValueFromIncomingContext(ctx, "consistency-token"), "")}, nil
 			},
 		}
 	}
@@ -236,10 +236,10 @@ func TestConsistencyToken(t *testing.T) {
 
 func TestIterateEntriesFollowsPageTokens(t *testing.T) {
 	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleUnary: func(_ context.Context, request any) (any, error) {
-		if request.(*escrowdbv1.ListEntriesRequest).GetPageToken() == "" {
-			return &escrowdbv1.ListEntriesResponse{Entries: []*escrowdbv1.Entry{{Amount: 1}, {Amount: 2}}, NextPageToken: "next"}, nil
+		if request.(*pb.ListEntriesRequest).GetPageToken() == "" {
+			return &pb.ListEntriesResponse{Entries: []*pb.Entry{{Amount: 1}, {Amount: 2}}, NextPageToken: "next"}, nil
 		}
-		return &escrowdbv1.ListEntriesResponse{Entries: []*escrowdbv1.Entry{{Amount: 3}}}, nil
+		return &pb.ListEntriesResponse{Entries: []*pb.Entry{{Amount: 3}}}, nil
 	}})
 	var amounts []int64
 	for entry, err := range ledger.IterateEntries(t.Context(), "us.a") {

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 )
 
@@ -30,7 +30,7 @@ const (
 
 // connection is the gRPC channel to one node.
 type connection struct {
-	escrowdbv1.LedgerClient
+	pb.LedgerClient
 	channel *grpc.ClientConn
 	socket  atomic.Pointer[net.Conn]
 }
@@ -58,7 +58,7 @@ func newConnection(address string, endpoints *Endpoints) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.LedgerClient = escrowdbv1.NewLedgerClient(c.channel)
+	c.LedgerClient = pb.NewLedgerClient(c.channel)
 	return c, nil
 }
 

@@ -3,7 +3,7 @@ package client
 import (
 	"slices"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // maxNodeCount bounds the nodes, removed ones included, that answers can make the client track.
@@ -27,9 +27,9 @@ func (c *Client) addNode(name, address string) (*node, error) {
 
 // discoverNodes follows the list of the region's nodes in status, unless a newer one is known. It ignores a list that
 // contains none of the client's own addresses, since the client then reaches the region through a proxy or a tunnel.
-func (c *Client) discoverNodes(status *escrowdbv1.NodeStatus, nodesByName map[string]*node) {
+func (c *Client) discoverNodes(status *pb.NodeStatus, nodesByName map[string]*node) {
 	listed := status.GetNodes()
-	isKnown := func(entry *escrowdbv1.NodeAddress) bool {
+	isKnown := func(entry *pb.NodeAddress) bool {
 		known := nodesByName[entry.GetName()]
 		return known != nil && known.address == entry.GetGrpcAddress()
 	}

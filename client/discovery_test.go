@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
 )
 
 func TestClientFollowsMembership(t *testing.T) {
-	var status atomic.Pointer[escrowdbv1.NodeStatus]
+	var status atomic.Pointer[pb.NodeStatus]
 	var nodes []*clienttest.Node
 	for _, name := range []string{"us-1", "us-2", "us-3"} {
 		nodes = append(nodes, &clienttest.Node{
@@ -24,11 +24,11 @@ func TestClientFollowsMembership(t *testing.T) {
 	}
 	endpoints := clienttest.StartNodes(t, "us", nodes...)
 	all := endpoints.Regions["us"].Nodes
-	var addresses []*escrowdbv1.NodeAddress
+	var addresses []*pb.NodeAddress
 	for _, node := range all {
-		addresses = append(addresses, &escrowdbv1.NodeAddress{Name: node.Name, GrpcAddress: node.GRPC})
+		addresses = append(addresses, &pb.NodeAddress{Name: node.Name, GrpcAddress: node.GRPC})
 	}
-	status.Store(&escrowdbv1.NodeStatus{ConfigurationVersion: 1, Nodes: addresses})
+	status.Store(&pb.NodeStatus{ConfigurationVersion: 1, Nodes: addresses})
 	endpoints.Regions["us"] = client.RegionEndpoints{Nodes: all[:2]}
 	ledger, err := client.New(endpoints, client.Options{})
 	require.NoError(t, err)
@@ -38,7 +38,7 @@ func TestClientFollowsMembership(t *testing.T) {
 	}
 	waitForNodeCount(3)
 
-	status.Store(&escrowdbv1.NodeStatus{ConfigurationVersion: 2, Nodes: addresses[2:]})
+	status.Store(&pb.NodeStatus{ConfigurationVersion: 2, Nodes: addresses[2:]})
 	nodes[0].Stop()
 	nodes[1].Stop()
 	waitForNodeCount(1)

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 )
 
 // encodeOperation encodes request at the start of buffer, and returns the encoding and the rest of buffer.
-func encodeOperation(request *escrowdbv1.Operation, buffer []byte) (body, rest []byte, err error) {
+func encodeOperation(request *pb.Operation, buffer []byte) (body, rest []byte, err error) {
 	size := request.SizeVT()
 	if request.GetRequest() == nil {
 		return nil, buffer, errors.New("request is not set")
@@ -109,7 +109,7 @@ func (streamCodec) Marshal(message any) (mem.BufferSlice, error) {
 }
 
 func (streamCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	batch, ok := message.(*escrowdbv1.ResultBatch)
+	batch, ok := message.(*pb.ResultBatch)
 	if !ok {
 		return fmt.Errorf("message has type %T, expected a ResultBatch", message)
 	}

@@ -12,7 +12,7 @@ type expiryBound struct {
 	lastCall                *call
 }
 
-func (b *expiryBound) add(pending *operation) {
+func (b *expiryBound) addOperation(pending *operation) {
 	if b.earliest.IsZero() || pending.dueTime.Before(b.earliest) {
 		b.earliest = pending.dueTime
 	}

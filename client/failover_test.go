@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/ids"
@@ -30,7 +30,7 @@ func newNamedNodes(count int, observe func(nodeIndex int, id string)) []*clientt
 	for index := range nodes {
 		nodes[index] = &clienttest.Node{HandleOperation: func(_ *batch, o *operation) *result {
 			observe(index, clienttest.GetWriteID(o))
-			return clienttest.NewWriteResult(&escrowdbv1.WriteResponse{Id: fmt.Sprint(index), Status: client.Confirmed})
+			return clienttest.NewWriteResult(&pb.WriteResponse{Id: fmt.Sprint(index), Status: client.Confirmed})
 		}}
 	}
 	return nodes
@@ -94,7 +94,7 @@ func TestSilentNodeIsAvoidedUntilItAnswers(t *testing.T) {
 func TestUnaryCallLeavesASilentNode(t *testing.T) {
 	nodes := newNamedNodes(2, func(int, string) {})
 	for index, node := range nodes {
-		node.HandleUnary = func(context.Context, any) (any, error) { return &escrowdbv1.Audit{AccountCount: uint64(index)}, nil }
+		node.HandleUnary = func(context.Context, any) (any, error) { return &pb.Audit{AccountCount: uint64(index)}, nil }
 	}
 	ledger := openClient(t, client.Options{DisableLeaderRouting: true}, nodes...)
 	waitUntilNodeIsUsed(t, ledger, 0)
@@ -231,7 +231,7 @@ func TestOperationsFollowTheShardLeader(t *testing.T) {
 	nodes := newNamedNodes(shardCount, func(int, string) {})
 	for _, node := range nodes {
 		node.HandleUnary = func(context.Context, any) (any, error) {
-			status := &escrowdbv1.NodeStatus{}
+			status := &pb.NodeStatus{}
 			for shard := range shardCount {
 				status.ShardLeaders = append(status.ShardLeaders, fmt.Sprintf("us-%d", getLeader(shard)+1))
 			}

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 const (
@@ -21,18 +21,18 @@ const (
 
 // GetStatement returns one page of an account's entries for a period, in timestamp order.
 func (c *Client) GetStatement(
-	ctx context.Context, request *escrowdbv1.GetStatementRequest, options ...CallOption,
-) (*escrowdbv1.Statement, error) {
-	return callUnary(ctx, c, escrowdbv1.LedgerClient.GetStatement, request, c.options.AttemptTimeout, options)
+	ctx context.Context, request *pb.GetStatementRequest, options ...CallOption,
+) (*pb.Statement, error) {
+	return callUnary(ctx, c, pb.LedgerClient.GetStatement, request, c.options.AttemptTimeout, options)
 }
 
 // IterateStatement yields the pages of the statement from start up to, but excluding, end. A zero time leaves that
 // side of the period open. An error ends the sequence.
 func (c *Client) IterateStatement(
 	ctx context.Context, accountID string, start, end time.Time, options ...CallOption,
-) iter.Seq2[*escrowdbv1.Statement, error] {
-	return func(yield func(*escrowdbv1.Statement, error) bool) {
-		request := &escrowdbv1.GetStatementRequest{AccountId: accountID, PageSize: MaxPageSize}
+) iter.Seq2[*pb.Statement, error] {
+	return func(yield func(*pb.Statement, error) bool) {
+		request := &pb.GetStatementRequest{AccountId: accountID, PageSize: MaxPageSize}
 		if !start.IsZero() {
 			request.StartTime = timestamppb.New(start)
 		}
@@ -49,23 +49,23 @@ func (c *Client) IterateStatement(
 }
 
 // GetBalance returns an account's balance after all entries at or before a time.
-func (c *Client) GetBalance(ctx context.Context, accountID string, at time.Time, options ...CallOption) (*escrowdbv1.Balance, error) {
-	request := &escrowdbv1.GetBalanceRequest{AccountId: accountID, Time: timestamppb.New(at)}
-	return callUnary(ctx, c, escrowdbv1.LedgerClient.GetBalance, request, c.options.AttemptTimeout, options)
+func (c *Client) GetBalance(ctx context.Context, accountID string, at time.Time, options ...CallOption) (*pb.Balance, error) {
+	request := &pb.GetBalanceRequest{AccountId: accountID, Time: timestamppb.New(at)}
+	return callUnary(ctx, c, pb.LedgerClient.GetBalance, request, c.options.AttemptTimeout, options)
 }
 
 // ListChanges returns one page of the change feed of the client's region.
 func (c *Client) ListChanges(
-	ctx context.Context, request *escrowdbv1.ListChangesRequest, options ...CallOption,
-) (*escrowdbv1.ListChangesResponse, error) {
-	return callUnary(ctx, c, escrowdbv1.LedgerClient.ListChanges, request, c.options.AttemptTimeout, options)
+	ctx context.Context, request *pb.ListChangesRequest, options ...CallOption,
+) (*pb.ListChangesResponse, error) {
+	return callUnary(ctx, c, pb.LedgerClient.ListChanges, request, c.options.AttemptTimeout, options)
 }
 
 // FollowChanges yields the pages of the change feed from cursor, empty ones included, until an error or the end of
 // ctx, which it yields as an error. To process each change once, store a page's NextCursor atomically with its effects.
-func (c *Client) FollowChanges(ctx context.Context, cursor string, options ...CallOption) iter.Seq2[*escrowdbv1.ListChangesResponse, error] {
-	return func(yield func(*escrowdbv1.ListChangesResponse, error) bool) {
-		request := &escrowdbv1.ListChangesRequest{Cursor: cursor, PageSize: MaxFeedPageSize}
+func (c *Client) FollowChanges(ctx context.Context, cursor string, options ...CallOption) iter.Seq2[*pb.ListChangesResponse, error] {
+	return func(yield func(*pb.ListChangesResponse, error) bool) {
+		request := &pb.ListChangesRequest{Cursor: cursor, PageSize: MaxFeedPageSize}
 		for {
 			page, err := c.ListChanges(ctx, request, options...)
 			// While a region waits for missing history, has_more is set and the cursor may stay the same.

@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 const (
@@ -81,8 +81,8 @@ func (n *node) getDueTime(enqueueTime time.Time) time.Time {
 	return enqueueTime.Add(n.client.options.BatchInterval + n.client.options.AttemptTimeout + resultGracePeriod)
 }
 
-// enqueue takes ownership of operations, unless the node is not responsive.
-func (n *node) enqueue(operations []*operation, now time.Time) bool {
+// enqueueOperations takes ownership of operations, unless the node is not responsive.
+func (n *node) enqueueOperations(operations []*operation, now time.Time) bool {
 	dueTime := n.getDueTime(now)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -94,7 +94,7 @@ func (n *node) enqueue(operations []*operation, now time.Time) bool {
 	}
 	for _, pending := range operations {
 		pending.dueTime = dueTime
-		n.expiry.add(pending)
+		n.expiry.addOperation(pending)
 		n.unsent = append(n.unsent, n.attempts.add(pending))
 	}
 	return true
@@ -121,7 +121,7 @@ func (n *node) takeUnsent(buffer []attempt, now time.Time) (attempts []attempt, 
 }
 
 // takeAnswered records that the node is responsive. It appends to buffer, for each result, its operation or nil.
-func (n *node) takeAnswered(results []*escrowdbv1.Result, buffer []*operation) []*operation {
+func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operation {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.silence, n.isProbeActive = 0, false
@@ -149,11 +149,11 @@ func (n *node) takeAnswered(results []*escrowdbv1.Result, buffer []*operation) [
 }
 
 // getFailure returns the error that result reports, or nil.
-func (n *node) getFailure(result *escrowdbv1.Result) *attemptError {
+func (n *node) getFailure(result *pb.Result) *attemptError {
 	switch response := result.GetResponse().(type) {
 	case nil:
 		return &attemptError{node: n.name, code: codes.Internal, message: "result has no response"}
-	case *escrowdbv1.Result_Error:
+	case *pb.Result_Error:
 		return &attemptError{node: n.name, code: codes.Code(response.Error.GetCode()), message: response.Error.GetMessage()}
 	default:
 		return nil
@@ -214,7 +214,7 @@ func (n *node) abandonWork(failure *attemptError) {
 	}
 	n.mutex.Unlock()
 	if abandoned := n.removeOperations(func(*operation) bool { return true }); len(abandoned) > 0 {
-		n.client.retry(abandoned, n, failure)
+		n.client.retryOperations(abandoned, n, failure)
 	}
 }
 
@@ -230,15 +230,15 @@ func (n *node) expireOperations(now time.Time) {
 	expired := n.removeOperations(func(pending *operation) bool {
 		isExpired := now.After(pending.dueTime) || pending.call.checkExpiry(now) != nil
 		if !isExpired {
-			n.expiry.add(pending)
+			n.expiry.addOperation(pending)
 		}
 		return isExpired
 	})
 	for index, pending := range expired {
 		if cause := pending.call.checkExpiry(now); cause != nil {
-			n.client.giveUp(pending, cause)
+			n.client.abandonOperation(pending, cause)
 		} else {
-			n.client.retry(expired[index:index+1], n, n.timedOut)
+			n.client.retryOperations(expired[index:index+1], n, n.timedOut)
 		}
 	}
 }

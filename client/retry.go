@@ -72,8 +72,8 @@ func (q *retryQueue) close() []*operation {
 	return remaining
 }
 
-// retry schedules the next attempt of operations that failed on source.
-func (c *Client) retry(operations []*operation, source *node, failure *attemptError) {
+// retryOperations schedules the next attempt of operations that failed on source.
+func (c *Client) retryOperations(operations []*operation, source *node, failure *attemptError) {
 	now := time.Now()
 	for _, pending := range operations {
 		pending.failureCount++
@@ -90,7 +90,7 @@ func (c *Client) retry(operations []*operation, source *node, failure *attemptEr
 func (c *Client) deferUntilNodeRecovers(operations []*operation) {
 	if rejection := c.findRejection(); rejection != nil {
 		for _, pending := range operations {
-			c.reject(pending, rejection)
+			c.rejectOperation(pending, rejection)
 		}
 		return
 	}
@@ -100,7 +100,7 @@ func (c *Client) deferUntilNodeRecovers(operations []*operation) {
 func (c *Client) addToRetryQueue(operations []*operation) {
 	if !c.retries.add(operations) {
 		for _, pending := range operations {
-			c.giveUp(pending, ErrClosed)
+			c.abandonOperation(pending, ErrClosed)
 		}
 	}
 }
@@ -147,7 +147,7 @@ func (c *Client) runMonitor() {
 		}
 		now := time.Now()
 		if due := c.retries.takeDue(now, c.hasResponsiveNode() || c.findRejection() != nil); len(due) > 0 {
-			c.dispatch(due, now)
+			c.dispatchOperations(due, now)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
 )
 
@@ -72,7 +72,7 @@ func (c *Client) trackLeaders() {
 func (c *Client) refreshLeaders(source *node, nodesByName map[string]*node) bool {
 	ctx, cancel := context.WithTimeout(c.lifetime, leaderRefreshTimeout)
 	defer cancel()
-	status, err := source.connection.GetStatus(ctx, &escrowdbv1.GetStatusRequest{})
+	status, err := source.connection.GetStatus(ctx, &pb.GetStatusRequest{})
 	c.discoverNodes(status, nodesByName)
 	names := status.GetShardLeaders()
 	if len(names) == 0 {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // maintainStream keeps one Execute stream open until the client is closed or the node is removed.
@@ -55,7 +55,7 @@ func (n *node) runStream() error {
 	}
 }
 
-func (n *node) deliverResults(answered []*operation, batch *escrowdbv1.ResultBatch) {
+func (n *node) deliverResults(answered []*operation, batch *pb.ResultBatch) {
 	for index, pending := range answered {
 		if pending != nil {
 			n.client.handleResult(pending, n, batch.GetResults()[index])

@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
 )
 
@@ -27,7 +27,7 @@ type call struct {
 	ctx      context.Context
 	deadline time.Time
 	token    tokenChoice
-	done     func(index int, result *escrowdbv1.Result, err error)
+	done     func(index int, result *pb.Result, err error)
 }
 
 func (c *Client) newCall(ctx context.Context, options SubmitOptions, now time.Time) (*call, error) {
@@ -83,8 +83,8 @@ type operation struct {
 // goroutines, or from Submit itself. It must not block, and may call Submit. A deadline or cancellation is noticed
 // within about 20 ms.
 func (c *Client) Submit(
-	ctx context.Context, operations []*escrowdbv1.Operation, options SubmitOptions,
-	done func(index int, result *escrowdbv1.Result, err error),
+	ctx context.Context, operations []*pb.Operation, options SubmitOptions,
+	done func(index int, result *pb.Result, err error),
 ) {
 	now := time.Now()
 	shared, err := c.newCall(ctx, options, now)
@@ -112,12 +112,12 @@ func (c *Client) Submit(
 	for index, request := range operations {
 		state := &states[index]
 		if state.body, bodies, err = encodeOperation(request, bodies); err != nil {
-			c.complete(state, nil, fmt.Errorf("%w: operations[%d]: %w", ErrInvalid, index, err))
+			c.completeOperation(state, nil, fmt.Errorf("%w: operations[%d]: %w", ErrInvalid, index, err))
 			continue
 		}
 		accepted = append(accepted, state)
 	}
-	c.dispatch(accepted, now)
+	c.dispatchOperations(accepted, now)
 }
 
 func (c *Client) reserveCapacity(count int) error {
@@ -129,7 +129,7 @@ func (c *Client) reserveCapacity(count int) error {
 }
 
 // assignID mints the ID of a payment that has none. It returns the account whose shard executes request.
-func (c *Client) assignID(request *escrowdbv1.Operation, now time.Time) (accountID, writeID string) {
+func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writeID string) {
 	var paymentID *string
 	// A capture, void or refund belongs to the region that owns relatedID.
 	var relatedID string
@@ -169,14 +169,14 @@ func (c *Client) assignID(request *escrowdbv1.Operation, now time.Time) (account
 	return accountID, *paymentID
 }
 
-// dispatch hands operations to nodes, with one lock acquisition and one wake-up per node.
-func (c *Client) dispatch(operations []*operation, now time.Time) {
+// dispatchOperations hands operations to nodes, with one lock acquisition and one wake-up per node.
+func (c *Client) dispatchOperations(operations []*operation, now time.Time) {
 	rotation := c.rotation.Add(1)
 	groups := make([][]*operation, len(c.getNodes()))
 	var unassigned []*operation
 	for _, pending := range operations {
 		if cause := pending.call.checkExpiry(now); cause != nil {
-			c.giveUp(pending, cause)
+			c.abandonOperation(pending, cause)
 		} else if target := c.selectNode(pending.accountID, pending.lastNode, rotation); target != nil && target.index < len(groups) {
 			groups[target.index] = append(groups[target.index], pending)
 		} else {
@@ -184,7 +184,7 @@ func (c *Client) dispatch(operations []*operation, now time.Time) {
 		}
 	}
 	for index, group := range groups {
-		if len(group) > 0 && !c.getNodes()[index].enqueue(group, now) {
+		if len(group) > 0 && !c.getNodes()[index].enqueueOperations(group, now) {
 			unassigned = append(unassigned, group...)
 		}
 	}
@@ -194,12 +194,12 @@ func (c *Client) dispatch(operations []*operation, now time.Time) {
 }
 
 // handleResult completes an operation with a node's answer, or schedules its retry.
-func (c *Client) handleResult(pending *operation, source *node, result *escrowdbv1.Result) {
+func (c *Client) handleResult(pending *operation, source *node, result *pb.Result) {
 	if failure := source.getFailure(result); failure != nil {
 		if failure.isRetryable() {
-			c.retry([]*operation{pending}, source, failure)
+			c.retryOperations([]*operation{pending}, source, failure)
 		} else {
-			c.reject(pending, failure)
+			c.rejectOperation(pending, failure)
 		}
 		return
 	}
@@ -210,30 +210,30 @@ func (c *Client) handleResult(pending *operation, source *node, result *escrowdb
 	if text != "" && !c.options.DisableConsistencyToken {
 		if err := c.token.merge(text); err != nil {
 			// Confirming the write without its token could give a stale read later.
-			c.giveUp(pending, fmt.Errorf("node %s returned an unreadable token: %s", source.name, err.Error()))
+			c.abandonOperation(pending, fmt.Errorf("node %s returned an unreadable token: %s", source.name, err.Error()))
 			return
 		}
 	}
 	result.Tag = pending.callerTag
-	c.complete(pending, result, nil)
+	c.completeOperation(pending, result, nil)
 }
 
-// reject completes an operation with a final error.
-func (c *Client) reject(pending *operation, failure *attemptError) {
+// rejectOperation completes an operation with a final error.
+func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
 	if pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized) {
 		// An earlier attempt may have been executed, so the error must not match ErrUnauthorized.
-		c.giveUp(pending, errors.New(failure.Error()))
+		c.abandonOperation(pending, errors.New(failure.Error()))
 		return
 	}
-	c.complete(pending, nil, failure)
+	c.completeOperation(pending, nil, failure)
 }
 
-// giveUp completes an operation that has no final answer.
-func (c *Client) giveUp(pending *operation, cause error) {
-	c.complete(pending, nil, newNoAnswerError(pending.writeID, withLastAttempt(cause, c.explainDelay(pending.lastError))))
+// abandonOperation completes an operation that has no final answer.
+func (c *Client) abandonOperation(pending *operation, cause error) {
+	c.completeOperation(pending, nil, newNoAnswerError(pending.writeID, withLastAttempt(cause, c.explainDelay(pending.lastError))))
 }
 
-func (c *Client) complete(pending *operation, result *escrowdbv1.Result, err error) {
+func (c *Client) completeOperation(pending *operation, result *pb.Result, err error) {
 	c.pendingCount.Add(-1)
 	pending.call.done(pending.index, result, err)
 }

@@ -12,31 +12,31 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // MaxPageSize is the limit on the entries in one page.
 const MaxPageSize = 1000
 
 // BatchGetAccounts reads accounts from one snapshot, and returns them in the order of ids.
-func (c *Client) BatchGetAccounts(ctx context.Context, ids []string, options ...CallOption) ([]*escrowdbv1.Account, error) {
-	request := &escrowdbv1.BatchGetAccountsRequest{Ids: ids}
-	response, err := callUnary(ctx, c, escrowdbv1.LedgerClient.BatchGetAccounts, request, c.options.AttemptTimeout, options)
+func (c *Client) BatchGetAccounts(ctx context.Context, ids []string, options ...CallOption) ([]*pb.Account, error) {
+	request := &pb.BatchGetAccountsRequest{Ids: ids}
+	response, err := callUnary(ctx, c, pb.LedgerClient.BatchGetAccounts, request, c.options.AttemptTimeout, options)
 	return response.GetAccounts(), err
 }
 
 // ListEntries returns one page of the changes to an account's balance, in this region's order of arrival.
 func (c *Client) ListEntries(
-	ctx context.Context, request *escrowdbv1.ListEntriesRequest, options ...CallOption,
-) (*escrowdbv1.ListEntriesResponse, error) {
-	return callUnary(ctx, c, escrowdbv1.LedgerClient.ListEntries, request, c.options.AttemptTimeout, options)
+	ctx context.Context, request *pb.ListEntriesRequest, options ...CallOption,
+) (*pb.ListEntriesResponse, error) {
+	return callUnary(ctx, c, pb.LedgerClient.ListEntries, request, c.options.AttemptTimeout, options)
 }
 
 // IterateEntries yields all entries of an account, page by page. An error ends the sequence.
-func (c *Client) IterateEntries(ctx context.Context, accountID string, options ...CallOption) iter.Seq2[*escrowdbv1.Entry, error] {
-	return func(yield func(*escrowdbv1.Entry, error) bool) {
+func (c *Client) IterateEntries(ctx context.Context, accountID string, options ...CallOption) iter.Seq2[*pb.Entry, error] {
+	return func(yield func(*pb.Entry, error) bool) {
 		for pageToken := ""; ; {
-			request := &escrowdbv1.ListEntriesRequest{AccountId: accountID, PageSize: MaxPageSize, PageToken: pageToken}
+			request := &pb.ListEntriesRequest{AccountId: accountID, PageSize: MaxPageSize, PageToken: pageToken}
 			page, err := c.ListEntries(ctx, request, options...)
 			if err != nil {
 				yield(nil, err)
@@ -56,14 +56,14 @@ func (c *Client) IterateEntries(ctx context.Context, accountID string, options .
 
 // GetAudit sums all accounts in one snapshot of the client's region. Since that takes time in proportion to the
 // number of accounts, [Options.AttemptTimeout] does not apply.
-func (c *Client) GetAudit(ctx context.Context, options ...CallOption) (*escrowdbv1.Audit, error) {
-	return callUnary(ctx, c, escrowdbv1.LedgerClient.GetAudit, &escrowdbv1.GetAuditRequest{}, 0, options)
+func (c *Client) GetAudit(ctx context.Context, options ...CallOption) (*pb.Audit, error) {
+	return callUnary(ctx, c, pb.LedgerClient.GetAudit, &pb.GetAuditRequest{}, 0, options)
 }
 
 // NodeReport is one node's answer to [Client.GetStatus]: a status or an error.
 type NodeReport struct {
 	Name   string
-	Status *escrowdbv1.NodeStatus
+	Status *pb.NodeStatus
 	Err    error
 }
 
@@ -83,7 +83,7 @@ func getStatuses(ctx context.Context, nodes []*node) []NodeReport {
 	var group sync.WaitGroup
 	for index, target := range nodes {
 		group.Go(func() {
-			status, err := target.connection.GetStatus(ctx, &escrowdbv1.GetStatusRequest{})
+			status, err := target.connection.GetStatus(ctx, &pb.GetStatusRequest{})
 			reports[index] = NodeReport{Name: target.name, Status: status}
 			if err != nil {
 				reports[index].Err = newAttemptError(target.name, err)
@@ -98,7 +98,7 @@ func getStatuses(ctx context.Context, nodes []*node) []NodeReport {
 // lets one attempt run until the call's deadline.
 func callUnary[Request proto.Message, Response any](
 	ctx context.Context, c *Client,
-	method func(escrowdbv1.LedgerClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
+	method func(pb.LedgerClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 	request Request, attemptTimeout time.Duration, options []CallOption,
 ) (*Response, error) {
 	current, err := c.newCall(ctx, collectOptions(options).SubmitOptions, time.Now())

@@ -26,7 +26,7 @@ func TestBacklogIsSentNewestFirst(t *testing.T) {
 	target.failure.Store(nil)
 	target.window = sendWindow{size: 1, expiryTime: start.Add(time.Hour)}
 	for index := range 4 {
-		require.True(t, target.enqueue([]*operation{{index: index, call: &call{ctx: t.Context()}}}, start))
+		require.True(t, target.enqueueOperations([]*operation{{index: index, call: &call{ctx: t.Context()}}}, start))
 	}
 	takeIndex := func(now time.Time) int {
 		target.unansweredCount = 0

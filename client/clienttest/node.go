@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 )
 
@@ -25,7 +25,7 @@ type Node struct {
 	// Name is "<region>-<number>".
 	Name string
 	// HandleOperation returns the result of an operation, without a tag, or nil to leave it unanswered.
-	HandleOperation func(batch *escrowdbv1.OperationBatch, operation *escrowdbv1.Operation) *escrowdbv1.Result
+	HandleOperation func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result
 	// HandleUnary returns the response to a unary request. If it is nil, unary calls fail.
 	HandleUnary func(ctx context.Context, request any) (any, error)
 
@@ -56,7 +56,7 @@ func (n *Node) Start(t testing.TB) {
 		t.Fatalf("listen on %s: %v", n.address, err)
 	}
 	server := grpc.NewServer(grpc.UnaryInterceptor(n.serveUnary))
-	escrowdbv1.RegisterLedgerServer(server, &service{node: n})
+	pb.RegisterLedgerServer(server, &service{node: n})
 	n.address, n.server = listener.Addr().String(), server
 	n.goroutines.Go(func() { _ = server.Serve(listener) })
 	t.Cleanup(n.Stop)
@@ -107,11 +107,11 @@ func (n *Node) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerI
 }
 
 type service struct {
-	escrowdbv1.UnimplementedLedgerServer
+	pb.UnimplementedLedgerServer
 	node *Node
 }
 
-func (s *service) Execute(stream escrowdbv1.Ledger_ExecuteServer) error {
+func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
 	if err := checkAuthorization(stream.Context()); err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (s *service) Execute(stream escrowdbv1.Ledger_ExecuteServer) error {
 		if err != nil {
 			return err
 		}
-		var results escrowdbv1.ResultBatch
+		var results pb.ResultBatch
 		for _, operation := range batch.GetOperations() {
 			if result := s.node.HandleOperation(batch, operation); result != nil {
 				result.Tag = operation.GetTag()
@@ -142,22 +142,22 @@ func (s *service) Execute(stream escrowdbv1.Ledger_ExecuteServer) error {
 }
 
 // GetWriteID returns the ID of a write, or "" for a read.
-func GetWriteID(operation *escrowdbv1.Operation) string {
+func GetWriteID(operation *pb.Operation) string {
 	return operation.GetCreateAccount().GetId() + operation.GetDeposit().GetId() + operation.GetWithdraw().GetId() +
 		operation.GetTransfer().GetId()
 }
 
 // Confirm confirms every write. It fits [Node.HandleOperation].
-func Confirm(_ *escrowdbv1.OperationBatch, operation *escrowdbv1.Operation) *escrowdbv1.Result {
-	return NewWriteResult(&escrowdbv1.WriteResponse{Id: GetWriteID(operation), Status: client.Confirmed})
+func Confirm(_ *pb.OperationBatch, operation *pb.Operation) *pb.Result {
+	return NewWriteResult(&pb.WriteResponse{Id: GetWriteID(operation), Status: client.Confirmed})
 }
 
 // NewWriteResult wraps response in a result.
-func NewWriteResult(response *escrowdbv1.WriteResponse) *escrowdbv1.Result {
-	return &escrowdbv1.Result{Response: &escrowdbv1.Result_Write{Write: response}}
+func NewWriteResult(response *pb.WriteResponse) *pb.Result {
+	return &pb.Result{Response: &pb.Result_Write{Write: response}}
 }
 
 // NewErrorResult returns the result of a failed operation.
-func NewErrorResult(code codes.Code, message string) *escrowdbv1.Result {
-	return &escrowdbv1.Result{Response: &escrowdbv1.Result_Error{Error: &escrowdbv1.OperationError{Code: int32(code), Message: message}}}
+func NewErrorResult(code codes.Code, message string) *pb.Result {
+	return &pb.Result{Response: &pb.Result_Error{Error: &pb.OperationError{Code: int32(code), Message: message}}}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -84,7 +84,7 @@ func newAccountGetCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				document := apiJSON{&escrowdbv1.BatchGetAccountsResponse{Accounts: accounts}}
+				document := apiJSON{&pb.BatchGetAccountsResponse{Accounts: accounts}}
 				return flags.printOutput(command.OutOrStdout(), document, buildAccountTable(accounts...))
 			})
 		},
@@ -93,7 +93,7 @@ func newAccountGetCommand() *cobra.Command {
 	return command
 }
 
-func buildAccountTable(accounts ...*escrowdbv1.Account) outputTable {
+func buildAccountTable(accounts ...*pb.Account) outputTable {
 	table := outputTable{{"ID", "CURRENCY", "BALANCE", "HELD", "AVAILABLE", "RIGHTS"}}
 	for _, account := range accounts {
 		var rights []string
@@ -111,7 +111,7 @@ func buildAccountTable(accounts ...*escrowdbv1.Account) outputTable {
 
 func newAccountEntriesCommand() *cobra.Command {
 	var flags apiFlags
-	var request escrowdbv1.ListEntriesRequest
+	var request pb.ListEntriesRequest
 	var listsAll bool
 	command := &cobra.Command{
 		Use:     "entries ACCOUNT",
@@ -145,12 +145,12 @@ func newAccountEntriesCommand() *cobra.Command {
 }
 
 func fetchEntries(
-	ctx context.Context, ledger *client.Client, request *escrowdbv1.ListEntriesRequest, listsAll bool,
-) (*escrowdbv1.ListEntriesResponse, error) {
+	ctx context.Context, ledger *client.Client, request *pb.ListEntriesRequest, listsAll bool,
+) (*pb.ListEntriesResponse, error) {
 	if !listsAll {
 		return ledger.ListEntries(ctx, request)
 	}
-	var all escrowdbv1.ListEntriesResponse
+	var all pb.ListEntriesResponse
 	for entry, err := range ledger.IterateEntries(ctx, request.GetAccountId()) {
 		if err != nil {
 			return nil, err
@@ -160,7 +160,7 @@ func fetchEntries(
 	return &all, nil
 }
 
-func buildEntryTable(entries []*escrowdbv1.Entry) outputTable {
+func buildEntryTable(entries []*pb.Entry) outputTable {
 	table := outputTable{{"TIME", "PAYMENT", "KIND", "AMOUNT", "COUNTERPARTY"}}
 	for _, entry := range entries {
 		table.addRow(formatTimestamp(entry.GetTime()), entry.GetPaymentId(), entry.GetKind(), fmt.Sprintf("%+d", entry.GetAmount()),

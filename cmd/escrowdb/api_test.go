@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/money"
@@ -52,11 +52,11 @@ func (c *scriptedCluster) runCommand(t *testing.T, line string) (string, error) 
 func TestWriteCommandsSelectRegionAndRequest(t *testing.T) {
 	type received struct {
 		region    string
-		operation *escrowdbv1.Operation
+		operation *pb.Operation
 	}
 	requests := make(chan received, 100)
 	cluster := startScriptedCluster(t, func(region string, node *clienttest.Node) {
-		node.HandleOperation = func(batch *escrowdbv1.OperationBatch, operation *escrowdbv1.Operation) *escrowdbv1.Result {
+		node.HandleOperation = func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
 			requests <- received{region, operation}
 			return clienttest.Confirm(batch, operation)
 		}
@@ -89,11 +89,11 @@ func TestWriteCommandsSelectRegionAndRequest(t *testing.T) {
 
 func TestRefusalAndUnknownOutcomeFail(t *testing.T) {
 	cluster := startScriptedCluster(t, func(region string, node *clienttest.Node) {
-		node.HandleOperation = func(*escrowdbv1.OperationBatch, *escrowdbv1.Operation) *escrowdbv1.Result {
+		node.HandleOperation = func(*pb.OperationBatch, *pb.Operation) *pb.Result {
 			if region == "eu" {
 				return clienttest.NewErrorResult(codes.Unavailable, "no leader")
 			}
-			return clienttest.NewWriteResult(&escrowdbv1.WriteResponse{Id: "us.k1", Status: client.Refused, Reason: escrowdbv1.Reason_insufficient_funds})
+			return clienttest.NewWriteResult(&pb.WriteResponse{Id: "us.k1", Status: client.Refused, Reason: pb.Reason_insufficient_funds})
 		}
 	})
 	output, err := cluster.runCommand(t, "withdraw us.a 5 --json")
@@ -127,24 +127,24 @@ func TestAPICommandsRejectBadInput(t *testing.T) {
 }
 
 func TestReadCommandsPrintTables(t *testing.T) {
-	account := &escrowdbv1.Account{Id: "us.a", Currency: "USD", Balance: "9", Held: "0", Available: "9", Rights: map[string]string{"us": "8", "eu": "1"}}
+	account := &pb.Account{Id: "us.a", Currency: "USD", Balance: "9", Held: "0", Available: "9", Rights: map[string]string{"us": "8", "eu": "1"}}
 	cluster := startScriptedCluster(t, func(_ string, node *clienttest.Node) {
-		node.HandleOperation = func(_ *escrowdbv1.OperationBatch, operation *escrowdbv1.Operation) *escrowdbv1.Result {
+		node.HandleOperation = func(_ *pb.OperationBatch, operation *pb.Operation) *pb.Result {
 			if operation.GetGetAccount() != nil {
-				return &escrowdbv1.Result{Response: &escrowdbv1.Result_Account{Account: account}}
+				return &pb.Result{Response: &pb.Result_Account{Account: account}}
 			}
-			payment := &escrowdbv1.Payment{Id: "us.k1", Status: client.Confirmed, Kind: escrowdbv1.PaymentKind_deposit, Amount: 5}
-			return &escrowdbv1.Result{Response: &escrowdbv1.Result_Payment{Payment: payment}}
+			payment := &pb.Payment{Id: "us.k1", Status: client.Confirmed, Kind: pb.PaymentKind_deposit, Amount: 5}
+			return &pb.Result{Response: &pb.Result_Payment{Payment: payment}}
 		}
 		node.HandleUnary = func(_ context.Context, request any) (any, error) {
-			list, isList := request.(*escrowdbv1.ListEntriesRequest)
+			list, isList := request.(*pb.ListEntriesRequest)
 			if !isList {
-				return &escrowdbv1.BatchGetAccountsResponse{Accounts: []*escrowdbv1.Account{account, {Id: "us.b"}}}, nil
+				return &pb.BatchGetAccountsResponse{Accounts: []*pb.Account{account, {Id: "us.b"}}}, nil
 			}
 			if list.GetPageToken() == "" {
-				return &escrowdbv1.ListEntriesResponse{Entries: []*escrowdbv1.Entry{{PaymentId: "us.first", Amount: 9}}, NextPageToken: "p2"}, nil
+				return &pb.ListEntriesResponse{Entries: []*pb.Entry{{PaymentId: "us.first", Amount: 9}}, NextPageToken: "p2"}, nil
 			}
-			return &escrowdbv1.ListEntriesResponse{Entries: []*escrowdbv1.Entry{{PaymentId: "us.second", Amount: -2}}}, nil
+			return &pb.ListEntriesResponse{Entries: []*pb.Entry{{PaymentId: "us.second", Amount: -2}}}, nil
 		}
 	})
 	for line, expected := range map[string]string{
@@ -167,7 +167,7 @@ func TestAuditCommand(t *testing.T) {
 		{"same", "11", "The audit failed", "region eu, currency USD: balance_sum 11 differs from net_inflow 10"},
 	} {
 		cluster := startScriptedCluster(t, func(region string, node *clienttest.Node) {
-			audit := &escrowdbv1.Audit{Digest: "same", Totals: []*escrowdbv1.CurrencyTotal{{Currency: "USD", BalanceSum: "10", NetInflow: "10"}}}
+			audit := &pb.Audit{Digest: "same", Totals: []*pb.CurrencyTotal{{Currency: "USD", BalanceSum: "10", NetInflow: "10"}}}
 			if region == "eu" {
 				audit.Digest, audit.Totals[0].BalanceSum = test.digest, test.balanceSum
 			}
@@ -193,9 +193,9 @@ func TestAuditCommand(t *testing.T) {
 func TestStatusCommandShowsUnreachableNodes(t *testing.T) {
 	cluster := startScriptedCluster(t, func(_ string, node *clienttest.Node) {
 		node.HandleUnary = func(context.Context, any) (any, error) {
-			return &escrowdbv1.NodeStatus{
-				Ready: true, Alarms: []string{"clock skew"}, Replicas: []*escrowdbv1.ReplicaStatus{{Group: "shard-0", Role: "leader"}},
-				Peers: []*escrowdbv1.PeerRegionStatus{
+			return &pb.NodeStatus{
+				Ready: true, Alarms: []string{"clock skew"}, Replicas: []*pb.ReplicaStatus{{Group: "shard-0", Role: "leader"}},
+				Peers: []*pb.PeerRegionStatus{
 					{Region: "eu", Link: "relayed", LagSeconds: 0.5},
 					{Region: "ap", Link: "direct", LagSeconds: 0.2, HistoryBacklogBytes: 1, HistoryLagSeconds: 600, HistorySecondsLeft: 90},
 				},

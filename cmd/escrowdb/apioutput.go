@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/server"
 )
 
@@ -59,8 +59,8 @@ func (f *apiFlags) printOutput(output io.Writer, document any, tables ...outputT
 	return writer.Flush()
 }
 
-func formatReason(reason escrowdbv1.Reason) string {
-	if reason == escrowdbv1.Reason_none {
+func formatReason(reason pb.Reason) string {
+	if reason == pb.Reason_none {
 		return ""
 	}
 	return reason.String()
@@ -73,7 +73,7 @@ func formatTimestamp(timestamp *timestamppb.Timestamp) string {
 	return timestamp.AsTime().Format("2006-01-02T15:04:05.000Z")
 }
 
-func formatPayees(payees []*escrowdbv1.Payee) string {
+func formatPayees(payees []*pb.Payee) string {
 	parts := make([]string, len(payees))
 	for index, payee := range payees {
 		parts[index] = fmt.Sprintf("%s=%d", payee.GetTo(), payee.GetAmount())

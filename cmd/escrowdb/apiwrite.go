@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/money"
@@ -58,18 +58,18 @@ func (f *paymentFlags) registerDebitFlags(command *cobra.Command) {
 }
 
 // sendFunction calls one write method of the SDK.
-type sendFunction = func(*client.Client, []client.CallOption) (*escrowdbv1.WriteResponse, error)
+type sendFunction = func(*client.Client, []client.CallOption) (*pb.WriteResponse, error)
 
 // newExternalPaymentRunner returns the RunE of a deposit or withdrawal, whose arguments are ACCOUNT and AMOUNT.
 func (f *paymentFlags) newExternalPaymentRunner(
-	send func(*client.Client, context.Context, string, int64, ...client.CallOption) (*escrowdbv1.WriteResponse, error),
+	send func(*client.Client, context.Context, string, int64, ...client.CallOption) (*pb.WriteResponse, error),
 ) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		amount, err := money.ParseAmount("AMOUNT", arguments[1], 1)
 		if err != nil {
 			return err
 		}
-		return f.runPayment(command, arguments[0], func(ledger *client.Client, options []client.CallOption) (*escrowdbv1.WriteResponse, error) {
+		return f.runPayment(command, arguments[0], func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
 			return send(ledger, command.Context(), arguments[0], amount, options...)
 		})
 	}
@@ -108,7 +108,7 @@ func (f *paymentFlags) runPayment(command *cobra.Command, accountID string, send
 }
 
 // reportWrite prints the outcome of a write, and returns an error unless it is confirmed.
-func (f *apiFlags) reportWrite(command *cobra.Command, response *escrowdbv1.WriteResponse, err error, retryAdvice string) error {
+func (f *apiFlags) reportWrite(command *cobra.Command, response *pb.WriteResponse, err error, retryAdvice string) error {
 	table := outputTable{{"ID", "STATUS", "REASON", "CONSISTENCY TOKEN"}}
 	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 		table.addRow(unknown.ID, "unknown", "", "")

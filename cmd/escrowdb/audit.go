@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 )
 
@@ -17,7 +17,7 @@ const defaultAuditTimeout = 30 * time.Second
 
 type regionAuditResult struct {
 	region string
-	audit  *escrowdbv1.Audit
+	audit  *pb.Audit
 	err    error
 }
 

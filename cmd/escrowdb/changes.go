@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 )
 
@@ -61,7 +61,7 @@ func newChangesCommand() *cobra.Command {
 	return command
 }
 
-func (f *apiFlags) printChanges(command *cobra.Command, page *escrowdbv1.ListChangesResponse) error {
+func (f *apiFlags) printChanges(command *cobra.Command, page *pb.ListChangesResponse) error {
 	if f.asJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(apiJSON{page})
 	}

@@ -19,7 +19,7 @@ type newNodeFlags struct {
 	configPath string
 }
 
-func (f *newNodeFlags) register(command *cobra.Command) {
+func (f *newNodeFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.node.Zone, "zone", "", "the new node's `zone`")
 	flags.StringVar(&f.node.PeerAddress, "peer-address", "", "the new node's `host:port` for other nodes")
@@ -90,7 +90,7 @@ func newAddCommand() *cobra.Command {
 		}
 		return s.reportHealthy(region, s.Rebalance(ctx, region, s.moveLimit))
 	})
-	added.register(command)
+	added.registerFlags(command)
 	command.Flags().BoolVar(&added.node.Witness, "witness", false, "add a witness, which has no replicas and no API")
 	command.Flags().BoolVar(&skipRebalance, "no-rebalance", false, "only change the configuration, such as before adding more nodes")
 	return command
@@ -116,7 +116,7 @@ func newReplaceCommand() *cobra.Command {
 		}
 		return removeNode(ctx, s, arguments)
 	})
-	added.register(command)
+	added.registerFlags(command)
 	return command
 }
 

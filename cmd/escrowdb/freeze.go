@@ -5,14 +5,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 )
 
 // newFreezeCommand returns the command that calls method, which freezes or unfreezes an account.
 func newFreezeCommand(
 	name, description string,
-	method func(*client.Client, context.Context, string, ...client.CallOption) (*escrowdbv1.WriteResponse, error),
+	method func(*client.Client, context.Context, string, ...client.CallOption) (*pb.WriteResponse, error),
 ) *cobra.Command {
 	var flags paymentFlags
 	command := &cobra.Command{
@@ -22,7 +22,7 @@ func newFreezeCommand(
 		Args:    requireArgumentCount(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runPayment(command, arguments[0],
-				func(ledger *client.Client, options []client.CallOption) (*escrowdbv1.WriteResponse, error) {
+				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
 					return method(ledger, command.Context(), arguments[0], options...)
 				})
 		},

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/server"
@@ -31,7 +31,7 @@ func newAccountHintCommand() *cobra.Command {
 				return fmt.Errorf("--duration is %v, expected 1s to %v", duration, limit)
 			}
 			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
-				hint, err := ledger.SetPlacementHint(command.Context(), &escrowdbv1.PlacementHint{
+				hint, err := ledger.SetPlacementHint(command.Context(), &pb.PlacementHint{
 					AccountId: arguments[0], Region: arguments[1], Amount: amount, DurationSeconds: uint32(duration / time.Second),
 				})
 				if err != nil {

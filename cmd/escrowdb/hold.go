@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -35,7 +35,7 @@ func newHoldCreateCommand() *cobra.Command {
 				return err
 			}
 			return flags.runPayment(command, arguments[0],
-				func(ledger *client.Client, options []client.CallOption) (*escrowdbv1.WriteResponse, error) {
+				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
 					return ledger.CreateHold(command.Context(), arguments[0], arguments[1], amount, lifetime, options...)
 				})
 		},
@@ -59,7 +59,7 @@ func newHoldCaptureCommand() *cobra.Command {
 				return err
 			}
 			return flags.runFollowUp(command, arguments[1],
-				func(ledger *client.Client, options []client.CallOption) (*escrowdbv1.WriteResponse, error) {
+				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
 					if keepOpen {
 						options = append(options, client.WithKeepOpen())
 					}
@@ -81,7 +81,7 @@ func newHoldVoidCommand() *cobra.Command {
 		Args:    requireArgumentCount(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runFollowUp(command, arguments[1],
-				func(ledger *client.Client, options []client.CallOption) (*escrowdbv1.WriteResponse, error) {
+				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
 					return ledger.VoidHold(command.Context(), arguments[0], arguments[1], options...)
 				})
 		},

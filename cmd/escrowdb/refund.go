@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -21,7 +21,7 @@ func newRefundCommand() *cobra.Command {
 				return err
 			}
 			return flags.runFollowUp(command, arguments[2],
-				func(ledger *client.Client, options []client.CallOption) (*escrowdbv1.WriteResponse, error) {
+				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
 					return ledger.Refund(command.Context(), arguments[0], arguments[1], arguments[2], amount, options...)
 				})
 		},

@@ -45,7 +45,7 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 			ctx, cancel := context.WithTimeout(command.Context(), r.timeout)
 			defer cancel()
 			r.Logger = log.New(command.OutOrStdout(), "", 0)
-			return r.run(ctx, arguments)
+			return r.restoreRegions(ctx, arguments)
 		},
 	}
 	r.registerConnectionFlags(command, adminTimeout, "")
@@ -59,7 +59,7 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	return command
 }
 
-func (r *restoreCommand) run(ctx context.Context, regionNames []string) error {
+func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []string) error {
 	isDev := r.dataDirectory != ""
 	switch {
 	case !r.acceptDataLoss:
@@ -69,7 +69,7 @@ func (r *restoreCommand) run(ctx context.Context, regionNames []string) error {
 	case isDev:
 		r.configPath = provision.GetConfigPath(r.dataDirectory)
 	}
-	if err := r.connect(ctx, regionNames); err != nil {
+	if err := r.connectToPeers(ctx, regionNames); err != nil {
 		return err
 	}
 	if err := r.openSources(r.sourcePaths); err != nil {
@@ -92,8 +92,8 @@ func (r *restoreCommand) run(ctx context.Context, regionNames []string) error {
 	return nil
 }
 
-// connect sets Cluster and Regions, and Peers unless every region is restored.
-func (r *restoreCommand) connect(ctx context.Context, regionNames []string) (err error) {
+// connectToPeers sets Cluster and Regions, and Peers unless every region is restored.
+func (r *restoreCommand) connectToPeers(ctx context.Context, regionNames []string) (err error) {
 	regionNames = slices.Compact(slices.Sorted(slices.Values(regionNames)))
 	if r.configPath != "" {
 		if r.Cluster, err = config.Load(r.configPath); err != nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/statementcsv"
 )
@@ -26,7 +26,7 @@ func newStatementCommand() *cobra.Command {
 		Args:    requireArgumentCount(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
-				var whole *escrowdbv1.Statement
+				var whole *pb.Statement
 				csvWriter := statementcsv.NewWriter(command.OutOrStdout())
 				for page, err := range ledger.IterateStatement(command.Context(), arguments[0], start, end) {
 					switch {
@@ -55,7 +55,7 @@ func newStatementCommand() *cobra.Command {
 	return command
 }
 
-func buildStatementTables(statement *escrowdbv1.Statement) []outputTable {
+func buildStatementTables(statement *pb.Statement) []outputTable {
 	summary := outputTable{{"ACCOUNT", "CURRENCY", "START", "END", "OPENING", "CLOSING", "FINAL"}}
 	summary.addRow(statement.GetAccountId(), statement.GetCurrency(), formatTimestamp(statement.GetStartTime()),
 		formatTimestamp(statement.GetEndTime()), statement.GetOpeningBalance(), statement.GetClosingBalance(), statement.GetFinal())

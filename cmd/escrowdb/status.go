@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 )
 
@@ -22,7 +22,7 @@ type nodeStatusResult struct {
 	Error     string   `json:"error,omitempty"`
 	Status    *apiJSON `json:"status,omitempty"`
 
-	status *escrowdbv1.NodeStatus
+	status *pb.NodeStatus
 }
 
 func newStatusCommand() *cobra.Command {
@@ -91,7 +91,7 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 	return errors.Join(failure, flags.printOutput(output, map[string]any{"nodes": results}, nodes, problems))
 }
 
-func formatPeerRegions(peers []*escrowdbv1.PeerRegionStatus) string {
+func formatPeerRegions(peers []*pb.PeerRegionStatus) string {
 	parts := make([]string, len(peers))
 	for index, peer := range peers {
 		parts[index] = fmt.Sprintf("%s=%.1fs", peer.GetRegion(), peer.GetLagSeconds())

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -18,16 +18,16 @@ func newTransferCommand() *cobra.Command {
 		Example: "  escrowdb transfer us.alice eu.bob 1250\n  escrowdb transfer us.alice eu.bob 1200 us.fees 50 --id us.order-17",
 		Args:    requireArguments(func(count int) bool { return count >= 3 && count%2 == 1 }),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var payees []*escrowdbv1.Payee
+			var payees []*pb.Payee
 			for pair := range slices.Chunk(arguments[1:], 2) {
 				amount, err := money.ParseAmount("AMOUNT for "+pair[0], pair[1], 1)
 				if err != nil {
 					return err
 				}
-				payees = append(payees, &escrowdbv1.Payee{To: pair[0], Amount: amount})
+				payees = append(payees, &pb.Payee{To: pair[0], Amount: amount})
 			}
 			return flags.runPayment(command, arguments[0],
-				func(ledger *client.Client, options []client.CallOption) (*escrowdbv1.WriteResponse, error) {
+				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
 					if len(payees) == 1 {
 						return ledger.Transfer(command.Context(), arguments[0], payees[0].GetTo(), payees[0].GetAmount(), options...)
 					}

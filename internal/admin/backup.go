@@ -28,7 +28,7 @@ type streamFetch struct {
 	endOffset      uint64
 }
 
-func (f *streamFetch) read(ctx context.Context, node pb.LedgerClient, offset uint64) ([]byte, error) {
+func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offset uint64) ([]byte, error) {
 	for deadline := time.Now().Add(stallTimeout); offset < f.endOffset && time.Now().Before(deadline); time.Sleep(pollInterval / 10) {
 		f.request.Offset = offset
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
@@ -62,7 +62,7 @@ func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, reg
 		var callError error
 		err := client.CallNode(ctx, o.endpoints, o.addresses[name], func(ctx context.Context, node pb.LedgerClient) error {
 			return archive.Extend(shard, origin, func(offset uint64) (data []byte, _ error) {
-				data, callError = fetch.read(ctx, node, offset)
+				data, callError = fetch.readChunk(ctx, node, offset)
 				return data, callError
 			})
 		})

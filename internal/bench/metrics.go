@@ -68,7 +68,7 @@ func (m *loadMetrics) addPayment(operation workload.Operation, index checker.Wri
 	m.generatorLag.recordLatency(lag)
 	second := operation.At / time.Second
 	payments := &m.seconds[second].payments
-	*payments = append(*payments, paymentRecord{latencyMicroseconds: toMicroseconds(lag), class: uint16(operation.Class)})
+	*payments = append(*payments, paymentRecord{latencyMicroseconds: convertToMicroseconds(lag), class: uint16(operation.Class)})
 	return recordIndex{int32(second), int32(len(*payments) - 1)}
 }
 
@@ -82,7 +82,7 @@ func (m *loadMetrics) addAnswer(item *request, outcome checker.Outcome) {
 	}
 	m.answeredCount++
 	elapsed := item.attempt.AnsweredAt - m.start
-	record.latencyMicroseconds, record.flags = toMicroseconds(elapsed-item.schedule.At), flagAnswered
+	record.latencyMicroseconds, record.flags = convertToMicroseconds(elapsed-item.schedule.At), flagAnswered
 	if !item.result.GetWrite().GetCrossRegion() {
 		record.flags |= flagLocal
 	}
@@ -114,16 +114,16 @@ func (m *loadMetrics) formatProgress(elapsed time.Duration, outstandingCount int
 		confirmedCount = m.seconds[second-1].confirmedCount
 	}
 	return fmt.Sprintf("%d confirmed/s, %.2f%% on time, %d refused, %d outstanding", confirmedCount,
-		100*divide(float64(m.onTimeCount), float64(m.answeredCount-m.refusedCount)), m.refusedCount, outstandingCount)
+		100*computeRatio(float64(m.onTimeCount), float64(m.answeredCount-m.refusedCount)), m.refusedCount, outstandingCount)
 }
 
-// toMicroseconds saturates at 71 minutes.
-func toMicroseconds(duration time.Duration) uint32 {
+// convertToMicroseconds saturates at 71 minutes.
+func convertToMicroseconds(duration time.Duration) uint32 {
 	return uint32(min(max(duration.Microseconds(), 0), math.MaxUint32))
 }
 
-// divide returns 0 for a denominator of 0, because JSON has no NaN.
-func divide(numerator, denominator float64) float64 {
+// computeRatio returns 0 for a denominator of 0, because JSON has no NaN.
+func computeRatio(numerator, denominator float64) float64 {
 	if denominator == 0 {
 		return 0
 	}
@@ -138,7 +138,7 @@ func newLatencyHistogram() latencyHistogram {
 }
 
 func (h latencyHistogram) recordLatency(latency time.Duration) {
-	_ = h.RecordValue(int64(toMicroseconds(latency))) // Every uint32 is in range.
+	_ = h.RecordValue(int64(convertToMicroseconds(latency))) // Every uint32 is in range.
 }
 
 func (h latencyHistogram) getMilliseconds(percentile float64) float64 {

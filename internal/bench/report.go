@@ -143,9 +143,9 @@ func (a *accumulator) buildSummary(duration time.Duration) Summary {
 		ConfirmedCount: a.counts[checker.ClassConfirmed], JustifiedRefusalCount: a.counts[checker.ClassJustifiedRefusal],
 		FalseRefusalCount: a.counts[checker.ClassFalseRefusal], UnknownCount: a.counts[checker.ClassUnknown],
 		ConfirmedPerSecond: float64(a.confirmedDuringLoadCount) / duration.Seconds(),
-		OnTimeShare:        divide(float64(a.onTimeCount), float64(fundedCount)),
-		FalseRefusalShare:  divide(float64(a.counts[checker.ClassFalseRefusal]), float64(fundedCount)),
-		LocalShare:         divide(float64(a.localLatency.TotalCount()), float64(a.latency.TotalCount())),
+		OnTimeShare:        computeRatio(float64(a.onTimeCount), float64(fundedCount)),
+		FalseRefusalShare:  computeRatio(float64(a.counts[checker.ClassFalseRefusal]), float64(fundedCount)),
+		LocalShare:         computeRatio(float64(a.localLatency.TotalCount()), float64(a.latency.TotalCount())),
 		LocalP50Ms:         a.localLatency.getMilliseconds(50), LocalP99Ms: a.localLatency.getMilliseconds(99),
 		LocalP999Ms: a.localLatency.getMilliseconds(99.9),
 		P50Ms:       a.latency.getMilliseconds(50), P99Ms: a.latency.getMilliseconds(99), P999Ms: a.latency.getMilliseconds(99.9),
@@ -170,7 +170,7 @@ func (r *run) buildReport(parts []*loadMetrics, findings checker.Report) *Report
 		readLatency.Merge(part.readLatency.Histogram)
 		report.UnknownAttemptCount += part.unknownAttemptCount
 		report.ReadErrorCount += part.readErrorCount
-		report.GeneratorCPUMicrosecondsPerPayment += divide(float64(part.cpuTime.Microseconds()), float64(report.PaymentCount))
+		report.GeneratorCPUMicrosecondsPerPayment += computeRatio(float64(part.cpuTime.Microseconds()), float64(report.PaymentCount))
 		if !r.Spec.ClosedLoop {
 			report.Rate = options.Rate
 			report.GeneratorLagP99Ms = max(report.GeneratorLagP99Ms, part.generatorLag.getMilliseconds(99))
@@ -237,9 +237,9 @@ func (r *Report) addCosts(counters map[string]uint64, countersBySecond map[int]m
 
 func computeCosts(counters map[string]uint64, answeredCount int, seconds float64) Costs {
 	return Costs{
-		CPUMicrosecondsPerPayment: divide(float64(counters[cpuCounter]), float64(answeredCount)),
-		WANBytesPerPayment:        divide(float64(counters["wan_bytes_sent"]), float64(answeredCount)),
-		DiskBytesPerPayment:       divide(float64(counters["disk_bytes_written"]), float64(answeredCount)),
+		CPUMicrosecondsPerPayment: computeRatio(float64(counters[cpuCounter]), float64(answeredCount)),
+		WANBytesPerPayment:        computeRatio(float64(counters["wan_bytes_sent"]), float64(answeredCount)),
+		DiskBytesPerPayment:       computeRatio(float64(counters["disk_bytes_written"]), float64(answeredCount)),
 		RightsMessagesPerSecond:   float64(counters["rights_messages_sent"]) / seconds,
 	}
 }

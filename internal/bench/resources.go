@@ -38,7 +38,7 @@ func newNodeUsage(name string, counters map[string]uint64, now time.Duration) No
 
 func (u *NodeUsage) addSample(counters map[string]uint64, now time.Duration) {
 	u.LastHeapBytes, u.LastResidentBytes = counters[heapGauge], counters[residentGauge]
-	u.CPUShare = divide(float64(u.cpuMicroseconds), float64((now - u.firstSampleAt).Microseconds()))
+	u.CPUShare = computeRatio(float64(u.cpuMicroseconds), float64((now - u.firstSampleAt).Microseconds()))
 }
 
 // UsageSummary holds the maximum of each field of NodeUsage over the nodes, and the mean CPU share.

@@ -148,7 +148,7 @@ func (p *checkPass) checkFollowUp(index, parentIndex WriteIndex) {
 	timeout := p.terms[parentIndex].Timeout
 	isTimed := parent.getKind() == pb.PaymentKind_hold && parent.outcome == Confirmed && p.isHealthy(parent.sentAt, write.answeredAt)
 	report := func(problem string) {
-		p.found.addf(RuleFollowUp, "%s, which follows %s: %s", p.describeWrite(index), p.describeWrite(parentIndex), problem)
+		p.found.addViolation(RuleFollowUp, "%s, which follows %s: %s", p.describeWrite(index), p.describeWrite(parentIndex), problem)
 	}
 	switch outcome := write.outcome; {
 	case outcome == Confirmed && parent.outcome.isRefusal():
@@ -188,7 +188,7 @@ func (p *checkPass) checkFreezes(account AccountIndex) {
 		switch debit := p.getWrite(index); {
 		case debit.account != account:
 		case debit.outcome == Confirmed && needsFunds(debit.getKind()) && p.isDecidedBy(pb.PaymentKind_freeze, changes, debit):
-			p.found.addf(RuleFreeze, "%s: the account was frozen", p.describeWrite(index))
+			p.found.addViolation(RuleFreeze, "%s: the account was frozen", p.describeWrite(index))
 		case debit.outcome == AccountFrozen && (!needsFunds(debit.getKind()) || p.isDecidedBy(pb.PaymentKind_unfreeze, changes, debit)):
 			p.reportFalseRefusal(index, "no freeze applied to it")
 		}

@@ -134,7 +134,7 @@ func (p *checkPass) checkParties(index WriteIndex) {
 	})
 	switch {
 	case write.outcome == Confirmed && (!allOpened || !sameCurrency):
-		p.found.addf(RuleValidAnswer, "%s: an account does not exist or has another currency", p.describeWrite(index))
+		p.found.addViolation(RuleValidAnswer, "%s: an account does not exist or has another currency", p.describeWrite(index))
 	case write.outcome == AccountNotFound && allOpenBefore:
 		p.reportFalseRefusal(index, "its accounts were open before the request")
 	case write.outcome == CurrencyMismatch && sameCurrency:
@@ -146,7 +146,7 @@ func (p *checkPass) checkParties(index WriteIndex) {
 
 func (p *checkPass) reportFalseRefusal(index WriteIndex, evidence string) {
 	p.falseRefusals = append(p.falseRefusals, index)
-	p.found.addf(RuleFalseRefusal, "%s: %s", p.describeWrite(index), evidence)
+	p.found.addViolation(RuleFalseRefusal, "%s: %s", p.describeWrite(index), evidence)
 }
 
 func (c *Checker) getRepeats(index WriteIndex) []repeatRecord {
@@ -197,17 +197,17 @@ func (p *checkPass) checkListing(listing *listingRecord) {
 		if listed {
 			matchCount++
 			if amount != expected || write.outcome.isRefusal() || write.sentAt > listing.attempt.AnsweredAt {
-				p.found.addf(RuleHistory, "entries of %s in %s have amount %d for %s", accountID, region, amount, p.describeWrite(index))
+				p.found.addViolation(RuleHistory, "entries of %s in %s have amount %d for %s", accountID, region, amount, p.describeWrite(index))
 			}
 			continue
 		}
 		visibleAt, visible := p.getVisibleTime(index, listing.attempt.Region)
 		if expected != 0 && (visible && visibleAt < listing.attempt.SentAt || index == listing.attempt.Token) {
-			p.found.addf(RuleHistory, "entries of %s in %s at %v lack %s", accountID, region, listing.attempt.SentAt, p.describeWrite(index))
+			p.found.addViolation(RuleHistory, "entries of %s in %s at %v lack %s", accountID, region, listing.attempt.SentAt, p.describeWrite(index))
 		}
 	}
 	if matchCount < len(listing.amounts) {
-		p.found.addf(RuleHistory, "entries of %s in %s include %d that no client sent", accountID, region, len(listing.amounts)-matchCount)
+		p.found.addViolation(RuleHistory, "entries of %s in %s include %d that no client sent", accountID, region, len(listing.amounts)-matchCount)
 	}
 }
 
@@ -227,7 +227,7 @@ func (p *checkPass) checkAuditCounts(region int) {
 	var minimum uint64
 	for index, audit := range audits {
 		if minimum += increments[index]; audit.paymentCount < minimum {
-			p.found.addf(RuleAuditCount, "audit in %s at %v has payment_count %d, expected at least %d",
+			p.found.addViolation(RuleAuditCount, "audit in %s at %v has payment_count %d, expected at least %d",
 				p.options.Regions[region], audit.attempt.SentAt, audit.paymentCount, minimum)
 		}
 	}

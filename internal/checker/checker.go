@@ -131,7 +131,7 @@ type violationList struct {
 	examples []Violation
 }
 
-func (l *violationList) addf(rule Rule, format string, arguments ...any) {
+func (l *violationList) addViolation(rule Rule, format string, arguments ...any) {
 	l.count++
 	if len(l.examples) < maxViolationExamples {
 		l.examples = append(l.examples, Violation{rule, fmt.Sprintf(format, arguments...)})

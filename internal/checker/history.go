@@ -20,7 +20,7 @@ type finalBalance struct {
 func (c *Checker) RecordStatement(account AccountIndex, attempt Attempt, statement *pb.Statement) {
 	report := func(format string, arguments ...any) {
 		arguments = append([]any{statement.GetAccountId(), c.options.Regions[attempt.Region], attempt.SentAt}, arguments...)
-		c.violations.addf(RuleStatement, "statement of %s in %s at %v: "+format, arguments...)
+		c.violations.addViolation(RuleStatement, "statement of %s in %s at %v: "+format, arguments...)
 	}
 	var balance int64
 	var previous time.Time
@@ -56,7 +56,7 @@ func (c *Checker) RecordStatement(account AccountIndex, attempt Attempt, stateme
 // list each confirmed write once. With Options.Exclusive, it may list nothing else but one expiry per hold.
 func (c *Checker) RecordFeed(region int, changes []*pb.Payment) {
 	report := func(problem string, subject any) {
-		c.violations.addf(RuleFeed, "the feed of %s %s %v", c.options.Regions[region], problem, subject)
+		c.violations.addViolation(RuleFeed, "the feed of %s %s %v", c.options.Regions[region], problem, subject)
 	}
 	listed, expired := make(map[uint64]*pb.Payment, len(changes)), map[uint64]*pb.Payment{}
 	for _, change := range changes {

@@ -53,7 +53,7 @@ func (c *Checker) RecordReadError(account AccountIndex, attempt Attempt, outcome
 	if outcome == NotFound {
 		rule = RuleFalseNotFound
 	}
-	c.violations.addf(rule, "read of %s in %s at %v: %s",
+	c.violations.addViolation(rule, "read of %s in %s at %v: %s",
 		c.options.GetAccountID(account), c.options.Regions[attempt.Region], attempt.SentAt, outcome)
 }
 
@@ -73,7 +73,7 @@ func (c *Checker) isOpenBefore(account AccountIndex, at time.Duration) bool {
 // recordState checks that the parts of an account add up, and records its balance.
 func (c *Checker) recordState(account AccountIndex, attempt Attempt, state *pb.Account) int64 {
 	report := func(rule Rule, problem string) {
-		c.violations.addf(rule, "read of %s in %s at %v: %s: %v",
+		c.violations.addViolation(rule, "read of %s in %s at %v: %s: %v",
 			c.options.GetAccountID(account), c.options.Regions[attempt.Region], attempt.SentAt, problem, state)
 	}
 	parseAmount := func(text string) int64 {
@@ -117,7 +117,7 @@ func (c *Checker) DeclareAccountSet(accounts []AccountIndex) {
 func (c *Checker) RecordSnapshot(accounts []AccountIndex, attempt Attempt, states []*pb.Account) {
 	c.checkDeadline(attempt)
 	if len(states) != len(accounts) {
-		c.violations.addf(RuleValidAnswer, "snapshot in %s at %v has %d accounts, expected %d",
+		c.violations.addViolation(RuleValidAnswer, "snapshot in %s at %v has %d accounts, expected %d",
 			c.options.Regions[attempt.Region], attempt.SentAt, len(states), len(accounts))
 		return
 	}
@@ -138,7 +138,7 @@ func (c *Checker) RecordAudit(attempt Attempt, audit *pb.Audit) {
 	for _, total := range audit.GetTotals() {
 		sum, valid := new(big.Int).SetString(total.GetBalanceSum(), 10)
 		if !valid || sum.Sign() < 0 || total.GetBalanceSum() != total.GetNetInflow() {
-			c.violations.addf(RuleConservation, "audit in %s at %v: %s has balance_sum %s and net_inflow %s",
+			c.violations.addViolation(RuleConservation, "audit in %s at %v: %s has balance_sum %s and net_inflow %s",
 				c.options.Regions[attempt.Region], attempt.SentAt, total.GetCurrency(), total.GetBalanceSum(), total.GetNetInflow())
 		}
 	}
@@ -156,7 +156,7 @@ func (c *Checker) RecordEntries(account AccountIndex, attempt Attempt, entries [
 		}
 		key := getEntryKey(xxhash.Sum64String(entry.GetPaymentId()), decidingAccountID)
 		if _, duplicate := amounts[key]; duplicate {
-			c.violations.addf(RuleHistory, "entries of %s in %s list %s twice",
+			c.violations.addViolation(RuleHistory, "entries of %s in %s list %s twice",
 				accountID, c.options.Regions[attempt.Region], entry.GetPaymentId())
 		}
 		if entry.GetAmount() != 0 {

@@ -192,7 +192,7 @@ func (p *checkPass) sweepTimeline(readRule Rule, getSubject func() string) {
 			if current.certainIn == 0 {
 				confirmed.add(current.amount)
 				if funds := t.openingBalance + possible.credits; current.amount < 0 && confirmed.debits > funds {
-					p.found.addf(RuleOverdraft, "%s: confirmed debits of %d exceed funds of at most %d after %s",
+					p.found.addViolation(RuleOverdraft, "%s: confirmed debits of %d exceed funds of at most %d after %s",
 						getSubject(), confirmed.debits, funds, p.describeWrite(current.write))
 				}
 			}
@@ -216,7 +216,7 @@ func (p *checkPass) sweepTimeline(readRule Rule, getSubject func() string) {
 			if read := current.read; read == nil {
 				p.classifyRefusal(current.refusal, minimum-(held-current.releasedAtStart))
 			} else if read.balance < minimum || read.balance > maximum {
-				p.found.addf(readRule, "%s: read in %s from %v to %v with token of write %d has balance %d, expected %d to %d",
+				p.found.addViolation(readRule, "%s: read in %s from %v to %v with token of write %d has balance %d, expected %d to %d",
 					getSubject(), p.options.Regions[read.region], read.sentAt, read.answeredAt, read.token, read.balance, minimum, maximum)
 			}
 		}
@@ -245,8 +245,8 @@ func (p *checkPass) classifyRefusal(index WriteIndex, minimumBalance int64) {
 	p.falseRefusals = append(p.falseRefusals, index)
 	healthy := p.isHealthy(write.sentAt, write.answeredAt)
 	if write.outcome == InsufficientFunds {
-		p.found.addf(RuleFalseRefusal, "%s: the balance was at least %d", p.describeWrite(index), minimumBalance)
+		p.found.addViolation(RuleFalseRefusal, "%s: the balance was at least %d", p.describeWrite(index), minimumBalance)
 	} else if healthy && write.flags&flagLocalOnly == 0 {
-		p.found.addf(RuleLiveness, "%s: links were healthy and the balance was at least %d", p.describeWrite(index), minimumBalance)
+		p.found.addViolation(RuleLiveness, "%s: links were healthy and the balance was at least %d", p.describeWrite(index), minimumBalance)
 	}
 }

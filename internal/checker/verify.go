@@ -154,7 +154,7 @@ func executeAll[T any](v *verifier, region int, items []T, build func(T) *pb.Ope
 			return len(chunk) == 0
 		})
 		if !done {
-			v.violations.addf(RuleLiveness, "%d operations in %s have no final answer after %v, among them {%v}: %v",
+			v.violations.addViolation(RuleLiveness, "%d operations in %s have no final answer after %v, among them {%v}: %v",
 				len(chunk), v.options.Regions[region], v.StepTimeout, build(chunk[len(chunk)-1]), lastResult)
 			return false
 		}
@@ -219,7 +219,7 @@ func (v *verifier) waitForAudits(areEqual func(a, b *pb.Audit) bool) *pb.Audit {
 		return true
 	})
 	if !converged {
-		v.violations.addf(RuleConvergence, "after %v: %s", v.StepTimeout, difference)
+		v.violations.addViolation(RuleConvergence, "after %v: %s", v.StepTimeout, difference)
 		return nil
 	}
 	return first
@@ -249,7 +249,7 @@ func (v *verifier) replayRecord(audit *pb.Audit) {
 	tooFew := audit.GetAccountCount() < accountCount || audit.GetPaymentCount() < paymentCount
 	tooMany := audit.GetAccountCount() > accountCount || audit.GetPaymentCount() > paymentCount
 	if tooFew || tooMany && v.options.Exclusive {
-		v.violations.addf(RuleAuditCount, "final audit has %d accounts and %d payments, the record has %d and %d",
+		v.violations.addViolation(RuleAuditCount, "final audit has %d accounts and %d payments, the record has %d and %d",
 			audit.GetAccountCount(), audit.GetPaymentCount(), accountCount, paymentCount)
 	}
 }
@@ -308,7 +308,7 @@ func (v *verifier) verifyBalances(region int, accounts []AccountIndex) {
 				v.RecordRead(account, attempt, state)
 			}
 			if state.GetBalance() != strconv.FormatInt(v.balances[account], 10) || state.GetHeld() != "0" {
-				v.violations.addf(RuleFinalBalance, "%s in %s: expected balance %d with nothing held, got {%v}",
+				v.violations.addViolation(RuleFinalBalance, "%s in %s: expected balance %d with nothing held, got {%v}",
 					v.options.GetAccountID(account), v.options.Regions[region], v.balances[account], result)
 			}
 		})
@@ -327,7 +327,7 @@ func (v *verifier) verifyHistory(region int, account AccountIndex) {
 		var page *pb.ListEntriesResponse
 		var err error
 		if !v.retryUntil(func() bool { page, err = v.cluster.ListEntries(region, request); return err == nil }) {
-			v.violations.addf(RuleLiveness, "entries of %s in %s: %v", request.GetAccountId(), v.options.Regions[region], err)
+			v.violations.addViolation(RuleLiveness, "entries of %s in %s: %v", request.GetAccountId(), v.options.Regions[region], err)
 			return
 		}
 		for _, entry := range page.GetEntries() {
@@ -342,7 +342,7 @@ func (v *verifier) verifyHistory(region int, account AccountIndex) {
 	attempt.AnsweredAt = v.cluster.Now()
 	v.RecordEntries(account, attempt, entries)
 	if len(entries) != expectedCount {
-		v.violations.addf(RuleHistory, "%s has %d entries in %s, expected %d",
+		v.violations.addViolation(RuleHistory, "%s has %d entries in %s, expected %d",
 			request.GetAccountId(), len(entries), v.options.Regions[region], expectedCount)
 	}
 }
@@ -393,7 +393,7 @@ func (v *verifier) requireOutcome(region int, writes []Write, expected Outcome) 
 	resolved := v.resolvePendingWrites()
 	for index := first; index < first+WriteIndex(len(writes)); index++ {
 		if outcome := v.GetOutcome(index); outcome != expected && outcome != Unknown {
-			v.violations.addf(RuleFinalRights, "%s: expected %s in %s", v.describeWrite(index), expected, v.options.Regions[region])
+			v.violations.addViolation(RuleFinalRights, "%s: expected %s in %s", v.describeWrite(index), expected, v.options.Regions[region])
 		}
 	}
 	return resolved

@@ -226,14 +226,14 @@ func (c *Checker) RecordAnswer(index WriteIndex, attempt Attempt, outcome Outcom
 	switch {
 	case outcome == Unknown:
 	case outcome == Conflict:
-		c.violations.addf(RuleConflict, "%s: conflict in %s for the same body", c.describeWrite(index), c.options.Regions[attempt.Region])
+		c.violations.addViolation(RuleConflict, "%s: conflict in %s for the same body", c.describeWrite(index), c.options.Regions[attempt.Region])
 	case !outcome.IsFinal():
-		c.violations.addf(RuleValidAnswer, "%s: %s in %s", c.describeWrite(index), outcome, c.options.Regions[attempt.Region])
+		c.violations.addViolation(RuleValidAnswer, "%s: %s in %s", c.describeWrite(index), outcome, c.options.Regions[attempt.Region])
 	case write.outcome == Unknown:
 		write.outcome, write.answeredAt, write.region = outcome, attempt.AnsweredAt, uint8(attempt.Region)
 		c.pendingIDs.remove(index)
 	case write.outcome != outcome:
-		c.violations.addf(RuleSingleOutcome, "%s: later %s in %s at %v",
+		c.violations.addViolation(RuleSingleOutcome, "%s: later %s in %s at %v",
 			c.describeWrite(index), outcome, c.options.Regions[attempt.Region], attempt.AnsweredAt)
 	case outcome == Confirmed && uint8(attempt.Region) != write.region:
 		write.flags |= flagRepeated
@@ -249,7 +249,7 @@ func (c *Checker) RecordLookup(index WriteIndex, attempt Attempt, outcome Outcom
 	}
 	c.checkDeadline(attempt)
 	if write := c.getWrite(index); write.outcome != Unknown && write.answeredAt < attempt.SentAt {
-		c.violations.addf(RuleFalseNotFound, "%s: not found in %s at %v",
+		c.violations.addViolation(RuleFalseNotFound, "%s: not found in %s at %v",
 			c.describeWrite(index), c.options.Regions[attempt.Region], attempt.SentAt)
 	}
 }
@@ -259,14 +259,14 @@ func (c *Checker) RecordLookup(index WriteIndex, attempt Attempt, outcome Outcom
 func (c *Checker) RecordChangedBody(index WriteIndex, attempt Attempt, outcome Outcome) {
 	c.checkDeadline(attempt)
 	if outcome != Conflict && outcome != Unknown {
-		c.violations.addf(RuleConflict, "%s: %s in %s for another body, expected conflict",
+		c.violations.addViolation(RuleConflict, "%s: %s in %s for another body, expected conflict",
 			c.describeWrite(index), outcome, c.options.Regions[attempt.Region])
 	}
 }
 
 func (c *Checker) checkDeadline(attempt Attempt) {
 	if latency := attempt.AnsweredAt - attempt.SentAt; attempt.Timeout > 0 && latency > attempt.Timeout+c.options.DeadlineSlack {
-		c.violations.addf(RuleDeadline, "request sent to %s at %v took %v with timeout %v",
+		c.violations.addViolation(RuleDeadline, "request sent to %s at %v took %v with timeout %v",
 			c.options.Regions[attempt.Region], attempt.SentAt, latency, attempt.Timeout)
 	}
 }

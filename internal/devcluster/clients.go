@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 )
 
@@ -41,10 +41,10 @@ func (c Clients) Close() (err error) {
 
 // WaitForConvergence audits all regions until their digests are equal, and returns the common audit. It fails as
 // soon as any audit violates conservation. No write may be in progress.
-func (c Clients) WaitForConvergence(ctx context.Context) (*escrowdbv1.Audit, error) {
+func (c Clients) WaitForConvergence(ctx context.Context) (*pb.Audit, error) {
 	regions := slices.Sorted(maps.Keys(c))
 	for {
-		audits := make([]*escrowdbv1.Audit, len(regions))
+		audits := make([]*pb.Audit, len(regions))
 		var group errgroup.Group
 		for index, region := range regions {
 			group.Go(func() (err error) {
@@ -60,7 +60,7 @@ func (c Clients) WaitForConvergence(ctx context.Context) (*escrowdbv1.Audit, err
 		if err := group.Wait(); err != nil {
 			return nil, err
 		}
-		index := slices.IndexFunc(audits, func(audit *escrowdbv1.Audit) bool { return audit.GetDigest() != audits[0].GetDigest() })
+		index := slices.IndexFunc(audits, func(audit *pb.Audit) bool { return audit.GetDigest() != audits[0].GetDigest() })
 		if index < 0 {
 			return audits[0], nil
 		}
@@ -71,7 +71,7 @@ func (c Clients) WaitForConvergence(ctx context.Context) (*escrowdbv1.Audit, err
 	}
 }
 
-func checkConservation(audit *escrowdbv1.Audit) error {
+func checkConservation(audit *pb.Audit) error {
 	for _, total := range audit.GetTotals() {
 		if total.GetBalanceSum() != total.GetNetInflow() {
 			return fmt.Errorf("%s has balance_sum %s, expected net_inflow %s",

@@ -84,13 +84,13 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	cluster := &Cluster{
 		directory: directory, logger: log.New(options.Log, "", 0), lockFile: lockFile, processes: map[string]*process{},
 	}
-	if err := cluster.launch(ctx, options); err != nil {
+	if err := cluster.launchProcesses(ctx, options); err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	}
 	return cluster, nil
 }
 
-func (c *Cluster) launch(ctx context.Context, options Options) error {
+func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 	if err := c.removeRuntimeFiles(); err != nil {
 		return err
 	}
@@ -261,7 +261,7 @@ func (c *Cluster) Stop() error {
 		c.network.Close()
 	}
 	if c.ports != nil {
-		c.ports.release()
+		c.ports.releasePorts()
 	}
 	return errors.Join(err, c.lockFile.Close())
 }

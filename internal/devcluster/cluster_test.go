@@ -184,7 +184,7 @@ func TestConcurrentPortRangesAreDisjoint(t *testing.T) {
 	require.NoError(t, group.Wait())
 	addresses := map[string]bool{}
 	for _, ports := range ranges {
-		t.Cleanup(ports.release)
+		t.Cleanup(ports.releasePorts)
 		for kind := range portKindCount {
 			for index := range nodeCount {
 				addresses[ports.getAddress(kind, index)] = true

@@ -45,7 +45,7 @@ func reservePorts(ctx context.Context, basePort, preferredBasePort, nodeCount in
 	if basePort < 0 || basePort > math.MaxUint16-size {
 		return nil, fmt.Errorf("--base-port is %d, expected 0 to %d", basePort, math.MaxUint16-size)
 	}
-	claimRange := func() error { return ports.claim(nodeCount) }
+	claimRange := func() error { return ports.claimPorts(nodeCount) }
 	if basePort != 0 {
 		if err := retryUntilTimeout(ctx, portTimeout, claimRange); err != nil {
 			return nil, fmt.Errorf("--base-port is %d: %w; use --base-port 0 to select free ports", basePort, err)
@@ -65,11 +65,11 @@ func reservePorts(ctx context.Context, basePort, preferredBasePort, nodeCount in
 	return nil, fmt.Errorf("found no %d free ports between %d and %d: %w", size, minFreePort, maxFreePort, err)
 }
 
-// claim claims every block first, so that it never probes the port of another cluster's node.
-func (r *portRange) claim(nodeCount int) (err error) {
+// claimPorts claims every block first, so that it never probes the port of another cluster's node.
+func (r *portRange) claimPorts(nodeCount int) (err error) {
 	defer func() {
 		if err != nil {
-			r.release()
+			r.releasePorts()
 		}
 	}()
 	for offset := 0; offset < int(portKindCount)*r.stride; offset += portBlockSize {
@@ -91,7 +91,7 @@ func (r *portRange) claim(nodeCount int) (err error) {
 	return nil
 }
 
-func (r *portRange) release() {
+func (r *portRange) releasePorts() {
 	for _, listener := range r.claims {
 		_ = listener.Close()
 	}

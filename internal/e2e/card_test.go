@@ -20,7 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 )
 
@@ -35,10 +35,10 @@ func (c *devCluster) getJSON(t *testing.T, region, path string) jsonObject {
 }
 
 // readFeed returns the changes in us from cursor to the end, and the next cursor.
-func (c *devCluster) readFeed(t *testing.T, cursor string, pageSize int32) (changes []*escrowdbv1.Payment, next string) {
+func (c *devCluster) readFeed(t *testing.T, cursor string, pageSize int32) (changes []*pb.Payment, next string) {
 	t.Helper()
 	for {
-		page, err := c.clients["us"].ListChanges(newContext(t), &escrowdbv1.ListChangesRequest{Cursor: cursor, PageSize: pageSize})
+		page, err := c.clients["us"].ListChanges(newContext(t), &pb.ListChangesRequest{Cursor: cursor, PageSize: pageSize})
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(page.GetChanges()), int(pageSize))
 		if changes, cursor = append(changes, page.GetChanges()...), page.GetNextCursor(); !page.GetHasMore() {
@@ -119,11 +119,11 @@ func (c *devCluster) getStatementCSV(t *testing.T, region, accountID string) [][
 }
 
 // submitAll sends operations together, and returns their results and errors.
-func submitAll(ctx context.Context, ledger *client.Client, operations []*escrowdbv1.Operation) ([]*escrowdbv1.Result, []error) {
-	results, errs := make([]*escrowdbv1.Result, len(operations)), make([]error, len(operations))
+func submitAll(ctx context.Context, ledger *client.Client, operations []*pb.Operation) ([]*pb.Result, []error) {
+	results, errs := make([]*pb.Result, len(operations)), make([]error, len(operations))
 	var pending sync.WaitGroup
 	pending.Add(len(operations))
-	ledger.Submit(ctx, operations, client.SubmitOptions{}, func(index int, result *escrowdbv1.Result, err error) {
+	ledger.Submit(ctx, operations, client.SubmitOptions{}, func(index int, result *pb.Result, err error) {
 		results[index], errs[index] = result, err
 		pending.Done()
 	})
@@ -146,10 +146,10 @@ func TestDuplicatesWithinOneBatch(t *testing.T) {
 		`"freeze_account": {"account_id": "PAYER", "id": "us.freeze"`,
 		`"unfreeze_account": {"account_id": "PAYER", "id": "us.unfreeze"`,
 	} {
-		var operations []*escrowdbv1.Operation
+		var operations []*pb.Operation
 		for _, reference := range []string{"a", "a", "b", "b"} {
 			text := strings.NewReplacer("PAYER", payer, "PAYEE", payee).Replace(`{` + template + `, "reference": "` + reference + `"}}`)
-			operations = append(operations, new(escrowdbv1.Operation))
+			operations = append(operations, new(pb.Operation))
 			require.NoError(t, protojson.Unmarshal([]byte(text), operations[len(operations)-1]))
 		}
 		results, errs := submitAll(newContext(t), c.clients["us"], operations)
@@ -170,9 +170,9 @@ func TestHoldsExpireOnAnIdleCluster(t *testing.T) {
 	c := getSharedCluster(t)
 	payer, payee := c.openAccount(t, "us", 0), c.openAccount(t, "us", 0)
 	c.requireConfirmed(t, newPayment("us", payer, "deposits", holdCount))
-	operations := make([]*escrowdbv1.Operation, holdCount)
+	operations := make([]*pb.Operation, holdCount)
 	for index := range operations {
-		operations[index] = &escrowdbv1.Operation{Request: &escrowdbv1.Operation_CreateHold{CreateHold: &escrowdbv1.CreateHoldRequest{
+		operations[index] = &pb.Operation{Request: &pb.Operation_CreateHold{CreateHold: &pb.CreateHoldRequest{
 			AccountId: payer, Id: fmt.Sprint("us.h", index), To: payee, Amount: 1, Timeout: durationpb.New(time.Second),
 		}}}
 	}
@@ -201,7 +201,7 @@ func TestFreezeStatementAndFeedAcrossAPartition(t *testing.T) {
 	for _, region := range freeze.GetRegions().GetApplied() {
 		c.requireRefused(t, newPayment(region, account, "withdrawals", 1), "account_frozen")
 	}
-	provisional, err := ledger.GetStatement(ctx, &escrowdbv1.GetStatementRequest{AccountId: account, PageSize: 1})
+	provisional, err := ledger.GetStatement(ctx, &pb.GetStatementRequest{AccountId: account, PageSize: 1})
 	require.NoError(t, err)
 	require.False(t, provisional.GetFinal())
 	changes, cursor := c.readFeed(t, cursor, 100)
@@ -209,12 +209,12 @@ func TestFreezeStatementAndFeedAcrossAPartition(t *testing.T) {
 
 	c.applyFault(t, "heal")
 	c.waitForConvergence(t)
-	lastPage, err := ledger.GetStatement(ctx, &escrowdbv1.GetStatementRequest{AccountId: account, PageToken: provisional.GetNextPageToken()})
+	lastPage, err := ledger.GetStatement(ctx, &pb.GetStatementRequest{AccountId: account, PageToken: provisional.GetNextPageToken()})
 	require.NoError(t, err)
 	require.Equal(t, "70", lastPage.GetEntries()[0].GetBalance(), "later pages show the history as the first did")
-	var final *escrowdbv1.Statement
+	var final *pb.Statement
 	waitUntil(t, "the statement is final", func() bool {
-		final, err = ledger.GetStatement(ctx, &escrowdbv1.GetStatementRequest{AccountId: account, EndTime: provisional.GetEndTime()})
+		final, err = ledger.GetStatement(ctx, &pb.GetStatementRequest{AccountId: account, EndTime: provisional.GetEndTime()})
 		return err == nil && final.GetFinal()
 	})
 	require.Equal(t, "77", final.GetClosingBalance())

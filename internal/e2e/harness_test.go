@@ -18,7 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/devcluster"
 )
@@ -196,7 +196,7 @@ func (c *devCluster) applyFault(t *testing.T, action string) {
 	require.NoError(t, err, "fault %s: %s", action, output)
 }
 
-func (c *devCluster) waitForConvergence(t *testing.T) *escrowdbv1.Audit {
+func (c *devCluster) waitForConvergence(t *testing.T) *pb.Audit {
 	t.Helper()
 	audit, err := c.clients.WaitForConvergence(newContext(t))
 	require.NoError(t, err)
@@ -204,7 +204,7 @@ func (c *devCluster) waitForConvergence(t *testing.T) *escrowdbv1.Audit {
 }
 
 // requireBalances waits for convergence, and checks the balances in every region.
-func (c *devCluster) requireBalances(t *testing.T, expectedBalances map[string]int64) *escrowdbv1.Audit {
+func (c *devCluster) requireBalances(t *testing.T, expectedBalances map[string]int64) *pb.Audit {
 	t.Helper()
 	audit := c.waitForConvergence(t)
 	require.NoError(t, c.clients.CheckBalances(newContext(t), expectedBalances))

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 )
 
@@ -56,10 +56,10 @@ func BenchmarkLongHistory(b *testing.B) {
 	_, err := ledger.CreateAccount(ctx, accountID, "USD", 0)
 	require.NoError(b, err)
 	for range entryCount / batchSize {
-		operations := make([]*escrowdbv1.Operation, batchSize)
+		operations := make([]*pb.Operation, batchSize)
 		for index := range operations {
-			operations[index] = &escrowdbv1.Operation{Request: &escrowdbv1.Operation_Deposit{
-				Deposit: &escrowdbv1.DepositRequest{AccountId: accountID, Amount: 1},
+			operations[index] = &pb.Operation{Request: &pb.Operation_Deposit{
+				Deposit: &pb.DepositRequest{AccountId: accountID, Amount: 1},
 			}}
 		}
 		_, errs := submitAll(ctx, ledger, operations)
@@ -68,7 +68,7 @@ func BenchmarkLongHistory(b *testing.B) {
 	loadDuration := time.Since(start)
 
 	var pageTokens []string
-	for request := (&escrowdbv1.ListEntriesRequest{AccountId: accountID, PageSize: client.MaxPageSize}); len(pageTokens) == 0 || request.PageToken != ""; {
+	for request := (&pb.ListEntriesRequest{AccountId: accountID, PageSize: client.MaxPageSize}); len(pageTokens) == 0 || request.PageToken != ""; {
 		page, err := ledger.ListEntries(ctx, request)
 		require.NoError(b, err)
 		pageTokens, request.PageToken = append(pageTokens, request.PageToken), page.GetNextPageToken()
@@ -76,7 +76,7 @@ func BenchmarkLongHistory(b *testing.B) {
 	require.Len(b, pageTokens, entryCount/client.MaxPageSize+1)
 	for name, pageSize := range map[string]int32{"entries100": 100, "entries1000": 1000} {
 		measureCalls(b, name, func() error {
-			_, err := ledger.ListEntries(ctx, &escrowdbv1.ListEntriesRequest{AccountId: accountID, PageSize: pageSize, PageToken: pageTokens[rand.N(len(pageTokens))]})
+			_, err := ledger.ListEntries(ctx, &pb.ListEntriesRequest{AccountId: accountID, PageSize: pageSize, PageToken: pageTokens[rand.N(len(pageTokens))]})
 			return err
 		})
 	}
@@ -87,7 +87,7 @@ func BenchmarkLongHistory(b *testing.B) {
 	require.Equal(b, formatAmount(entryCount), balance.GetBalance())
 	b.ReportMetric(time.Since(firstStart).Seconds(), "first-statement-s")
 	measureCalls(b, "statement100", func() error {
-		_, err := ledger.GetStatement(ctx, &escrowdbv1.GetStatementRequest{AccountId: accountID, StartTime: timestamppb.New(start.Add(rand.N(loadDuration)))})
+		_, err := ledger.GetStatement(ctx, &pb.GetStatementRequest{AccountId: accountID, StartTime: timestamppb.New(start.Add(rand.N(loadDuration)))})
 		return err
 	})
 }
@@ -102,7 +102,7 @@ func BenchmarkFollowFeed(b *testing.B) {
 		require.NoError(b, err)
 		now := time.Now()
 		for _, change := range page.GetChanges() {
-			if change.GetKind() == escrowdbv1.PaymentKind_transfer {
+			if change.GetKind() == pb.PaymentKind_transfer {
 				ages, firstTime, lastTime = append(ages, now.Sub(change.GetTime().AsTime())), cmp.Or(firstTime, now), now
 			}
 		}

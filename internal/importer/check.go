@@ -26,8 +26,8 @@ func (l *errorList) add(err *RowError) {
 	}
 }
 
-// join returns nil if the list is empty, and otherwise summary followed by one line per error.
-func (l *errorList) join(summary string) error {
+// joinErrors returns nil if the list is empty, and otherwise summary followed by one line per error.
+func (l *errorList) joinErrors(summary string) error {
 	if l.count == 0 {
 		return nil
 	}
@@ -93,7 +93,7 @@ func (i *importer) checkFile(size int64) (fileSummary, error) {
 			defects.add(reader.newCellError(int(second.line), idColumn, fmt.Errorf("line %d has the same id with another currency or opening_balance", first.line)))
 		}
 	}
-	return fileSummary{len(fingerprints), digest.Sum(nil)}, defects.join(fmt.Sprintf("no account was opened, because of %d invalid rows:", defects.count))
+	return fileSummary{len(fingerprints), digest.Sum(nil)}, defects.joinErrors(fmt.Sprintf("no account was opened, because of %d invalid rows:", defects.count))
 }
 
 type byteCounter int64

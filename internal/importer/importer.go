@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/progress"
@@ -118,10 +118,10 @@ func (i *importer) importFile() error {
 	}
 	// A checkpoint that remains only makes the next run skip confirmed rows.
 	_ = os.Remove(i.checkpointPath)
-	return i.rejections.join(fmt.Sprintf("%d accounts are open, and %d rows were rejected:", i.result.ConfirmedCount, i.rejections.count))
+	return i.rejections.joinErrors(fmt.Sprintf("%d accounts are open, and %d rows were rejected:", i.result.ConfirmedCount, i.rejections.count))
 }
 
-func (i *importer) rewind() (err error) {
+func (i *importer) rewindInput() (err error) {
 	if _, err = i.Input.Seek(0, io.SeekStart); err == nil {
 		i.reader, err = NewReader(i.Input, i.regions)
 	}
@@ -133,7 +133,7 @@ func (i *importer) seekToCheckpoint() error {
 	// A missing or damaged checkpoint counts no row.
 	text, _ := os.ReadFile(i.checkpointPath)
 	rowCount, _ := strconv.Atoi(string(text))
-	err := i.rewind()
+	err := i.rewindInput()
 	if err != nil || rowCount <= 0 || rowCount > i.result.RowCount {
 		return err
 	}
@@ -145,7 +145,7 @@ func (i *importer) seekToCheckpoint() error {
 	}
 	owner, _ := ids.Split(last.ID)
 	if _, err := i.clients[owner].GetAccount(i.ctx, last.ID); errors.Is(err, client.ErrNotFound) {
-		return i.rewind()
+		return i.rewindInput()
 	} else if err != nil {
 		return err
 	}
@@ -211,14 +211,14 @@ func (i *importer) submitBatch() (*batch, error) {
 	}
 	b.pendingCount.Store(int32(len(b.rows)))
 	for owner, indexes := range indexesByOwner {
-		operations := make([]*escrowdbv1.Operation, len(indexes))
+		operations := make([]*pb.Operation, len(indexes))
 		for position, index := range indexes {
 			row := &b.rows[index]
-			operations[position] = &escrowdbv1.Operation{Request: &escrowdbv1.Operation_CreateAccount{
-				CreateAccount: &escrowdbv1.CreateAccountRequest{Id: row.ID, Currency: row.Currency, OpeningBalance: row.OpeningBalance},
+			operations[position] = &pb.Operation{Request: &pb.Operation_CreateAccount{
+				CreateAccount: &pb.CreateAccountRequest{Id: row.ID, Currency: row.Currency, OpeningBalance: row.OpeningBalance},
 			}}
 		}
-		i.clients[owner].Submit(i.ctx, operations, client.SubmitOptions{}, func(position int, _ *escrowdbv1.Result, err error) {
+		i.clients[owner].Submit(i.ctx, operations, client.SubmitOptions{}, func(position int, _ *pb.Result, err error) {
 			if b.errs[indexes[position]] = err; b.pendingCount.Add(-1) == 0 {
 				close(b.done)
 			}

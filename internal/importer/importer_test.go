@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client/clienttest"
 )
 
@@ -28,12 +28,12 @@ func (l *scriptedLedger) reset(opened map[string]bool, deniedID string) {
 	l.opened, l.deniedID = opened, deniedID
 }
 
-func (l *scriptedLedger) handleOperation(batch *escrowdbv1.OperationBatch, operation *escrowdbv1.Operation) *escrowdbv1.Result {
+func (l *scriptedLedger) handleOperation(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch read, opening := operation.GetGetAccount(), operation.GetCreateAccount(); {
 	case read != nil && l.opened[read.GetId()]:
-		return &escrowdbv1.Result{Response: &escrowdbv1.Result_Account{Account: &escrowdbv1.Account{Id: read.GetId()}}}
+		return &pb.Result{Response: &pb.Result_Account{Account: &pb.Account{Id: read.GetId()}}}
 	case read != nil:
 		return clienttest.NewErrorResult(codes.NotFound, "no such account")
 	case opening.GetId() == l.deniedID:

@@ -24,10 +24,10 @@ const (
 
 func newAccountKey(owner, counter int) AccountKey { return AccountKey(counter<<ownerBits | owner) }
 
-// Owner returns the index of the region that opened the account.
-func (k AccountKey) Owner() int { return int(k & (config.MaxRegions - 1)) }
+// GetOwner returns the index of the region that opened the account.
+func (k AccountKey) GetOwner() int { return int(k & (config.MaxRegions - 1)) }
 
-func (k AccountKey) counter() int { return int(k >> ownerBits) }
+func (k AccountKey) getCounter() int { return int(k >> ownerBits) }
 
 // row is an account's fixed-size state. With five regions it is one cache line.
 //
@@ -102,11 +102,13 @@ func newAccountTable(regionCount int) accountTable {
 	}
 }
 
-func (t *accountTable) contains(key AccountKey) bool { return key.counter() < t.counts[key.Owner()] }
+func (t *accountTable) contains(key AccountKey) bool {
+	return key.getCounter() < t.counts[key.GetOwner()]
+}
 
 func (t *accountTable) getRow(key AccountKey) row {
-	start := key.counter() % rowsPerChunk * t.rowWords
-	return t.rowChunks[key.Owner()][key.counter()/rowsPerChunk][start : start+t.rowWords]
+	start := key.getCounter() % rowsPerChunk * t.rowWords
+	return t.rowChunks[key.GetOwner()][key.getCounter()/rowsPerChunk][start : start+t.rowWords]
 }
 
 func (t *accountTable) getID(account row) []byte {
@@ -125,10 +127,10 @@ func (t *accountTable) getNextKey(owner int) AccountKey { return newAccountKey(o
 // add creates an account with no postings.
 func (t *accountTable) add(owner int, accountID []byte, currency money.Currency) {
 	key := t.getNextKey(owner)
-	if key.counter()%rowsPerChunk == 0 {
+	if key.getCounter()%rowsPerChunk == 0 {
 		t.rowChunks[owner] = append(t.rowChunks[owner], makeChunk[uint64](len(t.rowChunks[owner]), rowsPerChunk*t.rowWords))
 	}
-	rows := &t.rowChunks[owner][key.counter()/rowsPerChunk]
+	rows := &t.rowChunks[owner][key.getCounter()/rowsPerChunk]
 	*rows = append(*rows, make([]uint64, t.rowWords)...)
 	t.counts[owner]++
 
@@ -227,7 +229,7 @@ func (t *accountTable) countAccounts() int { return t.keys.count }
 // accountIterator visits every account once, and tolerates accounts being added between calls.
 type accountIterator struct{ owner, counter int }
 
-func (i *accountIterator) next(table *accountTable) (AccountKey, bool) {
+func (i *accountIterator) takeNextKey(table *accountTable) (AccountKey, bool) {
 	for ; i.owner < len(table.counts); i.owner, i.counter = i.owner+1, 0 {
 		if i.counter < table.counts[i.owner] {
 			i.counter++

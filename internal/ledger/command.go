@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
@@ -221,7 +221,7 @@ const (
 type Result struct {
 	Outcome Outcome
 	// Refusal and Timestamp are set for Decided.
-	Refusal   escrowdbv1.Reason
+	Refusal   pb.Reason
 	Timestamp cut.Timestamp
 	// Account is set for ShareTooSmall.
 	Account AccountKey

@@ -13,10 +13,10 @@ func (l *Ledger) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, e
 		return nil, nil
 	}
 	span := l.GetSpan(origin, offset)
-	if offset < span.Start().Offset || offset >= span.End().Offset {
+	if offset < span.GetStart().Offset || offset >= span.GetEnd().Offset {
 		return nil, nil
 	}
-	return span.Read(offset, int(min(span.End().Offset-offset, uint64(sizeLimit))))
+	return span.Read(offset, int(min(span.GetEnd().Offset-offset, uint64(sizeLimit))))
 }
 
 // StreamSummary describes a prefix of one origin's stream on one shard.

@@ -52,7 +52,7 @@ func Open(options Options, state, files []byte) (*Ledger, error) {
 		return nil, err
 	}
 	// Index values are links, which count from 1.
-	l.indexed = max(l.index.Covered(), 1) - 1
+	l.indexed = max(l.index.GetCoveredLimit(), 1) - 1
 	l.replayed = min(l.indexed, stored.Image.GetStart())
 	return l, l.replayArrivals(math.MaxInt)
 }
@@ -100,7 +100,7 @@ func (l *Ledger) IsCurrent() bool { return l.replayed == l.GetArrivalCount() }
 func (l *Ledger) IsBacklogged() bool {
 	unwritten := 0
 	for index := range l.countLogs() {
-		unwritten += l.getLog(index).file.UnwrittenBytes()
+		unwritten += l.getLog(index).file.CountUnwrittenBytes()
 	}
 	return unwritten > maxUnwrittenBytes
 }

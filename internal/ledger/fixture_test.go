@@ -117,7 +117,7 @@ func (c *testCluster) applyWrites(region int, writes ...Write) []Result {
 	for shard, payee := range c.replicas[region] {
 		if backlog := payer.GetCreditBacklog(shard); len(backlog.Records) > 0 {
 			c.applyEntry(payee, AppendCredits(nil, payer.options.Shard, backlog.Batch))
-			c.applyEntry(payer, AppendTrimCredits(nil, shard, backlog.End().Offset))
+			c.applyEntry(payer, AppendTrimCredits(nil, shard, backlog.GetEnd().Offset))
 		}
 	}
 	return results
@@ -226,9 +226,9 @@ func (c *testCluster) auditRegion(region int, vector cut.Vector) string {
 	var accountCount, paymentCount, balanceDigest, historyDigest uint64
 	for _, target := range c.replicas[region] {
 		audit := target.StartAudit(Snapshot{Cut: vector})
-		result, err := audit.Continue(10)
+		result, err := audit.RunStep(10)
 		for result == nil && err == nil {
-			result, err = audit.Continue(10)
+			result, err = audit.RunStep(10)
 		}
 		require.NoError(c.t, err)
 		for _, total := range result.Totals {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -130,14 +130,14 @@ func (l *Ledger) findLastFollowUp(sibling *Posting, origin int, last *Record) (b
 }
 
 // AppendRefundDetail appends the Detail of a refund of the payment originalName. payees holds that payment's payer.
-func AppendRefundDetail(buffer []byte, originalName string, payees []*escrowdbv1.Payee) []byte {
+func AppendRefundDetail(buffer []byte, originalName string, payees []*pb.Payee) []byte {
 	return AppendPayeeList(codec.AppendBytes(buffer, originalName), payees)
 }
 
 // prepareRefund is checkWrite for a refund. It also sets the refund's Progress.
 func (l *Ledger) prepareRefund(write *Write, exists bool) (Result, error) {
 	if !exists || write.OriginalAmount == 0 {
-		return Result{Refusal: escrowdbv1.Reason_payment_not_found}, nil
+		return Result{Refusal: pb.Reason_payment_not_found}, nil
 	}
 	var last Record
 	found, err := l.findLastFollowUp(&write.Posting, l.options.Region, &last)
@@ -146,7 +146,7 @@ func (l *Ledger) prepareRefund(write *Write, exists bool) (Result, error) {
 		progress = last.GetProgress()
 	}
 	if err != nil || write.Amount > progress.Remaining {
-		return Result{Refusal: escrowdbv1.Reason_amount_exceeds_payment}, err
+		return Result{Refusal: pb.Reason_amount_exceeds_payment}, err
 	}
 	l.setProgress(&write.Posting, &Progress{Sequence: progress.Sequence + 1, Remaining: progress.Remaining - write.Amount})
 	return l.checkWrite(write, write.Account, exists), nil

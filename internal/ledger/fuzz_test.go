@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -37,7 +37,7 @@ func openFuzzLedger(t testing.TB, entries ...[]byte) *Ledger {
 }
 
 func listSeedEntries() [][]byte {
-	payees := AppendPayeeList(nil, []*escrowdbv1.Payee{{To: "us.b", Amount: 5}})
+	payees := AppendPayeeList(nil, []*pb.Payee{{To: "us.b", Amount: 5}})
 	return [][]byte{
 		appendFuzzOpening(AppendClock(nil, 1000), "us.b"),
 		AppendWrite(nil, &Write{

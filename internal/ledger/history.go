@@ -20,7 +20,7 @@ type historyLog struct {
 }
 
 func (h *historyLog) append(data []byte) {
-	if stored := h.file.Length() - h.length; stored < uint64(len(data)) {
+	if stored := h.file.GetLength() - h.length; stored < uint64(len(data)) {
 		h.file.Append(data[stored:])
 	}
 	h.length += uint64(len(data))
@@ -67,8 +67,8 @@ type Record struct {
 	streamHash uint32
 }
 
-// Origin returns the index of the region that made the posting.
-func (r *Record) Origin() int { return r.origin }
+// GetOrigin returns the index of the region that made the posting.
+func (r *Record) GetOrigin() int { return r.origin }
 
 // GetArrivalCount returns the number of postings that the shard has applied.
 func (l *Ledger) GetArrivalCount() uint64 { return l.arrivals.length / arrivalSize }
@@ -104,7 +104,7 @@ func (l *Ledger) readPosting(record *Record) error {
 		l.span = log.getSpan(offset)
 		source = &l.span
 	}
-	if offset >= source.End().Offset {
+	if offset >= source.GetEnd().Offset {
 		return fmt.Errorf("origin %d has no posting at offset %d: %w", record.origin, record.offset, storage.ErrCorrupt)
 	}
 	records, err := stream.ReadRecords(source, offset, typicalRecordSize)

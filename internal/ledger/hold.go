@@ -8,7 +8,7 @@ import (
 
 	"github.com/google/btree"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
@@ -38,7 +38,7 @@ func newOpenHolds() *btree.BTreeG[OpenHold] {
 }
 
 // AppendHoldDetail appends the Detail of a hold for one payee.
-func AppendHoldDetail(buffer []byte, timeout time.Duration, payees []*escrowdbv1.Payee) []byte {
+func AppendHoldDetail(buffer []byte, timeout time.Duration, payees []*pb.Payee) []byte {
 	return AppendPayeeList(binary.AppendUvarint(buffer, uint64(timeout)), payees)
 }
 
@@ -120,18 +120,18 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	var hold Hold
 	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 	if err != nil || !found || !exists {
-		return Result{Refusal: escrowdbv1.Reason_hold_not_found}, err
+		return Result{Refusal: pb.Reason_hold_not_found}, err
 	}
 	// The refusal hold_expired promises that the money is available again.
 	expired, err := l.expireIfDue(&hold)
 	progress := hold.Last.GetProgress()
 	switch {
 	case expired || hold.Last.Kind == KindExpiry:
-		return Result{Refusal: escrowdbv1.Reason_hold_expired}, err
+		return Result{Refusal: pb.Reason_hold_expired}, err
 	case progress.Remaining == 0:
-		return Result{Refusal: escrowdbv1.Reason_hold_closed}, nil
+		return Result{Refusal: pb.Reason_hold_closed}, nil
 	case write.Amount > progress.Remaining:
-		return Result{Refusal: escrowdbv1.Reason_amount_exceeds_hold}, nil
+		return Result{Refusal: pb.Reason_amount_exceeds_hold}, nil
 	}
 	next := progress.getNext(write.Amount, write.keepsHoldOpen())
 	if write.Kind == KindCapture {
@@ -180,5 +180,5 @@ func (l *Ledger) expireIfDue(hold *Hold) (bool, error) {
 	expiry := Posting{Kind: KindExpiry, Timestamp: l.clock, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName)}
 	next := progress.getNext(0, false)
 	l.setProgress(&expiry, &next)
-	return true, l.post(&expiry)
+	return true, l.appendPosting(&expiry)
 }

@@ -66,14 +66,14 @@ func (l *Ledger) continueImage() error {
 			images.netCounts[origin] = uint64(l.origins[origin].queuedCount)
 		}
 	}
-	if images.syncing || images.file.UnwrittenBytes() > maxUnwrittenImageBytes {
+	if images.syncing || images.file.CountUnwrittenBytes() > maxUnwrittenImageBytes {
 		return nil
 	}
 
 	block := l.payloadBuffer[:0]
 	block = append(block, make([]byte, imageBlockHeaderSize)...)
 	for count := 0; count < accountsPerStep; count++ {
-		key, found := images.iterator.next(&l.accounts)
+		key, found := images.iterator.takeNextKey(&l.accounts)
 		if !found {
 			block, images.syncing = l.appendImageHolds(block)
 			break
@@ -107,7 +107,7 @@ func (s *imageState) finishImage(state storage.LogState) {
 
 func (l *Ledger) appendImageAccount(block []byte, key AccountKey) []byte {
 	account := l.accounts.getRow(key)
-	block = codec.AppendBytes(append(block, byte(key.Owner())), l.accounts.getID(account))
+	block = codec.AppendBytes(append(block, byte(key.GetOwner())), l.accounts.getID(account))
 	block = binary.AppendUvarint(block, uint64(account.getCurrency()))
 	block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(account.getNewest())), account.getPostingCount())
 	for region := range l.origins {
@@ -209,7 +209,7 @@ func (l *Ledger) loadImage(image *wire.AccountImage) error {
 		return err
 	}
 	l.images.current, l.images.currentFile = image, file
-	for offset := uint64(0); offset < file.Length(); {
+	for offset := uint64(0); offset < file.GetLength(); {
 		header, err := file.Read(offset, imageBlockHeaderSize)
 		if err != nil {
 			return err

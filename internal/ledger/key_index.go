@@ -72,16 +72,16 @@ func (x *keyIndex) insert(hash uint32, key AccountKey) {
 		partition.slots = make([]uint64, max(minKeySlotCount, len(previous)*3/2))
 		for _, slot := range previous {
 			if slot != 0 {
-				partition.store(slot)
+				partition.storeSlot(slot)
 			}
 		}
 	}
-	partition.store(uint64(tag)<<32 | uint64(key))
+	partition.storeSlot(uint64(tag)<<32 | uint64(key))
 	partition.count++
 	x.count++
 }
 
-func (p *keyPartition) store(slot uint64) {
+func (p *keyPartition) storeSlot(slot uint64) {
 	index := p.getHomeIndex(uint32(slot >> 32))
 	for p.slots[index] != 0 {
 		index = p.getNextIndex(index)

@@ -189,8 +189,8 @@ func (l *Ledger) GetAccount(key AccountKey) Account {
 	return account
 }
 
-// post appends a posting of this region to its stream, and applies it.
-func (l *Ledger) post(posting *Posting) error {
+// appendPosting appends a posting of this region to its stream, and applies it.
+func (l *Ledger) appendPosting(posting *Posting) error {
 	l.payloadBuffer = posting.AppendTo(l.payloadBuffer[:0])
 	record := Record{Posting: *posting}
 	return l.postEncoded(&record, l.payloadBuffer)

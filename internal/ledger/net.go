@@ -31,7 +31,7 @@ func (p *Posting) isSummable() bool {
 type cell = uint64
 
 func getFirstCell(key AccountKey, columnCount int) cell {
-	return cell(key.Owner()*MaxAccountsPerOwner+key.counter()) * cell(columnCount)
+	return cell(key.GetOwner()*MaxAccountsPerOwner+key.getCounter()) * cell(columnCount)
 }
 
 func splitCell(target cell, columnCount int) (AccountKey, int) {

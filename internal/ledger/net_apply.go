@@ -81,7 +81,7 @@ func (l *Ledger) receiveNet(origin, source int, batch stream.Batch) error {
 		log.staged = &stagedNet{source: source, netOffset: log.nets.length}
 	}
 	staged := log.staged
-	if staged == nil || batch.Start != staged.End() {
+	if staged == nil || batch.Start != staged.GetEnd() {
 		return nil
 	}
 	if err := staged.Extend(batch.Records); err != nil {
@@ -110,7 +110,7 @@ func (l *Ledger) adoptNet(origin int, limit cut.Timestamp) (*stagedNet, error) {
 	if limit < floor {
 		return nil, fmt.Errorf("%w: a cut at timestamp %d of origin %d splits a net change that reaches %d", ErrInvariant, limit, origin, floor)
 	}
-	netSize := staged.End().Offset
+	netSize := staged.GetEnd().Offset
 	tail, err := log.nets.Read(staged.netOffset+netSize, int(staged.tail.end.Offset-staged.RangeEnd.Offset))
 	if err != nil {
 		return nil, err

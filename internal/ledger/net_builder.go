@@ -63,7 +63,7 @@ func (l *Ledger) NewNetBuilderFrom(origin int, net *Net) (*NetBuilder, error) {
 		err = stream.ErrFork
 	}
 	builder.end = net.RangeEnd
-	builder.scans = []scan{{source: net, end: net.End().Offset, isNet: true, sign: 1, extends: true}}
+	builder.scans = []scan{{source: net, end: net.GetEnd().Offset, isNet: true, sign: 1, extends: true}}
 	return builder, err
 }
 
@@ -135,8 +135,8 @@ const (
 	netByteCost = 4
 )
 
-// Continue sums about *budget bytes of postings, and subtracts them from *budget.
-func (b *NetBuilder) Continue(budget *int) error {
+// RunStep sums about *budget bytes of postings, and subtracts them from *budget.
+func (b *NetBuilder) RunStep(budget *int) error {
 	for len(b.scans) > 0 && *budget > 0 {
 		current := &b.scans[0]
 		if current.offset == current.end {
@@ -233,7 +233,7 @@ func (b *NetBuilder) addNetRecord(current *scan, payload []byte) error {
 func (l *Ledger) countColumns() int { return 2 * len(l.origins) }
 
 func (b *NetBuilder) addToCell(key AccountKey, column int, addition money.Sum) {
-	pages, index := &b.pages[key.Owner()], key.counter()/accountsPerPage
+	pages, index := &b.pages[key.GetOwner()], key.getCounter()/accountsPerPage
 	for index >= len(*pages) {
 		*pages = append(*pages, nil)
 	}
@@ -243,7 +243,7 @@ func (b *NetBuilder) addToCell(key AccountKey, column int, addition money.Sum) {
 		(*pages)[index] = page
 	}
 	if column == b.origin {
-		share := &page.ownShares[key.counter()%accountsPerPage]
+		share := &page.ownShares[key.getCounter()%accountsPerPage]
 		if sum := addition.AddAmount(*share); sum.FitsInt64() {
 			*share = int64(sum.Low)
 			return
@@ -279,8 +279,8 @@ func (b *NetBuilder) NewEncoder() *NetEncoder {
 	return encoder
 }
 
-// Continue appends records at a cost of about *budget bytes of postings, and subtracts that from *budget.
-func (e *NetEncoder) Continue(budget *int) {
+// RunStep appends records at a cost of about *budget bytes of postings, and subtracts that from *budget.
+func (e *NetEncoder) RunStep(budget *int) {
 	for builder := e.builder; !e.IsComplete && *budget > 0; {
 		size := len(e.Records)
 		switch {

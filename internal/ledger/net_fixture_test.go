@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -97,11 +97,11 @@ func (s *testShard) receiveBackfillBatch(source *testShard, sizeLimit int) {
 
 func encodeNet(t testing.TB, builder *NetBuilder) *Net {
 	for !builder.IsIdle() {
-		require.NoError(t, builder.Continue(new(1000)))
+		require.NoError(t, builder.RunStep(new(1000)))
 	}
 	encoder := builder.NewEncoder()
 	for !encoder.IsComplete {
-		encoder.Continue(new(1000))
+		encoder.RunStep(new(1000))
 	}
 	return &encoder.Net
 }
@@ -115,7 +115,7 @@ func (s *testShard) buildNet(start uint64) *Net {
 }
 
 func (s *testShard) stageNet(net *Net, batchSize int) {
-	for cursor := (stream.Cursor{}); cursor != net.End(); {
+	for cursor := (stream.Cursor{}); cursor != net.GetEnd(); {
 		records, err := stream.ReadRecords(net, cursor.Offset, batchSize)
 		require.NoError(s.t, err)
 		s.mustApply(AppendNet(nil, 0, 0, stream.Batch{Start: cursor, Records: records}))
@@ -124,7 +124,7 @@ func (s *testShard) stageNet(net *Net, batchSize int) {
 }
 
 func (s *testShard) getAudit() *wire.ShardAudit {
-	audit, err := s.StartAudit(Snapshot{Cut: cut.Vector{math.MaxUint64}, Floor: s.GetArrivalCount()}).Continue(math.MaxInt)
+	audit, err := s.StartAudit(Snapshot{Cut: cut.Vector{math.MaxUint64}, Floor: s.GetArrivalCount()}).RunStep(math.MaxInt)
 	require.NoError(s.t, err)
 	return audit
 }
@@ -173,7 +173,7 @@ func (o *testOrigin) newWrite(kind Kind, amount int64) Write {
 		PaymentName: fmt.Appendf(nil, "%022d", o.paymentCount),
 	}}
 	if payee := o.random.IntN(o.CountAccounts()); kind.namesPayees() {
-		payees := []*escrowdbv1.Payee{{To: string(getTestAccountID(payee)), Amount: amount}}
+		payees := []*pb.Payee{{To: string(getTestAccountID(payee)), Amount: amount}}
 		write.Detail, write.Payees = AppendPayeeList(nil, payees), []Payee{{Key: newAccountKey(0, payee), Currency: fuzzCurrency}}
 		if kind == KindHold {
 			write.Detail = AppendHoldDetail(nil, time.Hour, payees)

@@ -167,7 +167,7 @@ func BenchmarkCatchUp(b *testing.B) {
 			require.NoError(b, err)
 			require.NoError(b, builder.MoveEnd(origin.GetNetLimit(0)))
 			var net *Net
-			measure("sum-ms", func() { require.NoError(b, builder.Continue(new(math.MaxInt))) })
+			measure("sum-ms", func() { require.NoError(b, builder.RunStep(new(math.MaxInt))) })
 			measure("encode-ms", func() { net = encodeNet(b, builder) })
 			timestamp := origin.postRandomly(0)
 			measure("stage-ms", func() { netted.stageNet(net, 64<<10) })

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 )
 
@@ -31,8 +31,8 @@ func (l *Ledger) notifyObserver(record *Record) {
 	activity := Activity{Account: record.Account, Origin: record.origin, Timestamp: record.Timestamp}
 	record.visitChanges(record.origin, func(_ int, share, _ int64) { activity.Change += share })
 	switch record.Refusal {
-	case escrowdbv1.Reason_none:
-	case escrowdbv1.Reason_insufficient_funds, escrowdbv1.Reason_rights_unavailable:
+	case pb.Reason_none:
+	case pb.Reason_insufficient_funds, pb.Reason_rights_unavailable:
 		if activity.Account, activity.IsRefused = l.accounts.find(record.AccountID); !activity.IsRefused {
 			return
 		}

@@ -40,8 +40,8 @@ type originLog struct {
 // netLog is a stream.Source by file offset. Its cursors have no hash, since it holds many streams.
 type netLog struct{ historyLog }
 
-func (n *netLog) Start() stream.Cursor { return stream.Cursor{} }
-func (n *netLog) End() stream.Cursor   { return stream.Cursor{Offset: n.length} }
+func (n *netLog) GetStart() stream.Cursor { return stream.Cursor{} }
+func (n *netLog) GetEnd() stream.Cursor   { return stream.Cursor{Offset: n.length} }
 
 func (n *netLog) Read(offset uint64, length int) ([]byte, error) { return n.file.Read(offset, length) }
 
@@ -131,11 +131,11 @@ func (o *originLog) getSpan(offset uint64) Span {
 	return span
 }
 
-// Start implements stream.Source.
-func (s *Span) Start() stream.Cursor { return s.start }
+// GetStart implements stream.Source.
+func (s *Span) GetStart() stream.Cursor { return s.start }
 
-// End implements stream.Source.
-func (s *Span) End() stream.Cursor { return s.end }
+// GetEnd implements stream.Source.
+func (s *Span) GetEnd() stream.Cursor { return s.end }
 
 // Truncate ends the span at limit, unless it ends earlier.
 func (s *Span) Truncate(limit stream.Cursor) {

@@ -19,7 +19,7 @@ func (o *originLog) encodeState(regionCount int) *wire.OriginState {
 	}
 	if staged := o.staged; staged != nil {
 		state.StagedNet = &wire.StagedNet{
-			Source: uint32(staged.source), NetOffset: staged.netOffset, NetSize: staged.End().Offset,
+			Source: uint32(staged.source), NetOffset: staged.netOffset, NetSize: staged.GetEnd().Offset,
 			TailEnd: staged.tail.end.Encode(), Latest: staged.tail.latest, Marker: staged.tail.marker.Encode(regionCount),
 		}
 	}

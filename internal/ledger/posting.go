@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
@@ -56,7 +56,7 @@ type Posting struct {
 	Kind      Kind
 	LocalOnly bool
 	// Refusal is set on a refused payment, which has no effect and no Account.
-	Refusal   escrowdbv1.Reason
+	Refusal   pb.Reason
 	Timestamp cut.Timestamp
 	Account   AccountKey
 	Amount    int64
@@ -111,7 +111,7 @@ func (p *Posting) readFrom(reader *codec.Reader) {
 	p.PaymentName = reader.ReadBytes()
 	p.Detail = reader.ReadBytes()
 	if flags&flagRefusal != 0 {
-		p.Refusal = escrowdbv1.Reason(reader.ReadUint8())
+		p.Refusal = pb.Reason(reader.ReadUint8())
 	}
 	if flags&flagAccountID != 0 {
 		p.AccountID = reader.ReadBytes()
@@ -139,7 +139,7 @@ func (p *Posting) Decode(payload []byte) error {
 }
 
 // IsRefused reports whether p records a refusal.
-func (p *Posting) IsRefused() bool { return p.Refusal != escrowdbv1.Reason_none }
+func (p *Posting) IsRefused() bool { return p.Refusal != pb.Reason_none }
 
 // isRequested reports whether a client's request made p, so that a retry must find it.
 func (p *Posting) isRequested() bool {
@@ -215,7 +215,7 @@ func visitShareList(list []byte, visit func(region int, amount int64)) {
 }
 
 // AppendPayeeList appends the Detail of a debit. The last amount is implied by the debit's.
-func AppendPayeeList(buffer []byte, payees []*escrowdbv1.Payee) []byte {
+func AppendPayeeList(buffer []byte, payees []*pb.Payee) []byte {
 	for index, payee := range payees {
 		buffer = codec.AppendBytes(buffer, payee.To)
 		if index < len(payees)-1 {
@@ -254,10 +254,10 @@ func (p *Posting) visitPayees(visit func(accountID []byte, amount int64)) {
 }
 
 // GetPayees returns the payees of a debit, hold, capture or refund.
-func (p *Posting) GetPayees() []*escrowdbv1.Payee {
-	var payees []*escrowdbv1.Payee
+func (p *Posting) GetPayees() []*pb.Payee {
+	var payees []*pb.Payee
 	p.visitPayees(func(accountID []byte, amount int64) {
-		payees = append(payees, &escrowdbv1.Payee{To: string(accountID), Amount: amount})
+		payees = append(payees, &pb.Payee{To: string(accountID), Amount: amount})
 	})
 	return payees
 }

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/money"
@@ -105,7 +105,7 @@ func (r *Rebuilder) getCurrency(accountID string) money.Currency {
 	return r.getShard(accountID).GetCurrency(key)
 }
 
-func (r *Rebuilder) report(kind RepairKind, cause *tailPosting, accountID string, amount int64) {
+func (r *Rebuilder) reportRepair(kind RepairKind, cause *tailPosting, accountID string, amount int64) {
 	r.repairs = append(r.repairs, Repair{Kind: kind, PaymentID: r.RegionName + "." + string(cause.PaymentName), AccountID: accountID, Amount: amount})
 }
 
@@ -125,7 +125,7 @@ func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, ca
 	for attempt := 0; suspenseID == "" || r.getShard(suspenseID) != l; attempt++ {
 		suspenseID = fmt.Sprintf("%s.%s-%d", r.RegionName, r.newName(), attempt)
 	}
-	r.report(RepairSuspense, cause, suspenseID, 0)
+	r.reportRepair(RepairSuspense, cause, suspenseID, 0)
 	r.repairs[len(r.repairs)-1].LostAccountID = accountID
 	key := l.accounts.getNextKey(l.options.Region)
 	return suspenseID, key, l.postRepair(&Posting{
@@ -135,14 +135,14 @@ func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, ca
 
 func (l *Ledger) postRepair(posting *Posting) error {
 	l.clock = max(l.clock, posting.Timestamp)
-	return l.post(posting)
+	return l.appendPosting(posting)
 }
 
 func (r *Rebuilder) addCredit(credit tailPosting) (err error) {
 	if credit.payeeID, credit.Account, err = r.resolveAccount(credit.payeeID, r.getCurrency(credit.payerID), &credit); err != nil {
 		return err
 	}
-	r.report(RepairCredit, &credit, credit.payeeID, credit.Amount)
+	r.reportRepair(RepairCredit, &credit, credit.payeeID, credit.Amount)
 	return r.getShard(credit.payeeID).postRepair(&credit.Posting)
 }
 
@@ -158,9 +158,9 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 	if payerID != first.payerID {
 		debit.PaymentName = r.newName()
 	}
-	var payees []*escrowdbv1.Payee
+	var payees []*pb.Payee
 	for _, credit := range credits {
-		payees, debit.Amount = append(payees, &escrowdbv1.Payee{To: credit.payeeID, Amount: credit.Amount}), debit.Amount+credit.Amount
+		payees, debit.Amount = append(payees, &pb.Payee{To: credit.payeeID, Amount: credit.Amount}), debit.Amount+credit.Amount
 	}
 	debit.Detail = AppendPayeeList(nil, payees)
 	if err := l.restoreFollowUp(&debit, first, payerID, payees); err != nil {
@@ -169,19 +169,19 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 	share := l.accounts.getShare(key, l.accounts.getRow(key), l.options.Region).Clamp()
 	if debit.Kind != KindCapture && share < debit.Amount {
 		funding := Posting{Kind: KindDeposit, Timestamp: debit.Timestamp, Account: key, Amount: debit.Amount - share, PaymentName: r.newName()}
-		r.report(RepairFunding, first, payerID, funding.Amount)
+		r.reportRepair(RepairFunding, first, payerID, funding.Amount)
 		if err := l.postRepair(&funding); err != nil {
 			return err
 		}
 	}
-	r.report(RepairDebit, first, payerID, debit.Amount)
+	r.reportRepair(RepairDebit, first, payerID, debit.Amount)
 	return l.postRepair(&debit)
 }
 
 // restoreFollowUp turns debit into the capture or refund that made credit. What the credit does not tell is chosen so
 // that no money is freed: a hold stays open, and a first refund ends the refunds of its payment. A capture whose hold
 // is lost stays a plain debit.
-func (l *Ledger) restoreFollowUp(debit *Posting, credit *tailPosting, payerID string, payees []*escrowdbv1.Payee) error {
+func (l *Ledger) restoreFollowUp(debit *Posting, credit *tailPosting, payerID string, payees []*pb.Payee) error {
 	switch relatedName := credit.GetRelatedName(); credit.GetSource() {
 	case KindCapture:
 		var hold Hold
@@ -221,6 +221,6 @@ func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
 		return err
 	}
 	void := Posting{Kind: KindVoid, AccountID: []byte(posting.payerID), PaymentName: r.newName(), Detail: AppendVoidDetail(nil, string(posting.PaymentName))}
-	r.report(RepairVoid, &posting, posting.payerID, remaining)
+	r.reportRepair(RepairVoid, &posting, posting.payerID, remaining)
 	return l.Apply(AppendWrite(nil, &Write{Posting: void}))
 }

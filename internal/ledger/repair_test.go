@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -45,7 +45,7 @@ func openRepairShards(t *testing.T) (shards []*Ledger) {
 func (r *repairRegion) execute(shard int, kind Kind, name string, amount int64) {
 	usd, other := money.PackCurrency("USD"), 1-shard
 	write := Write{Posting: Posting{Kind: kind, AccountID: []byte(repairAccountIDs[shard]), PaymentName: []byte(name), Amount: amount}}
-	payees := []*escrowdbv1.Payee{{To: repairAccountIDs[other], Amount: amount}}
+	payees := []*pb.Payee{{To: repairAccountIDs[other], Amount: amount}}
 	if kind.namesPayees() {
 		key, _ := r.shards[other].FindAccount([]byte(repairAccountIDs[other]))
 		write.Payees, write.OriginalAmount = []Payee{{Shard: other, Key: key, Currency: usd}}, 100
@@ -148,7 +148,7 @@ func requireConservationAt(t *testing.T, shards []*Ledger, timestamp uint64) {
 	for _, shard := range shards {
 		var snapshot Snapshot
 		snapshot.Cut[0] = timestamp
-		audit, err := shard.StartAudit(snapshot).Continue(1 << 20)
+		audit, err := shard.StartAudit(snapshot).RunStep(1 << 20)
 		require.NoError(t, err)
 		for _, total := range audit.Totals {
 			var balanceSum, netInflow int64

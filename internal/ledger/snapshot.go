@@ -97,8 +97,8 @@ func (l *Ledger) StartAudit(snapshot Snapshot) *Audit {
 	return audit
 }
 
-// Continue visits about budget accounts. It returns the result once the audit has finished.
-func (a *Audit) Continue(budget int) (*wire.ShardAudit, error) {
+// RunStep visits about budget accounts. It returns the result once the audit has finished.
+func (a *Audit) RunStep(budget int) (*wire.ShardAudit, error) {
 	for ; uint64(a.unexamined) > a.snapshot.Floor; a.unexamined-- {
 		if budget -= recordReadCost; budget < 0 {
 			return nil, nil
@@ -113,7 +113,7 @@ func (a *Audit) Continue(budget int) (*wire.ShardAudit, error) {
 	}
 	for ; budget > 0; budget-- {
 		if !a.rewinding {
-			if a.key, a.rewinding = a.iterator.next(&a.ledger.accounts); !a.rewinding {
+			if a.key, a.rewinding = a.iterator.takeNextKey(&a.ledger.accounts); !a.rewinding {
 				return a.getResult(), nil
 			}
 			if account := a.ledger.accounts.getRow(a.key); uint64(account.getNewest()) <= a.snapshot.Floor {

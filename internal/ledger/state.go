@@ -22,10 +22,10 @@ func (l *Ledger) EncodeState() []byte {
 		state.Origins = append(state.Origins, l.origins[index].encodeState(regionCount))
 	}
 	for shard, credits := range l.credits {
-		if credits.received.Offset > 0 || credits.backlog.End().Offset > 0 {
+		if credits.received.Offset > 0 || credits.backlog.GetEnd().Offset > 0 {
 			state.CreditStreams = append(state.CreditStreams, &wire.CreditStreamState{
 				Shard: uint32(shard), Received: credits.received.Encode(),
-				BacklogStart: credits.backlog.Start().Encode(), Backlog: credits.backlog.Records,
+				BacklogStart: credits.backlog.GetStart().Encode(), Backlog: credits.backlog.Records,
 			})
 		}
 	}
@@ -63,9 +63,9 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 	}
 	for index, length := range lengths {
 		log := l.getLog(index)
-		if length < log.length || length > log.file.Length() {
+		if length < log.length || length > log.file.GetLength() {
 			return fmt.Errorf("%w: state needs %d bytes of log %d of shard %d, which has %d applied and %d stored",
-				ErrInvariant, length, index, l.options.Shard, log.length, log.file.Length())
+				ErrInvariant, length, index, l.options.Shard, log.length, log.file.GetLength())
 		}
 		log.length = length
 	}
@@ -124,7 +124,7 @@ func (l *Ledger) getLogName(index int) string {
 func (l *Ledger) FindMissingHistory(encoded []byte) (*wire.LogChunk, error) {
 	_, lengths, err := l.decodeState(encoded)
 	for index, length := range lengths {
-		if stored := l.getLog(index).file.Length(); stored < length {
+		if stored := l.getLog(index).file.GetLength(); stored < length {
 			return &wire.LogChunk{Log: uint32(index), Offset: stored}, nil
 		}
 	}
@@ -137,10 +137,10 @@ func (l *Ledger) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, err
 		return nil, nil
 	}
 	file := l.getLog(int(request.Log)).file
-	if request.Offset >= file.Length() {
+	if request.Offset >= file.GetLength() {
 		return nil, nil
 	}
-	return file.Read(request.Offset, int(min(uint64(sizeLimit), file.Length()-request.Offset)))
+	return file.Read(request.Offset, int(min(uint64(sizeLimit), file.GetLength()-request.Offset)))
 }
 
 // ExtendHistory stores what another replica's ReadHistory returned, and reports whether any of it was new.
@@ -149,9 +149,9 @@ func (l *Ledger) ExtendHistory(chunk *wire.LogChunk) bool {
 		return false
 	}
 	file := l.getLog(int(chunk.Log)).file
-	if chunk.Offset > file.Length() || chunk.Offset+uint64(len(chunk.Data)) <= file.Length() {
+	if chunk.Offset > file.GetLength() || chunk.Offset+uint64(len(chunk.Data)) <= file.GetLength() {
 		return false
 	}
-	file.Append(chunk.Data[file.Length()-chunk.Offset:])
+	file.Append(chunk.Data[file.GetLength()-chunk.Offset:])
 	return true
 }

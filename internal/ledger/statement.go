@@ -103,8 +103,8 @@ func (l *Ledger) StartStatement(query StatementQuery, cache *SummaryCache) *Stat
 	return &Statement{ledger: l, query: query, cache: cache, summaries: cache.getSummaries(query.Account, int(query.PostingCount/blockSize))}
 }
 
-// Continue reads about budget postings, and reports whether the page is complete.
-func (s *Statement) Continue(budget int) (done bool, err error) {
+// RunStep reads about budget postings, and reports whether the page is complete.
+func (s *Statement) RunStep(budget int) (done bool, err error) {
 	for ; budget > 0 && err == nil; budget -= blockSize {
 		switch {
 		case len(*s.summaries) < int(s.query.PostingCount/blockSize):

@@ -90,7 +90,7 @@ func TestStatementsMatchASortOfTheHistory(t *testing.T) {
 			page := target.StartStatement(query, &caches[region])
 			for done := false; !done; c.addRandomHistory(random, 1) {
 				var err error
-				done, err = page.Continue(2 * blockSize)
+				done, err = page.RunStep(2 * blockSize)
 				require.NoError(t, err)
 			}
 			require.Equal(t, []money.Sum{opening, balance, closing}, []money.Sum{page.Opening, page.BeforePage, page.Closing})
@@ -114,7 +114,7 @@ func TestStatementPageReadsFewBlocksOnceSummarized(t *testing.T) {
 	query := StatementQuery{Account: key, PostingCount: target.GetPostingCount(key), End: c.now + 1, Limit: 100}
 	var cache SummaryCache
 	for attempt, expectedDone := range []bool{false, false, true, true} {
-		done, err := target.StartStatement(query, &cache).Continue([]int{20, 20, 5, 5}[attempt] * blockSize)
+		done, err := target.StartStatement(query, &cache).RunStep([]int{20, 20, 5, 5}[attempt] * blockSize)
 		require.NoError(t, err)
 		require.Equal(t, expectedDone, done, "attempt %d", attempt)
 	}

@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 )
@@ -58,7 +58,7 @@ func (l *Ledger) applyWrite(write *Write) error {
 	default:
 		posting.AccountID = nil
 	}
-	if err := l.post(&posting); err != nil {
+	if err := l.appendPosting(&posting); err != nil {
 		return err
 	}
 	if !posting.IsRefused() && posting.Kind != KindHold {
@@ -82,8 +82,8 @@ func (l *Ledger) checkWrite(write *Write, key AccountKey, exists bool) Result {
 	case write.Kind == KindOpening:
 		return Result{}
 	case write.Kind.namesPayees() && len(write.Payees) == 0:
-		return Result{Refusal: escrowdbv1.Reason_account_not_found}
-	case !exists && write.Refusal == escrowdbv1.Reason_account_not_found:
+		return Result{Refusal: pb.Reason_account_not_found}
+	case !exists && write.Refusal == pb.Reason_account_not_found:
 		return Result{Refusal: write.Refusal}
 	case !exists:
 		return Result{Outcome: AccountUnknown}
@@ -92,22 +92,22 @@ func (l *Ledger) checkWrite(write *Write, key AccountKey, exists bool) Result {
 	account := l.accounts.getRow(key)
 	for _, payee := range write.Payees {
 		if payee.Currency != account.getCurrency() {
-			return Result{Refusal: escrowdbv1.Reason_currency_mismatch}
+			return Result{Refusal: pb.Reason_currency_mismatch}
 		}
 	}
 	if write.Kind == KindDeposit || write.Kind == KindFreeze || write.Kind == KindUnfreeze {
 		return Result{}
 	}
 	if account[2]&rowFrozen != 0 {
-		return Result{Refusal: escrowdbv1.Reason_account_frozen}
+		return Result{Refusal: pb.Reason_account_frozen}
 	}
 	if l.getLocalShare(key, account).AddAmount(-write.Reserve).Clamp() >= write.Amount {
 		return Result{}
 	}
-	if write.LocalOnly || write.Refusal == escrowdbv1.Reason_rights_unavailable {
-		return Result{Refusal: escrowdbv1.Reason_rights_unavailable}
+	if write.LocalOnly || write.Refusal == pb.Reason_rights_unavailable {
+		return Result{Refusal: pb.Reason_rights_unavailable}
 	}
-	if write.Refusal == escrowdbv1.Reason_insufficient_funds {
+	if write.Refusal == pb.Reason_insufficient_funds {
 		// A credit may have arrived since the leader looked.
 		if live := l.GetAccount(key); live.GetAvailable().Clamp() < write.Amount {
 			return Result{Refusal: write.Refusal}
@@ -139,7 +139,7 @@ func (l *Ledger) issueCredits(write *Write) error {
 		}
 		credit.Account, credit.Amount = payees[0].Key, amount
 		if shard := payees[0].Shard; shard == l.options.Shard {
-			err = l.post(&credit)
+			err = l.appendPosting(&credit)
 		} else {
 			l.payloadBuffer = credit.AppendTo(l.payloadBuffer[:0])
 			l.credits[shard].backlog.Append(l.payloadBuffer)
@@ -171,5 +171,5 @@ func (l *Ledger) applyGrant(key AccountKey, requested []byte, reserve int64) err
 	var list [64]byte
 	grant.Timestamp, grant.Detail = l.clock, appendShareList(list[:0], amounts[:len(l.origins)])
 	l.grants = append(l.grants, GrantResult{Amount: grant.Amount, Timestamp: grant.Timestamp})
-	return l.post(&grant)
+	return l.appendPosting(&grant)
 }

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -58,14 +58,14 @@ func callBackend(ctx context.Context, backend server.Backend, operation wire.Ope
 	}
 }
 
-func leadsCoordinator(status *escrowdbv1.NodeStatus) bool {
-	return slices.ContainsFunc(status.GetReplicas(), func(replica *escrowdbv1.ReplicaStatus) bool {
+func leadsCoordinator(status *pb.NodeStatus) bool {
+	return slices.ContainsFunc(status.GetReplicas(), func(replica *pb.ReplicaStatus) bool {
 		return replica.Group == "coordinator" && replica.Role == "leader"
 	})
 }
 
 // checkAudit takes nil for an audit that did not complete.
-func (a *auditor) checkAudit(audit *escrowdbv1.Audit, logger *slog.Logger) {
+func (a *auditor) checkAudit(audit *pb.Audit, logger *slog.Logger) {
 	if audit == nil {
 		a.incompleteCount.Add(1)
 		return
@@ -84,7 +84,7 @@ func (a *auditor) checkAudit(audit *escrowdbv1.Audit, logger *slog.Logger) {
 }
 
 // describeAudits adds the auditor's counters and alarm to status.
-func (a *auditor) describeAudits(status *escrowdbv1.NodeStatus) {
+func (a *auditor) describeAudits(status *pb.NodeStatus) {
 	status.Counters["audits_completed"], status.Counters["audits_incomplete"] = a.completedCount.Load(), a.incompleteCount.Load()
 	status.Counters["conservation_failed"] = 0
 	if alarm := a.alarm.Load(); alarm != nil {

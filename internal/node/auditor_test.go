@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -28,19 +28,19 @@ func TestAuditorRaisesAndClearsTheConservationAlarm(t *testing.T) {
 		)
 		go auditor.auditContinuously(t.Context(), &backend, slog.New(slog.DiscardHandler))
 		// An empty balanceSum means that the audit times out.
-		runRound := func(role, balanceSum string) *escrowdbv1.NodeStatus {
-			response := &wire.Response{Status: &escrowdbv1.NodeStatus{Replicas: []*escrowdbv1.ReplicaStatus{
+		runRound := func(role, balanceSum string) *pb.NodeStatus {
+			response := &wire.Response{Status: &pb.NodeStatus{Replicas: []*pb.ReplicaStatus{
 				{Group: "shard-0", Role: "leader"}, {Group: "coordinator", Role: role},
 			}}}
 			if balanceSum != "" {
-				response.Audit = &escrowdbv1.Audit{Totals: []*escrowdbv1.CurrencyTotal{
+				response.Audit = &pb.Audit{Totals: []*pb.CurrencyTotal{
 					{Currency: "EUR", BalanceSum: "7", NetInflow: "7"}, {Currency: "USD", BalanceSum: balanceSum, NetInflow: "100"},
 				}}
 			}
 			backend.response.Store(response)
 			time.Sleep(minAuditInterval)
 			synctest.Wait()
-			status := &escrowdbv1.NodeStatus{Counters: map[string]uint64{}}
+			status := &pb.NodeStatus{Counters: map[string]uint64{}}
 			auditor.describeAudits(status)
 			return status
 		}

@@ -76,8 +76,8 @@ func (b *backend) Submit(requests []*wire.Request, done func(index int, response
 	b.accepted = append(b.accepted, s)
 }
 
-// answer passes the first response for a request to the caller of Submit, and ignores later ones.
-func (s *submission) answer(index int, response *wire.Response) {
+// answerRequest passes the first response for a request to the caller of Submit, and ignores later ones.
+func (s *submission) answerRequest(index int, response *wire.Response) {
 	if s.states[index].answered.Swap(true) {
 		return
 	}
@@ -98,16 +98,16 @@ func (s *submission) answer(index int, response *wire.Response) {
 func (s *submission) rejectAll(code wire.Code, message string) {
 	response := &wire.Response{Code: code, Message: message}
 	for index := range s.states {
-		s.answer(index, response)
+		s.answerRequest(index, response)
 	}
 }
 
-// expire answers the requests whose timeout has passed, and reports whether all requests are answered.
-func (s *submission) expire(now time.Time) bool {
+// expireRequests answers the requests whose timeout has passed, and reports whether all requests are answered.
+func (s *submission) expireRequests(now time.Time) bool {
 	if elapsed := now.Sub(s.startTime); elapsed >= s.shortestTimeout {
 		for index := range s.states {
 			if state := &s.states[index]; elapsed >= state.timeout && !state.answered.Load() {
-				s.answer(index, &wire.Response{Code: wire.Code_TIMEOUT, Message: "no outcome within the timeout of " + state.timeout.String()})
+				s.answerRequest(index, &wire.Response{Code: wire.Code_TIMEOUT, Message: "no outcome within the timeout of " + state.timeout.String()})
 			}
 		}
 	}
@@ -131,6 +131,6 @@ func (b *backend) expireRequests(ctx context.Context) {
 		b.accepted = b.accepted[:0]
 		b.mutex.Unlock()
 		now := time.Now()
-		pending = slices.DeleteFunc(pending, func(s *submission) bool { return s.expire(now) })
+		pending = slices.DeleteFunc(pending, func(s *submission) bool { return s.expireRequests(now) })
 	}
 }

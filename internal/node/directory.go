@@ -47,8 +47,8 @@ func lockDataDirectory(path string) (*dataDirectory, error) {
 
 func (d *dataDirectory) unlock() { _ = d.handle.Close() }
 
-// quarantine moves every file into a new subdirectory and returns its path. It deletes nothing.
-func (d *dataDirectory) quarantine() (string, error) {
+// quarantineFiles moves every file into a new subdirectory and returns its path. It deletes nothing.
+func (d *dataDirectory) quarantineFiles() (string, error) {
 	incompletePath := filepath.Join(d.path, incompleteQuarantineName)
 	if err := os.MkdirAll(incompletePath, 0o700); err != nil {
 		return "", err
@@ -84,7 +84,7 @@ func (d *dataDirectory) resumeQuarantine() error {
 		return nil
 	}
 	if err == nil {
-		_, err = d.quarantine()
+		_, err = d.quarantineFiles()
 	}
 	return err
 }

@@ -105,8 +105,8 @@ func (i *inbox) addCompletion(result completion) {
 	i.signalLocked()
 }
 
-// take replaces the contents of batch with the queued inputs.
-func (i *inbox) take(batch *inputs) {
+// takeInputs replaces the contents of batch with the queued inputs.
+func (i *inbox) takeInputs(batch *inputs) {
 	batch.reset()
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

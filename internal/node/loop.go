@@ -73,7 +73,7 @@ func (l *eventLoop) run(ctx context.Context) error {
 		case recoverByExiting:
 			return failure
 		case recoverByQuarantine:
-			path, err := l.directory.quarantine()
+			path, err := l.directory.quarantineFiles()
 			if err != nil {
 				l.logger.Error("cannot quarantine the unusable disk; retrying", "cause", failure, "error", err)
 				break
@@ -99,7 +99,7 @@ const storageFailedMessage = "the node's storage has failed and is being reopene
 func (l *eventLoop) rejectRequests(message string) {
 	l.backend.unavailableReason.Store(&message)
 	for {
-		l.backend.inbox.take(&l.batch)
+		l.backend.inbox.takeInputs(&l.batch)
 		if len(l.batch.submissions) == 0 {
 			return
 		}
@@ -182,7 +182,7 @@ func (l *eventLoop) processInputs(ctx context.Context, host host) error {
 
 // deliverInputs passes the queued inputs to host: first those that advance accepted work, then new requests.
 func (l *eventLoop) deliverInputs(host host) error {
-	l.backend.inbox.take(&l.batch)
+	l.backend.inbox.takeInputs(&l.batch)
 	for _, completion := range l.batch.completions {
 		if completion.err != nil {
 			for _, submission := range l.batch.submissions {
@@ -200,7 +200,7 @@ func (l *eventLoop) deliverInputs(host host) error {
 			submission.rejectAll(wire.Code_OVERLOADED, "the request waited over "+maxQueueDelay.String()+" in the node's queue")
 			continue
 		}
-		answer := submission.answer
+		answer := submission.answerRequest
 		for index, request := range submission.requests {
 			if !submission.states[index].answered.Load() {
 				host.Submit(request, index, answer)

@@ -66,6 +66,6 @@ func (g *Group) storeCheckpoint(snapshot *raftpb.Snapshot, files []byte) {
 	record := g.log.newRecord(entries)
 	record.Checkpoint, record.Files = encodeSnapshot(snapshot), files
 	g.Node.AppendRecord(g.Group, true, wire.Marshal(record))
-	g.Node.Count("checkpoints")
+	g.Node.IncrementCounter("checkpoints")
 	g.checkpoints.index = index
 }

@@ -135,10 +135,10 @@ func (n *testNode) AfterSync(done func()) { n.pendingWrites = append(n.pendingWr
 func (n *testNode) GetIncarnation(node config.NodeID) uint64 {
 	return n.cluster.nodes[node].incarnation
 }
-func (n *testNode) IsPlacementCurrent() bool { return true }
-func (n *testNode) IsStopping() bool         { return n.isStopping }
-func (n *testNode) Count(name string)        { n.counters[name]++ }
-func (n *testNode) Fail(err error)           { require.NoError(n.cluster.t, err) }
+func (n *testNode) IsPlacementCurrent() bool     { return true }
+func (n *testNode) IsStopping() bool             { return n.isStopping }
+func (n *testNode) IncrementCounter(name string) { n.counters[name]++ }
+func (n *testNode) Fail(err error)               { require.NoError(n.cluster.t, err) }
 
 func (n *testNode) CanLead(node config.NodeID) bool {
 	peer := n.cluster.nodes[node]

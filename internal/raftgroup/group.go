@@ -52,8 +52,8 @@ type Node interface {
 	IsStopping() bool
 	// CanLead reports whether another node is healthy enough to take over leadership.
 	CanLead(node config.NodeID) bool
-	// Count adds 1 to a named counter.
-	Count(name string)
+	// IncrementCounter adds 1 to a named counter.
+	IncrementCounter(name string)
 	// Fail stops the node.
 	Fail(err error)
 }
@@ -145,11 +145,11 @@ func (g *Group) Receive(encoded *wire.RaftMessage) {
 	if g.observeMessage(message); message.GetType() == raftpb.MsgSnap && g.beginTransfer(message) {
 		return
 	}
-	g.step(message)
+	g.stepRaft(message)
 }
 
-// step ignores errors, which only say that the message was dropped.
-func (g *Group) step(message *raftpb.Message) { _ = g.raft.Step(message) }
+// stepRaft ignores errors, which only say that the message was dropped.
+func (g *Group) stepRaft(message *raftpb.Message) { _ = g.raft.Step(message) }
 
 // Propose appends an entry to the log, which then owns it. It returns false during a transfer of leadership.
 func (g *Group) Propose(entry []byte) bool {
@@ -174,11 +174,11 @@ func (g *Group) Process() bool {
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
-				g.persist(message)
+				g.persistAppend(message)
 			case raft.LocalApplyThread:
 				g.pendingApplies = append(g.pendingApplies, message)
 			default:
-				g.send(message)
+				g.sendMessage(message)
 			}
 		}
 		g.confirmReads(ready.ReadStates)
@@ -193,16 +193,16 @@ func (g *Group) setLeading(leading bool) {
 	g.OnLeadership(leading)
 }
 
-func (g *Group) send(message *raftpb.Message) {
+func (g *Group) sendMessage(message *raftpb.Message) {
 	if message.GetTo() == g.id {
-		g.step(message)
+		g.stepRaft(message)
 		return
 	}
 	if message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !g.admitProbe(message.GetTo()) {
 		return
 	}
 	if message.GetType() == raftpb.MsgSnap {
-		g.Node.Count("snapshots_sent")
+		g.Node.IncrementCounter("snapshots_sent")
 	}
 	envelope := g.Node.GetEnvelope(getNodeID(message.GetTo()), false)
 	envelope.RaftMessages = append(envelope.RaftMessages, encodeMessage(g.Group, message))
@@ -220,8 +220,8 @@ func (g *Group) admitProbe(follower uint64) bool {
 	return true
 }
 
-// persist handles a MsgStorageAppend: its responses are sent once its contents are durable.
-func (g *Group) persist(message *raftpb.Message) {
+// persistAppend handles a MsgStorageAppend: its responses are sent once its contents are durable.
+func (g *Group) persistAppend(message *raftpb.Message) {
 	mustSync := len(message.Entries) > 0
 	if message.Term != nil {
 		mustSync = mustSync || message.GetTerm() != g.log.hardState.GetTerm() || message.GetVote() != g.log.hardState.GetVote()
@@ -240,7 +240,7 @@ func (g *Group) persist(message *raftpb.Message) {
 	// that the other replicas have committed need not wait for this disk. Every vote and acknowledgement does wait,
 	// the leader's own included.
 	if last := len(message.Responses) - 1; last >= 0 && message.Responses[last].GetType() == raftpb.MsgStorageAppendResp {
-		g.step(message.Responses[last])
+		g.stepRaft(message.Responses[last])
 		message.Responses = message.Responses[:last]
 	}
 	if len(message.Responses) > 0 {
@@ -253,7 +253,7 @@ func (g *Group) sendResponses(message *raftpb.Message) {
 		return
 	}
 	for _, response := range message.Responses {
-		g.send(response)
+		g.sendMessage(response)
 	}
 }
 
@@ -291,7 +291,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 			g.reads.serveEntry()
 		}
 	case !g.leading && g.state.RaftState == raft.StateLeader && entry.GetTerm() == g.GetTerm():
-		g.Node.Count("elections")
+		g.Node.IncrementCounter("elections")
 		g.setLeading(true)
 	}
 	return nil

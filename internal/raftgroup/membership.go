@@ -121,7 +121,7 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
 		return err
 	}
 	g.log.members, g.membership.changePending = g.raft.ApplyConfChange(change), false
-	g.Node.Count("membership_changes")
+	g.Node.IncrementCounter("membership_changes")
 	g.Logger.Info("membership changed", "change", change.GetType().String(), "raft_id", change.GetNodeId())
 	return nil
 }
@@ -147,7 +147,7 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
 	if successor != raft.None && (mustYield || state.preferredFor > preferredLeaderDelay) {
 		state.preferredFor, state.slowFor = 0, 0
-		g.Node.Count("leadership_handovers")
+		g.Node.IncrementCounter("leadership_handovers")
 		g.raft.TransferLeader(successor)
 	}
 }

@@ -92,7 +92,7 @@ func (g *Group) finishTransfer() bool {
 	}
 	snapshot, previousIndex := g.transfer.snapshot, g.checkpoints.index
 	g.transfer.snapshot, g.transfer.syncing = nil, false
-	g.step(snapshot)
+	g.stepRaft(snapshot)
 	g.Process()
 	return g.checkpoints.index != previousIndex
 }
@@ -113,5 +113,5 @@ func (g *Group) installSnapshot(message *raftpb.Message) {
 	}
 	g.applied, g.log.members = metadata.GetIndex(), metadata.ConfState
 	g.storeCheckpoint(message.Snapshot, g.transfer.files)
-	g.Node.Count("snapshots_installed")
+	g.Node.IncrementCounter("snapshots_installed")
 }

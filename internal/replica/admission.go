@@ -27,8 +27,8 @@ type admission struct {
 	peakCount int
 }
 
-// admit reports whether a request may join pendingCount calls in flight.
-func (a *admission) admit(pendingCount int) bool {
+// admitRequest reports whether a request may join pendingCount calls in flight.
+func (a *admission) admitRequest(pendingCount int) bool {
 	a.peakCount = max(a.peakCount, pendingCount)
 	return pendingCount < a.limit
 }

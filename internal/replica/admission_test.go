@@ -16,7 +16,7 @@ func (a *admission) runPeriod(pendingCount, slowCount int) {
 			a.observeWrite(time.Millisecond)
 		}
 	}
-	a.admit(pendingCount)
+	a.admitRequest(pendingCount)
 	a.updateLimit(a.periodEnd)
 }
 
@@ -31,7 +31,7 @@ func TestAdmissionIgnoresPartitions(t *testing.T) {
 func TestAdmissionLeavesRoomAfterAnElection(t *testing.T) {
 	a := admission{limit: maxPendingCalls}
 	a.runPeriod(5000, 100)
-	require.True(t, a.admit(2000))
+	require.True(t, a.admitRequest(2000))
 }
 
 func TestAdmissionFollowsCapacity(t *testing.T) {
@@ -44,7 +44,7 @@ func TestAdmissionFollowsCapacity(t *testing.T) {
 			require.InEpsilon(t, targetLatency, latency, 0.25)
 		}
 		a.observeWrite(latency)
-		a.admit(pendingCount)
+		a.admitRequest(pendingCount)
 		a.updateLimit(a.periodEnd)
 	}
 	for range 10 {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -146,7 +146,7 @@ func (l *shardLeader) requireSnapshot(operation *operation) bool {
 }
 
 // addCatchUpStatus merges this shard's progress with origin into a node's status.
-func (r *replication) addCatchUpStatus(origin int, status *escrowdbv1.PeerRegionStatus) {
+func (r *replication) addCatchUpStatus(origin int, status *pb.PeerRegionStatus) {
 	incoming, missing := &r.incoming[origin], r.ledger.GetMissingHistory(origin)
 	status.BalanceSecondsLeft = max(status.BalanceSecondsLeft, incoming.net.estimateSecondsLeft(r.host.now))
 	if missing.Size == 0 {

@@ -90,8 +90,8 @@ func (b *barrier) getTicket() barrierTicket {
 	return barrierTicket{nonce: b.lastNonce + 1, time: b.host.now}
 }
 
-// request asks for a barrier, unless one that serves ticket started recently.
-func (b *barrier) request(ticket barrierTicket) {
+// requestBarrier asks for a barrier, unless one that serves ticket started recently.
+func (b *barrier) requestBarrier(ticket barrierTicket) {
 	b.isRequested = b.isRequested || ticket.nonce > b.lastNonce || b.host.now-max(b.sendTime, ticket.time) >= barrierRepeatInterval
 }
 
@@ -114,8 +114,8 @@ func (b *barrier) flush() {
 	}
 }
 
-// attach adds the unsent nonce and answer for its receiver to a message that is about to go to the region hop.
-func (b *barrier) attach(hop int, message *wire.RegionMessage) {
+// attachToMessage adds the unsent nonce and answer for its receiver to a message that is about to go to the region hop.
+func (b *barrier) attachToMessage(hop int, message *wire.RegionMessage) {
 	if route, _ := b.links.findRoute(int(message.ToRegion)); int(message.FromRegion) != b.host.region || route != hop {
 		return
 	}
@@ -134,7 +134,7 @@ func (b *barrier) attach(hop int, message *wire.RegionMessage) {
 	b.host.counters["rights_bytes_sent"] += uint64(message.SizeVT() - size)
 }
 
-func (b *barrier) answer(peer int, nonce uint64) {
+func (b *barrier) answerPeer(peer int, nonce uint64) {
 	b.group.Read(func() {
 		b.peers[peer].unsentAnswer = &wire.BarrierAnswer{Nonce: nonce, Timestamp: b.ledger.GetLatest(b.host.region)}
 	})
@@ -147,7 +147,7 @@ func (b *barrier) receiveAnswer(peer int, answer *wire.BarrierAnswer) {
 	state := &b.peers[peer]
 	if answer.Nonce >= b.firstNonce && answer.Nonce <= b.lastNonce && len(state.answers) < maxUncoveredAnswers {
 		state.answers = append(state.answers, answer)
-		b.poll()
+		b.pollAnswers()
 	}
 }
 
@@ -189,14 +189,14 @@ func (b *barrier) awaitOwner(operation *operation, accountID string, resume func
 	}
 	operation.crossRegion = true
 	ticket := b.getTicket()
-	b.request(ticket)
+	b.requestBarrier(ticket)
 	b.waiters = append(b.waiters, ownerWaiter{operation, accountID, ticket, resume})
 }
 
-// poll takes note of covered answers, and resumes the operations that have passed.
-func (b *barrier) poll() {
+// pollAnswers takes note of covered answers, and resumes the operations that have passed.
+func (b *barrier) pollAnswers() {
 	for peer := range b.peers {
-		b.noteCoveredAnswers(&b.peers[peer], b.ledger.GetCut().Vector[peer])
+		b.recordCoveredAnswers(&b.peers[peer], b.ledger.GetCut().Vector[peer])
 	}
 	waiters := b.waiters
 	b.waiters = nil
@@ -209,12 +209,12 @@ func (b *barrier) poll() {
 			b.replyUnreachable(waiter.operation, waiter.accountID)
 		default:
 			b.waiters = append(b.waiters, waiter)
-			b.request(waiter.ticket)
+			b.requestBarrier(waiter.ticket)
 		}
 	}
 }
 
-func (b *barrier) noteCoveredAnswers(peer *barrierPeer, applied cut.Timestamp) {
+func (b *barrier) recordCoveredAnswers(peer *barrierPeer, applied cut.Timestamp) {
 	if applied > peer.appliedTimestamp {
 		peer.appliedTimestamp, peer.advanceTime = applied, b.host.now
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/money"
@@ -146,8 +146,8 @@ func (b *borrowing) isBorrowing(key ledger.AccountKey) bool {
 	return queue != nil && queue.reserve > 0
 }
 
-// enqueue adds a debit to its account's queue, or returns it there after a proposal that did not decide it.
-func (b *borrowing) enqueue(operation *operation, key ledger.AccountKey) {
+// enqueueDebit adds a debit to its account's queue, or returns it there after a proposal that did not decide it.
+func (b *borrowing) enqueueDebit(operation *operation, key ledger.AccountKey) {
 	if operation.waiter != nil {
 		operation.waiter.state = debitUncovered
 		b.markDue(operation.waiter.queue)
@@ -180,8 +180,8 @@ func (b *borrowing) enqueue(operation *operation, key ledger.AccountKey) {
 	b.markDue(queue)
 }
 
-// release removes a decided or expired operation from its queue, if it is in one.
-func (b *borrowing) release(operation *operation) {
+// dequeueDebit removes a decided or expired operation from its queue, if it is in one.
+func (b *borrowing) dequeueDebit(operation *operation) {
 	debit := operation.waiter
 	if debit == nil {
 		return
@@ -192,7 +192,7 @@ func (b *borrowing) release(operation *operation) {
 	b.markDue(debit.queue)
 	for _, repeat := range debit.repeats {
 		if !b.isExpired(repeat) {
-			b.proposeWrite(repeat, escrowdbv1.Reason_none, debit.queue.getReserve(repeat.Amount))
+			b.proposeWrite(repeat, pb.Reason_none, debit.queue.getReserve(repeat.Amount))
 		}
 	}
 }
@@ -218,7 +218,7 @@ func (b *borrowing) markAllDue() {
 	})
 }
 
-func (b *borrowing) tick() {
+func (b *borrowing) handleTick() {
 	if b.host.now >= b.reviewTime {
 		b.markAllDue()
 	}
@@ -226,16 +226,16 @@ func (b *borrowing) tick() {
 
 func (b *borrowing) flush() {
 	for _, queue := range b.due {
-		b.review(queue)
+		b.reviewQueue(queue)
 		queue.isDue = false
 	}
 	clear(b.due)
 	b.due = b.due[:0]
 }
 
-// review assigns the account's rights to its waiting debits, oldest first. It proposes those that the local share
+// reviewQueue assigns the account's rights to its waiting debits, oldest first. It proposes those that the local share
 // covers, refuses those that nothing covers, and asks for the rights that the rest need.
-func (b *borrowing) review(queue *debitQueue) {
+func (b *borrowing) reviewQueue(queue *debitQueue) {
 	b.dropEnded(queue)
 	view := b.placer.GetView(queue.key)
 	local, obtainable := view.Shares[b.host.region], int64(0)
@@ -251,14 +251,14 @@ func (b *borrowing) review(queue *debitQueue) {
 		if debit.state == debitExecuting || debit.Amount <= local-queue.getReserve(debit.Amount) {
 			if debit.state != debitExecuting {
 				debit.state = debitExecuting
-				b.proposeWrite(debit.operation, escrowdbv1.Reason_none, 0)
+				b.proposeWrite(debit.operation, pb.Reason_none, 0)
 			}
 			local, obtainable = max(0, local-debit.Amount), max(0, obtainable-debit.Amount)
 			continue
 		}
 		isPending := b.barrier.isPending(debit.ticket)
 		if !isPending {
-			if refusal := b.findRefusal(debit, &view); refusal != escrowdbv1.Reason_none {
+			if refusal := b.findRefusal(debit, &view); refusal != pb.Reason_none {
 				debit.state = debitRefusing
 				b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.Amount))
 				continue
@@ -270,7 +270,7 @@ func (b *borrowing) review(queue *debitQueue) {
 			oldestBorrower, queue.largestBorrow = cmp.Or(oldestBorrower, debit), max(queue.largestBorrow, debit.Amount)
 		}
 		if isPending && (debit.state == debitUncovered || b.host.now-debit.ticket.time >= contentionDelay) {
-			b.barrier.request(debit.ticket)
+			b.barrier.requestBarrier(debit.ticket)
 		}
 	}
 	if oldestBorrower != nil && b.host.now-queue.requestTime >= requestInterval {
@@ -285,7 +285,7 @@ func (b *borrowing) dropEnded(queue *debitQueue) {
 				queue.expired = map[string]expiredDebit{}
 			}
 			queue.expired[strings.Clone(debit.PaymentId)] = expiredDebit{debit.priority, b.host.now}
-			b.release(debit.operation)
+			b.dequeueDebit(debit.operation)
 		}
 		return debit.state == debitEnded
 	})
@@ -293,7 +293,7 @@ func (b *borrowing) dropEnded(queue *debitQueue) {
 
 // findRefusal returns the reason to refuse a debit that has passed its barrier and that the local share does not
 // cover, or none to keep it waiting.
-func (b *borrowing) findRefusal(debit *waitingDebit, view *rights.View) escrowdbv1.Reason {
+func (b *borrowing) findRefusal(debit *waitingDebit, view *rights.View) pb.Reason {
 	var balance, reachable int64
 	allCovered := true
 	for region := range b.host.regionCount {
@@ -306,11 +306,11 @@ func (b *borrowing) findRefusal(debit *waitingDebit, view *rights.View) escrowdb
 	}
 	switch {
 	case allCovered && balance < debit.Amount:
-		return escrowdbv1.Reason_insufficient_funds
+		return pb.Reason_insufficient_funds
 	case reachable < debit.Amount:
-		return escrowdbv1.Reason_rights_unavailable
+		return pb.Reason_rights_unavailable
 	default:
-		return escrowdbv1.Reason_none
+		return pb.Reason_none
 	}
 }
 

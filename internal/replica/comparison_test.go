@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/config/configtest"
 	"woodhaven.example/escrowdb/internal/replica"
@@ -75,7 +75,7 @@ func (r *lockstepRegion) runFor(duration time.Duration) {
 	}
 }
 
-func (r *lockstepRegion) getStatus(node config.NodeID) (status *escrowdbv1.NodeStatus) {
+func (r *lockstepRegion) getStatus(node config.NodeID) (status *pb.NodeStatus) {
 	r.hosts[node].Submit(&wire.Request{Operation: wire.Operation_STATUS}, 0, func(_ int, response *wire.Response) { status = response.Status })
 	return status
 }

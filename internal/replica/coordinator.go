@@ -77,7 +77,7 @@ func (c *coordinatorReplica) observeNewLeader(group int) {
 	}
 }
 
-func (c *coordinatorReplica) tick() {}
+func (c *coordinatorReplica) handleTick() {}
 
 func (c *coordinatorReplica) flush() {
 	leader, host := c.leader, c.host

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -45,7 +45,7 @@ func newCreditExchange(leader *shardLeader) creditExchange {
 	exchange := creditExchange{shardLeader: leader, peers: make([]creditPeer, len(leader.host.shards))}
 	for shard := range exchange.peers {
 		backlog := leader.ledger.GetCreditBacklog(shard)
-		start := backlog.Start().Offset
+		start := backlog.GetStart().Offset
 		exchange.peers[shard] = creditPeer{sender: stream.NewSender(start), trimmed: start, proposed: leader.ledger.GetCreditCursor(shard)}
 		if len(backlog.Records) > 0 {
 			exchange.markSending(shard)
@@ -89,14 +89,14 @@ func (e *creditExchange) getClosedTimestamp() cut.Timestamp {
 // replyAfterCredits sends the outcome of a write of this region once its credits are committed at their payees.
 func (e *creditExchange) replyAfterCredits(operation *operation, response *wire.Response) {
 	for _, payee := range operation.payees {
-		if response.Reason == escrowdbv1.Reason_none && e.getCommittedThrough(payee.Shard) < response.Timestamp {
+		if response.Reason == pb.Reason_none && e.getCommittedThrough(payee.Shard) < response.Timestamp {
 			operation.uncommittedCredits++
 			e.peers[payee.Shard].waiters = append(e.peers[payee.Shard].waiters, operation)
 			e.markSending(payee.Shard)
 		}
 	}
 	if operation.response = response; operation.uncommittedCredits == 0 {
-		e.reply(operation, response)
+		e.replyToCaller(operation, response)
 	}
 }
 
@@ -106,7 +106,7 @@ func (e *creditExchange) releaseWaiters(shard int) {
 	for _, operation := range peer.waiters {
 		if operation.response.Timestamp <= committed {
 			if operation.uncommittedCredits--; operation.uncommittedCredits == 0 {
-				e.reply(operation, operation.response)
+				e.replyToCaller(operation, operation.response)
 			}
 		} else if !e.isExpired(operation) {
 			break
@@ -119,7 +119,7 @@ func (e *creditExchange) releaseWaiters(shard int) {
 func (e *creditExchange) sendBatches(shard int) {
 	for {
 		batch, err := e.peers[shard].sender.NextBatch(e.ledger.GetCreditBacklog(shard), creditLimits, e.host.now)
-		if e.host.fail(err); len(batch.Records) == 0 {
+		if e.host.recordFailure(err); len(batch.Records) == 0 {
 			return
 		}
 		if envelope := e.host.getLeaderEnvelope(shard); envelope != nil {
@@ -130,8 +130,8 @@ func (e *creditExchange) sendBatches(shard int) {
 	}
 }
 
-// resend repeats what is in flight to shard, which has a new leader.
-func (e *creditExchange) resend(shard int) {
+// resendCredits repeats what is in flight to shard, which has a new leader.
+func (e *creditExchange) resendCredits(shard int) {
 	e.peers[shard].sender.Rewind(e.host.now)
 	e.sendBatches(shard)
 	if e.peers[shard].proposed.Offset > 0 {
@@ -185,7 +185,7 @@ func (e *creditExchange) sendAck(shard int) {
 	}
 }
 
-func (e *creditExchange) afterApply() {
+func (e *creditExchange) handleApplied() {
 	for _, shard := range e.sending {
 		e.sendBatches(shard)
 	}
@@ -199,7 +199,7 @@ func (e *creditExchange) afterApply() {
 	})
 }
 
-func (e *creditExchange) tick() {
+func (e *creditExchange) handleTick() {
 	for _, shard := range e.sending {
 		e.releaseWaiters(shard)
 		e.sendBatches(shard)

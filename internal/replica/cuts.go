@@ -45,8 +45,8 @@ func (t *cutTracker) receiveCuts(cuts []*wire.Cut) {
 	}
 }
 
-// afterApply reports whether the entry held a new cut.
-func (t *cutTracker) afterApply() bool {
+// handleApplied reports whether the entry held a new cut.
+func (t *cutTracker) handleApplied() bool {
 	t.hasNews = true
 	if t.ledger.GetCut().Number == t.appliedNumber {
 		return false
@@ -56,8 +56,8 @@ func (t *cutTracker) afterApply() bool {
 	return true
 }
 
-// await calls resume once the applied cut covers required and has at least the given number.
-func (t *cutTracker) await(operation *operation, required cut.Vector, number uint64, resume func()) {
+// waitForCut calls resume once the applied cut covers required and has at least the given number.
+func (t *cutTracker) waitForCut(operation *operation, required cut.Vector, number uint64, resume func()) {
 	waiter := cutWaiter{operation, required, number, resume}
 	if applied := t.ledger.GetCut(); applied.Number >= number && applied.Vector.Covers(&required) {
 		resume()
@@ -70,12 +70,12 @@ func (t *cutTracker) pollWaiters() {
 	waiters := t.waiters
 	t.waiters = nil
 	for _, waiter := range waiters {
-		t.await(waiter.operation, waiter.required, waiter.number, waiter.resume)
+		t.waitForCut(waiter.operation, waiter.required, waiter.number, waiter.resume)
 	}
 }
 
-// tick drops expired waiters even while no cut arrives.
-func (t *cutTracker) tick() {
+// handleTick drops expired waiters even while no cut arrives.
+func (t *cutTracker) handleTick() {
 	if t.host.now >= t.expiryTime {
 		t.expiryTime = t.host.now + time.Second
 		t.pollWaiters()

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/annotation"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
@@ -13,18 +13,18 @@ import (
 )
 
 // paymentKinds is indexed by ledger.Posting.GetSource.
-var paymentKinds = map[ledger.Kind]escrowdbv1.PaymentKind{
-	ledger.KindOpening:    escrowdbv1.PaymentKind_opening,
-	ledger.KindDeposit:    escrowdbv1.PaymentKind_deposit,
-	ledger.KindWithdrawal: escrowdbv1.PaymentKind_withdrawal,
-	ledger.KindDebit:      escrowdbv1.PaymentKind_transfer,
-	ledger.KindHold:       escrowdbv1.PaymentKind_hold,
-	ledger.KindCapture:    escrowdbv1.PaymentKind_capture,
-	ledger.KindVoid:       escrowdbv1.PaymentKind_hold_void,
-	ledger.KindExpiry:     escrowdbv1.PaymentKind_hold_expiry,
-	ledger.KindRefund:     escrowdbv1.PaymentKind_refund,
-	ledger.KindFreeze:     escrowdbv1.PaymentKind_freeze,
-	ledger.KindUnfreeze:   escrowdbv1.PaymentKind_unfreeze,
+var paymentKinds = map[ledger.Kind]pb.PaymentKind{
+	ledger.KindOpening:    pb.PaymentKind_opening,
+	ledger.KindDeposit:    pb.PaymentKind_deposit,
+	ledger.KindWithdrawal: pb.PaymentKind_withdrawal,
+	ledger.KindDebit:      pb.PaymentKind_transfer,
+	ledger.KindHold:       pb.PaymentKind_hold,
+	ledger.KindCapture:    pb.PaymentKind_capture,
+	ledger.KindVoid:       pb.PaymentKind_hold_void,
+	ledger.KindExpiry:     pb.PaymentKind_hold_expiry,
+	ledger.KindRefund:     pb.PaymentKind_refund,
+	ledger.KindFreeze:     pb.PaymentKind_freeze,
+	ledger.KindUnfreeze:   pb.PaymentKind_unfreeze,
 }
 
 func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
@@ -36,7 +36,7 @@ func (l *shardLeader) formatID(record *ledger.Record, name []byte) string {
 	if len(name) == 0 {
 		return ""
 	}
-	return l.host.Cluster.Regions[record.Origin()].Name + "." + string(name)
+	return l.host.Cluster.Regions[record.GetOrigin()].Name + "." + string(name)
 }
 
 // getPaymentID returns the ID of the request that made record. That of an opening is the account's.
@@ -61,21 +61,21 @@ func (l *shardLeader) describeAccount(accountID string, account *ledger.Account)
 	if account.IsAnnotated {
 		var opening ledger.Record
 		_, err := l.ledger.FindPayment([]byte(accountID), l.host.getOwner(accountID), nil, &opening)
-		l.host.fail(err)
+		l.host.recordFailure(err)
 		state.Annotation = opening.Annotation
 	}
 	return state
 }
 
-func (l *shardLeader) describePayment(record *ledger.Record) *escrowdbv1.Payment {
-	payment := &escrowdbv1.Payment{
-		Id: l.getPaymentID(record), Status: escrowdbv1.Status_confirmed, Reason: record.Refusal,
+func (l *shardLeader) describePayment(record *ledger.Record) *pb.Payment {
+	payment := &pb.Payment{
+		Id: l.getPaymentID(record), Status: pb.Status_confirmed, Reason: record.Refusal,
 		Kind: paymentKinds[record.Kind], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.Timestamp),
 		RelatedId: l.formatID(record, record.GetRelatedName()),
 	}
 	payment.Reference, payment.Metadata = annotation.Decode(record.Annotation)
 	if record.IsRefused() {
-		payment.Status, payment.AccountId = escrowdbv1.Status_refused, string(record.AccountID)
+		payment.Status, payment.AccountId = pb.Status_refused, string(record.AccountID)
 		return payment
 	}
 	payment.AccountId, payment.Currency = string(l.ledger.GetAccountID(record.Account)), l.ledger.GetCurrency(record.Account).String()
@@ -85,8 +85,8 @@ func (l *shardLeader) describePayment(record *ledger.Record) *escrowdbv1.Payment
 	return payment
 }
 
-func (l *shardLeader) describeEntry(record *ledger.Record) *escrowdbv1.Entry {
-	entry := &escrowdbv1.Entry{
+func (l *shardLeader) describeEntry(record *ledger.Record) *pb.Entry {
+	entry := &pb.Entry{
 		PaymentId: l.getPaymentID(record), Amount: record.GetBalanceChange(), Time: describeTime(record.Timestamp),
 		Kind: paymentKinds[record.GetSource()], Payees: record.GetPayees(), RelatedId: l.formatID(record, record.GetRelatedName()),
 	}
@@ -99,9 +99,9 @@ func (l *shardLeader) describeEntry(record *ledger.Record) *escrowdbv1.Entry {
 	return entry
 }
 
-func (l *shardLeader) describeHold(hold *ledger.Hold) *escrowdbv1.Hold {
+func (l *shardLeader) describeHold(hold *ledger.Hold) *pb.Hold {
 	payment, progress := l.describePayment(&hold.Record), hold.Last.GetProgress()
-	described := &escrowdbv1.Hold{
+	described := &pb.Hold{
 		Id: payment.Id, AccountId: payment.AccountId, To: payment.Payees[0].To, Currency: payment.Currency, Amount: hold.Amount,
 		Captured: hold.Amount - progress.Remaining - progress.Released, Released: progress.Released, Remaining: progress.Remaining,
 		CreateTime: payment.Time, ExpireTime: describeTime(progress.Hold.Deadline),
@@ -109,13 +109,13 @@ func (l *shardLeader) describeHold(hold *ledger.Hold) *escrowdbv1.Hold {
 	}
 	switch {
 	case progress.Remaining > 0:
-		described.State = escrowdbv1.HoldState_open
+		described.State = pb.HoldState_open
 	case hold.Last.Kind == ledger.KindCapture:
-		described.State = escrowdbv1.HoldState_captured
+		described.State = pb.HoldState_captured
 	case hold.Last.Kind == ledger.KindVoid:
-		described.State = escrowdbv1.HoldState_voided
+		described.State = pb.HoldState_voided
 	default:
-		described.State = escrowdbv1.HoldState_expired
+		described.State = pb.HoldState_expired
 	}
 	return described
 }

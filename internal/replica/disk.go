@@ -141,7 +141,7 @@ func (d *disk) flush(now time.Duration) {
 		d.wal.Flush()
 		d.hasUnflushed, d.syncStartTime = false, now
 	}
-	if sequence := d.wal.Sequence(); sequence != d.syncSequence {
+	if sequence := d.wal.GetSequence(); sequence != d.syncSequence {
 		d.syncSequence, d.syncStartTime = sequence, now
 	}
 	if now-d.syncStartTime > slowSyncTimeout {

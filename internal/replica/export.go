@@ -3,7 +3,7 @@ package replica
 import (
 	"fmt"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/raftgroup"
@@ -23,8 +23,8 @@ func (l *shardLeader) serveStreamRead(operation *operation) {
 	}
 	l.group.Read(func() {
 		data, err := l.ledger.ReadStream(origin, operation.Stream.GetOffset(), exportChunkSize)
-		if l.host.fail(err); err == nil {
-			l.reply(operation, &wire.Response{Stream: &escrowdbv1.ReadStreamResponse{
+		if l.host.recordFailure(err); err == nil {
+			l.replyToCaller(operation, &wire.Response{Stream: &pb.ReadStreamResponse{
 				Data: data, EndOffset: max(l.ledger.GetReceiveCursor(origin).Offset, l.replication.incoming[origin].proposed.Offset),
 				ConfigurationVersion: l.host.Cluster.Version,
 			}})

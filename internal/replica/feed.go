@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -41,7 +41,7 @@ func (h *Host) readFeed(request *wire.Request, deadline time.Duration, done func
 func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
 	merged, takenCounts := new(wire.FeedPage), make([]int, len(responses))
 	for len(merged.Payments) < pageSize {
-		var oldest *escrowdbv1.Payment
+		var oldest *pb.Payment
 		var oldestShard int
 		for shard, response := range responses {
 			if rest := response.Feed.GetPayments()[takenCounts[shard]:]; len(rest) > 0 && (oldest == nil || isOlder(rest[0], oldest)) {
@@ -61,7 +61,7 @@ func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
 	return merged
 }
 
-func isOlder(a, b *escrowdbv1.Payment) bool {
+func isOlder(a, b *pb.Payment) bool {
 	return cmp.Or(cmp.Compare(a.Time.GetSeconds(), b.Time.GetSeconds()), cmp.Compare(a.Time.GetNanos(), b.Time.GetNanos())) < 0
 }
 
@@ -80,7 +80,7 @@ func newFeedPosition(index uint64, previous *ledger.Record) feedPosition {
 func (l *shardLeader) getFeedPosition(index uint64) feedPosition {
 	var previous ledger.Record
 	if index > 0 {
-		l.host.fail(l.ledger.ReadArrival(index-1, &previous))
+		l.host.recordFailure(l.ledger.ReadArrival(index-1, &previous))
 	}
 	return newFeedPosition(index, &previous)
 }
@@ -107,7 +107,7 @@ func (l *shardLeader) replyWithArrivals(operation *operation) {
 	var record ledger.Record
 	for end := min(arrivalCount, index+maxArrivalsPerFeedRead); index < end && len(page.Payments) < int(operation.PageSize) && remainingBytes > 0; {
 		if err := l.ledger.ReadArrival(index, &record); err != nil {
-			l.host.fail(err)
+			l.host.recordFailure(err)
 			return
 		}
 		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindGrant {
@@ -120,5 +120,5 @@ func (l *shardLeader) replyWithArrivals(operation *operation) {
 	}
 	_, isIncomplete := l.ledger.FindIncompleteOrigin()
 	page.Positions, page.HasMore = append(page.Positions, position), index < arrivalCount || isIncomplete
-	l.reply(operation, &wire.Response{Feed: page})
+	l.replyToCaller(operation, &wire.Response{Feed: page})
 }

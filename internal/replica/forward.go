@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -31,7 +31,7 @@ func newForwarder(leader *shardLeader) forwarder {
 	return forwarder{shardLeader: leader, lastID: leader.host.Random.Uint64() >> 1}
 }
 
-func (f *forwarder) serve(operation *operation) {
+func (f *forwarder) serveOperation(operation *operation) {
 	operation.crossRegion = true
 	if outcome := f.findOutcome(operation); outcome != nil {
 		f.host.counters["answers_from_copy"]++
@@ -63,7 +63,7 @@ func (f *forwarder) continueCall(call *forwardedCall) {
 	}
 }
 
-func (f *forwarder) tick() {
+func (f *forwarder) handleTick() {
 	if f.host.now < f.sweepTime {
 		return
 	}
@@ -90,8 +90,8 @@ func (f *forwarder) receiveReply(reply *wire.Reply) {
 // replyAfterCut sends the outcome of another region's write once this region's shards of the payer and the payees
 // have applied a cut that covers it.
 func (f *forwarder) replyAfterCut(operation *operation, response *wire.Response) {
-	if response.Reason != escrowdbv1.Reason_none {
-		f.reply(operation, response)
+	if response.Reason != pb.Reason_none {
+		f.replyToCaller(operation, response)
 		return
 	}
 	wait := &wire.Request{Operation: wire.Operation_WAIT_FOR_CUT, Token: make([]cut.Timestamp, f.host.regionCount)}
@@ -103,6 +103,6 @@ func (f *forwarder) replyAfterCut(operation *operation, response *wire.Response)
 		}
 	}
 	f.callAll(operation, shards, slices.Repeat([]*wire.Request{wait}, len(shards)),
-		func([]*wire.Response) { f.reply(operation, response) },
-		func(failure *wire.Response) { f.reply(operation, failure) })
+		func([]*wire.Response) { f.replyToCaller(operation, response) },
+		func(failure *wire.Response) { f.replyToCaller(operation, failure) })
 }

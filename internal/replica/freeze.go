@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -29,14 +29,14 @@ func (t *freezeTracker) withholdReply(operation *operation, response *wire.Respo
 	if operation.Operation != wire.Operation_FREEZE && operation.Operation != wire.Operation_UNFREEZE {
 		return false
 	}
-	if response.Code != wire.Code_OK || response.Reason != escrowdbv1.Reason_none || response.Regions != nil || operation.caller.isRegion {
+	if response.Code != wire.Code_OK || response.Reason != pb.Reason_none || response.Regions != nil || operation.caller.isRegion {
 		return false
 	}
 	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.host.now+unreachableTimeout, operation.deadline-freezeReplyMargin)})
 	return true
 }
 
-func (t *freezeTracker) tick() {
+func (t *freezeTracker) handleTick() {
 	t.waiters = slices.DeleteFunc(t.waiters, func(waiter freezeWaiter) bool {
 		origin := int(waiter.response.Origin)
 		hasApplied := func(region int) bool {
@@ -47,7 +47,7 @@ func (t *freezeTracker) tick() {
 				return false
 			}
 		}
-		regions := new(escrowdbv1.RegionProgress)
+		regions := new(pb.RegionProgress)
 		for region := range t.host.regionCount {
 			if name := t.host.Cluster.Regions[region].Name; hasApplied(region) {
 				regions.Applied = append(regions.Applied, name)
@@ -56,7 +56,7 @@ func (t *freezeTracker) tick() {
 			}
 		}
 		waiter.response.Regions, waiter.operation.crossRegion = regions, t.host.regionCount > 1
-		t.reply(waiter.operation, waiter.response)
+		t.replyToCaller(waiter.operation, waiter.response)
 		return true
 	})
 }

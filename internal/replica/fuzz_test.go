@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/config/configtest"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -95,7 +95,7 @@ func FuzzReceiveEnvelope(f *testing.F) {
 	source.startHosts(f)
 	for index, request := range []*wire.Request{
 		{Operation: wire.Operation_OPEN, Account: "us.a", Currency: "USD", Amount: 100},
-		{Operation: wire.Operation_TRANSFER, Account: "us.a", PaymentId: "eu.p", Amount: 90, Payees: []*escrowdbv1.Payee{{To: "us.a", Amount: 90}}},
+		{Operation: wire.Operation_TRANSFER, Account: "us.a", PaymentId: "eu.p", Amount: 90, Payees: []*pb.Payee{{To: "us.a", Amount: 90}}},
 		{Operation: wire.Operation_LIST_ENTRIES, Account: "us.a", PageSize: 10},
 		{Operation: wire.Operation_AUDIT},
 	} {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/money"
@@ -24,7 +24,7 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 		done(index, &wire.Response{Status: status})
 	case h.err != nil || h.disk.stalled:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, "the node's disk is failing or stalled"))
-	case !h.router.admission.admit(h.router.countPending()):
+	case !h.router.admission.admitRequest(h.router.countPending()):
 		h.counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:
@@ -33,9 +33,9 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 	case request.Operation == wire.Operation_LIST_CHANGES:
 		h.readFeed(request, deadline, func(response *wire.Response) { done(index, response) })
 	case request.Operation == wire.Operation_READ_STREAM:
-		h.router.call(int(request.Stream.GetShard()), request, deadline, index, done)
+		h.router.callShard(int(request.Stream.GetShard()), request, deadline, index, done)
 	default:
-		h.router.call(h.getShard(request.Account), request, deadline, index, done)
+		h.router.callShard(h.getShard(request.Account), request, deadline, index, done)
 	}
 }
 
@@ -66,7 +66,7 @@ func (h *Host) callAll(shards []int, requests []*wire.Request, deadline time.Dur
 		}
 	}
 	for index, shard := range shards {
-		h.router.call(shard, requests[index], deadline, index, collect)
+		h.router.callShard(shard, requests[index], deadline, index, collect)
 	}
 }
 
@@ -144,7 +144,7 @@ func (r *snapshotRead) mergeAccounts(responses []*wire.Response) {
 }
 
 func (r *snapshotRead) mergeAudits(responses []*wire.Response) {
-	audit := new(escrowdbv1.Audit)
+	audit := new(pb.Audit)
 	sums := map[string][2]money.Sum{}
 	var balanceDigest, historyDigest uint64
 	for _, response := range responses {
@@ -167,7 +167,7 @@ func (r *snapshotRead) mergeAudits(responses []*wire.Response) {
 		}
 	}
 	for _, currency := range slices.Sorted(maps.Keys(sums)) {
-		audit.Totals = append(audit.Totals, &escrowdbv1.CurrencyTotal{
+		audit.Totals = append(audit.Totals, &pb.CurrencyTotal{
 			Currency: currency, BalanceSum: sums[currency][0].String(), NetInflow: sums[currency][1].String(),
 		})
 	}

@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -19,7 +19,7 @@ type holdExpiry struct {
 	pendingEntries int
 }
 
-func (e *holdExpiry) tick() {
+func (e *holdExpiry) handleTick() {
 	if e.pendingEntries > 0 || e.ledger.CountOpenHolds() == 0 {
 		return
 	}
@@ -30,7 +30,7 @@ func (e *holdExpiry) tick() {
 	}
 }
 
-func (e *holdExpiry) afterApply() { e.pendingEntries = max(0, e.pendingEntries-1) }
+func (e *holdExpiry) handleApplied() { e.pendingEntries = max(0, e.pendingEntries-1) }
 
 // getRelatedName returns the name in the ID of the hold or original payment that the operation refers to.
 func (o *operation) getRelatedName() string {
@@ -41,7 +41,7 @@ func (o *operation) getRelatedName() string {
 func (l *shardLeader) findHold(operation *operation, hold *ledger.Hold) bool {
 	origin := l.host.getOwner(operation.Terms.GetRelatedId())
 	found, err := l.ledger.FindHold([]byte(operation.Account), origin, []byte(operation.getRelatedName()), hold)
-	l.host.fail(err)
+	l.host.recordFailure(err)
 	return found && err == nil
 }
 
@@ -55,7 +55,7 @@ func (l *shardLeader) replyWithHold(operation *operation) {
 		}
 		found := l.findHold(operation, &hold)
 		if found {
-			l.reply(operation, &wire.Response{Hold: l.describeHold(&hold)})
+			l.replyToCaller(operation, &wire.Response{Hold: l.describeHold(&hold)})
 		}
 		return found
 	}
@@ -81,9 +81,9 @@ func (l *shardLeader) proposeCapture(operation *operation) {
 
 // setCapturePayee records the payee of a confirmed capture, whose credit this region and a forwarding one wait for.
 func (l *shardLeader) setCapturePayee(operation *operation, payeeID []byte, response *wire.Response) {
-	payees := []*escrowdbv1.Payee{{To: string(payeeID)}}
+	payees := []*pb.Payee{{To: string(payeeID)}}
 	l.setPayeeShards(operation, payees)
 	if operation.caller.isRegion {
-		response.Payment = &escrowdbv1.Payment{Payees: payees}
+		response.Payment = &pb.Payment{Payees: payees}
 	}
 }

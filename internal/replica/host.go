@@ -57,8 +57,8 @@ type groupReplica interface {
 	getGroup() *raftgroup.Group
 	// observeNewLeader is called when any group of the region has a new leader.
 	observeNewLeader(group int)
-	// tick runs timers and background work.
-	tick()
+	// handleTick runs timers and background work.
+	handleTick()
 	// flush proposes and sends what this turn has gathered.
 	flush()
 }
@@ -119,7 +119,7 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 	if !h.exchangeConfiguration(from, envelope) {
 		return
 	}
-	h.wallTime.observe(from, envelope.WallTime)
+	h.wallTime.observePeer(from, envelope.WallTime)
 	h.disk.witnessTable.Observe(from, envelope.Disk)
 	h.receiveWitnessMessages(from, envelope)
 	if from.Region() == h.region {
@@ -128,13 +128,13 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 			h.fitUntil[from.Index()] = h.now + fitnessLifetime
 		}
 	}
-	h.dispatch(from, envelope)
+	h.dispatchEnvelope(from, envelope)
 }
 
 // fitnessLifetime is how long a node's claim that it can lead holds. A follower renews it at every heartbeat.
 const fitnessLifetime = 100 * time.Millisecond
 
-func (h *Host) dispatch(from config.NodeID, envelope *wire.Envelope) {
+func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	for _, message := range envelope.RegionMessages {
 		h.receiveRegionMessage(from, message)
 	}
@@ -171,7 +171,7 @@ func (h *Host) dispatch(from config.NodeID, envelope *wire.Envelope) {
 	}
 	for _, call := range envelope.Calls {
 		if leader := h.findShardLeader(call.Shard); leader != nil {
-			leader.serve(caller{node: from}, call)
+			leader.serveCall(caller{node: from}, call)
 		} else {
 			h.sendReply(from, call.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
 		}
@@ -218,12 +218,12 @@ func (h *Host) Tick() {
 		return
 	}
 	h.now = h.Clock.Elapsed()
-	h.router.tick()
+	h.router.handleTick()
 	if h.disk.stalled {
 		h.raiseAlarm("the disk is stalled")
 		return
 	}
-	h.wallTime.tick()
+	h.wallTime.handleTick()
 	h.tickStartup()
 	if !h.startup.running {
 		return
@@ -233,7 +233,7 @@ func (h *Host) Tick() {
 	}
 	for _, replica := range h.replicas {
 		replica.getGroup().Tick(h.now)
-		replica.tick()
+		replica.handleTick()
 	}
 	for _, key := range h.disk.wal.GetStaleKeys() {
 		switch group := h.findGroup(key); {
@@ -254,7 +254,7 @@ func (h *Host) Flush() error {
 	h.now, h.flushTime = h.Clock.Elapsed(), 0
 	for worked := h.startup.running; h.err == nil; worked = false {
 		if local := h.outbox.takeLocal(); local != nil {
-			h.dispatch(h.Node, local)
+			h.dispatchEnvelope(h.Node, local)
 		}
 		for _, replica := range h.replicas {
 			if h.startup.running && h.err == nil {
@@ -273,7 +273,7 @@ func (h *Host) Flush() error {
 
 // Close answers every pending request. The Host must not be used afterwards.
 func (h *Host) Close() {
-	h.fail(fmt.Errorf("node %s is closed", h.Cluster.GetNode(h.Node).Name))
+	h.recordFailure(fmt.Errorf("node %s is closed", h.Cluster.GetNode(h.Node).Name))
 	h.router.failAll("the node is stopping")
 }
 
@@ -285,8 +285,8 @@ func (h *Host) IsLeading() bool {
 	return h.startup.running && slices.ContainsFunc(h.replicas, func(replica groupReplica) bool { return replica.getGroup().IsRaftLeader() })
 }
 
-// fail stops the host at the end of the turn, before anything more is sent or stored. A nil err is ignored.
-func (h *Host) fail(err error) {
+// recordFailure stops the host at the end of the turn, before anything more is sent or stored. A nil err is ignored.
+func (h *Host) recordFailure(err error) {
 	if h.err == nil {
 		h.err = err
 	}
@@ -312,8 +312,8 @@ func (n groupNode) AppendRecord(group uint32, base bool, record []byte) {
 func (n groupNode) AfterSync(done func())           { n.disk.wal.AfterSync(done) }
 func (n groupNode) IsStopping() bool                { return n.stopping }
 func (n groupNode) CanLead(node config.NodeID) bool { return n.now < n.fitUntil[node.Index()] }
-func (n groupNode) Count(name string)               { n.counters[name]++ }
-func (n groupNode) Fail(err error)                  { n.fail(err) }
+func (n groupNode) IncrementCounter(name string)    { n.counters[name]++ }
+func (n groupNode) Fail(err error)                  { n.recordFailure(err) }
 
 func (n groupNode) GetIncarnation(node config.NodeID) uint64 {
 	if node == n.Node {

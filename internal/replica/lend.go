@@ -76,7 +76,7 @@ func (l *lending) finishGrant(applied *grant, result ledger.GrantResult) {
 	}
 }
 
-func (l *lending) tick() {
+func (l *lending) handleTick() {
 	for len(l.recent) > 0 && l.host.now-l.recent[0].time > grantLifetime {
 		account := l.recent[0].account
 		l.recent[0], l.recent = nil, l.recent[1:]

@@ -112,7 +112,7 @@ func (t *linkTable) sendDirect(region int, message *wire.RegionMessage, bulk boo
 	if status := t.peers[region].status; status != nil {
 		node = config.NodeID(status.Leader)
 	}
-	t.barrier.attach(region, message)
+	t.barrier.attachToMessage(region, message)
 	t.sendToNode(node, message, bulk)
 }
 
@@ -131,7 +131,7 @@ func (t *linkTable) flush() {
 	}
 }
 
-func (t *linkTable) tick() {
+func (t *linkTable) handleTick() {
 	for region := range t.peers {
 		if _, found := t.findRoute(region); found {
 			t.peers[region].routeTime = t.host.now

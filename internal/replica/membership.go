@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/raftgroup"
@@ -49,7 +49,7 @@ func (h *Host) SetCluster(cluster *config.Cluster) {
 	if h.Cluster = cluster; h.OnCluster != nil {
 		h.OnCluster(cluster)
 	}
-	h.fail(h.adoptCluster())
+	h.recordFailure(h.adoptCluster())
 	h.startup.check.SetWitnesses(h.startup.witnesses, h.listHostedPlacements())
 	for group := range h.membership.groups {
 		if running := h.findGroup(uint32(group)); running != nil {
@@ -175,7 +175,7 @@ func (h *Host) reconcileReplicas() {
 	record.Replicas = append(record.Replicas, created...)
 	h.disk.storeNodeRecord()
 	for _, hosted := range created {
-		h.fail(h.createReplica(int(hosted.Group)))
+		h.recordFailure(h.createReplica(int(hosted.Group)))
 	}
 }
 
@@ -218,7 +218,7 @@ func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
 // removeShardFiles removes the files of the shards that isDeleted selects, in the background.
 func (h *Host) removeShardFiles(isDeleted func(shard int) bool) {
 	names, err := h.FS.List()
-	h.fail(err)
+	h.recordFailure(err)
 	for _, name := range names {
 		var shard int
 		number, isShardFile := strings.CutPrefix(name, ledger.FilePrefix)
@@ -229,10 +229,10 @@ func (h *Host) removeShardFiles(isDeleted func(shard int) bool) {
 	}
 }
 
-func (h *Host) listServingNodes() (nodes []*escrowdbv1.NodeAddress) {
+func (h *Host) listServingNodes() (nodes []*pb.NodeAddress) {
 	for _, node := range h.Cluster.Regions[h.region].Nodes {
 		if node.IsServing() {
-			nodes = append(nodes, &escrowdbv1.NodeAddress{Name: node.Name, GrpcAddress: node.GRPCAddress})
+			nodes = append(nodes, &pb.NodeAddress{Name: node.Name, GrpcAddress: node.GRPCAddress})
 		}
 	}
 	return nodes

@@ -51,7 +51,7 @@ func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatc
 	}
 	net := incoming.net
 	net.size = max(net.size, encoded.NetSize)
-	records, err := net.received.End().Accept(batch)
+	records, err := net.received.GetEnd().Accept(batch)
 	if errors.Is(err, stream.ErrGap) {
 		net.hasGap = true
 		return nil
@@ -110,7 +110,7 @@ func (r *replication) stageNet(origin int) (bool, error) {
 	switch {
 	case exact.RangeStart == end && net.encoder != nil && !exact.IsComplete:
 		budget := scanStepFactor * r.host.Tuning.NetBatchSize
-		net.encoder.Continue(&budget)
+		net.encoder.RunStep(&budget)
 		return true, nil
 	case exact.RangeStart == end:
 		return r.proposeNetBatch(origin, net, exact)
@@ -138,7 +138,7 @@ func (r *replication) subtractOverlap(origin int, net *incomingNet, offset uint6
 		return err
 	}
 	budget := scanStepFactor * r.host.Tuning.NetBatchSize
-	err := net.builder.Continue(&budget)
+	err := net.builder.RunStep(&budget)
 	if err == nil && net.builder.IsIdle() {
 		net.encoder = net.builder.NewEncoder()
 	}
@@ -146,7 +146,7 @@ func (r *replication) subtractOverlap(origin int, net *incomingNet, offset uint6
 }
 
 func (r *replication) proposeNetBatch(origin int, net *incomingNet, exact *ledger.Net) (bool, error) {
-	if net.proposed == exact.End() {
+	if net.proposed == exact.GetEnd() {
 		// The ledger ignores the batches that reach it while another net change is staged.
 		if exact.IsComplete && r.host.now-net.proposeTime >= restageTimeout {
 			net.proposed = stream.Cursor{}

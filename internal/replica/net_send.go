@@ -46,7 +46,7 @@ func (r *replication) needsNet(outgoing *outgoingStream, origin int, cursor stre
 		outgoing.live, outgoing.net, outgoing.isFlowing = outgoing.net.tail, outgoingNet{}, true
 	}
 	span := r.ledger.GetSpan(origin, cursor.Offset)
-	if cursor.Offset < limit && span.End().Offset <= cursor.Offset {
+	if cursor.Offset < limit && span.GetEnd().Offset <= cursor.Offset {
 		outgoing.net.isAbandoned = false
 		return true
 	}
@@ -91,7 +91,7 @@ func (r *replication) keepNetReady(peer int, budget *int) error {
 	net, limit := &r.outgoing[peer][origin].net, r.ledger.GetNetLimit(origin)
 	if net.encoder != nil {
 		// A transfer resumes after a short outage. After a long one, the records that follow it would take too long.
-		if limit-net.encoder.RangeEnd.Offset < max(threshold, net.encoder.End().Offset) {
+		if limit-net.encoder.RangeEnd.Offset < max(threshold, net.encoder.GetEnd().Offset) {
 			return nil
 		}
 		*net = outgoingNet{builder: net.builder}
@@ -114,12 +114,12 @@ func (r *replication) moveRange(net *outgoingNet, origin int, start uint64, budg
 		net.builder, err = r.ledger.NewNetBuilder(origin, start)
 	}
 	if err == nil {
-		err = net.builder.Continue(budget)
+		err = net.builder.RunStep(budget)
 	}
 	if err != nil {
 		return err
 	}
-	if span := r.ledger.GetSpan(origin, start); net.builder.CountVerbatimPostings() > r.host.Tuning.NetBatchSize && span.End().Offset >= limit {
+	if span := r.ledger.GetSpan(origin, start); net.builder.CountVerbatimPostings() > r.host.Tuning.NetBatchSize && span.GetEnd().Offset >= limit {
 		r.host.counters["nets_abandoned"]++
 		*net = outgoingNet{isAbandoned: true}
 		return nil
@@ -133,14 +133,14 @@ func (r *replication) moveRange(net *outgoingNet, origin int, start uint64, budg
 	if err := net.builder.MoveStart(start); err != nil {
 		return err
 	}
-	return net.builder.Continue(budget)
+	return net.builder.RunStep(budget)
 }
 
 // chooseNetStart returns the end of the peer's stream, if this shard can sum from there. Otherwise it returns an offset
 // up to which both have all records, and the peer subtracts the overlap.
 func (r *replication) chooseNetStart(peer, origin int) (uint64, error) {
 	end := r.getPeerEnd(peer, origin)
-	if span := r.ledger.GetSpan(origin, end.Offset); span.End().Offset < end.Offset {
+	if span := r.ledger.GetSpan(origin, end.Offset); span.GetEnd().Offset < end.Offset {
 		return min(r.ledger.GetMissingHistory(origin).Start.Offset, r.getPeerHistoryEnd(peer, origin)), nil
 	}
 	expected, err := r.ledger.ReadCursor(origin, end.Offset)
@@ -169,14 +169,14 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 			r.host.counters["nets_relayed"]++
 		}
 	}
-	net.encoder.Continue(budget)
+	net.encoder.RunStep(budget)
 
 	template, cursor := batchTemplate{origin: origin, netID: net.id}, stream.Cursor{}
 	if status := r.getPeerCatchUp(peer, origin); status.GetNetId() == net.id {
 		cursor = stream.DecodeCursor(status.NetCursor)
 	}
 	if net.encoder.IsComplete {
-		template.netSize = net.encoder.End().Offset
+		template.netSize = net.encoder.GetEnd().Offset
 	}
 	err := r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, r.getNetLimits(), template)
 	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.Net) || r.host.now < net.tailTime {
@@ -193,9 +193,9 @@ func (r *replication) getNetLimits() stream.Limits {
 	return limits
 }
 
-// notePeerOffset keeps the replicated offset of a peer within the threshold of its status, so that a later leader can
+// recordPeerOffset keeps the replicated offset of a peer within the threshold of its status, so that a later leader can
 // keep the net change ready without having heard from the peer.
-func (r *replication) notePeerOffset(peer int, status *wire.LinkStatus) {
+func (r *replication) recordPeerOffset(peer int, status *wire.LinkStatus) {
 	outgoing, cursor := &r.outgoing[peer][r.host.region], stream.DecodeCursor(status.Cursors[r.host.region])
 	if cursor.Offset < max(outgoing.notedOffset, r.ledger.GetPeerOffset(peer))+r.host.Tuning.NetThreshold {
 		return

@@ -40,7 +40,7 @@ type operation struct {
 
 func (l *shardLeader) isExpired(operation *operation) bool { return l.host.now >= operation.deadline }
 
-func (l *shardLeader) serve(from caller, call *wire.Call) {
+func (l *shardLeader) serveCall(from caller, call *wire.Call) {
 	if call.Request == nil {
 		return
 	}
@@ -84,7 +84,7 @@ func (l *shardLeader) serve(from caller, call *wire.Call) {
 	}
 }
 
-func (l *shardLeader) reply(operation *operation, response *wire.Response) {
+func (l *shardLeader) replyToCaller(operation *operation, response *wire.Response) {
 	if l.freezes.withholdReply(operation, response) {
 		return
 	}
@@ -98,7 +98,7 @@ func (l *shardLeader) reply(operation *operation, response *wire.Response) {
 }
 
 func (l *shardLeader) replyFailure(operation *operation, code wire.Code, format string, arguments ...any) {
-	l.reply(operation, wire.NewFailure(code, fmt.Sprintf(format, arguments...)))
+	l.replyToCaller(operation, wire.NewFailure(code, fmt.Sprintf(format, arguments...)))
 }
 
 func (l *shardLeader) replyUnreachable(operation *operation, id string) {

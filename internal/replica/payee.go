@@ -90,7 +90,7 @@ func (l *shardLeader) replyAfterFailedLookup(operation *operation, failure *wire
 	if outcome := l.findOutcome(operation); outcome != nil {
 		l.replyWithOutcome(operation, outcome)
 	} else {
-		l.reply(operation, failure)
+		l.replyToCaller(operation, failure)
 	}
 }
 
@@ -121,7 +121,7 @@ func (l *shardLeader) servePayeeLookup(operation *operation) {
 
 func (l *shardLeader) replyWithPayee(operation *operation) {
 	key, _ := l.ledger.FindAccount([]byte(operation.Account))
-	l.reply(operation, &wire.Response{Payee: &wire.ResolvedPayee{
+	l.replyToCaller(operation, &wire.Response{Payee: &wire.ResolvedPayee{
 		Key: uint32(key), Currency: uint32(l.ledger.GetCurrency(key)), Clock: l.ledger.GetClock(),
 	}})
 }

@@ -104,7 +104,7 @@ func (l *shardLeader) serveHint(operation *operation) {
 	default:
 		l.host.counters["hints"]++
 		l.placer.sendHint(hint, 0)
-		l.reply(operation, new(wire.Response))
+		l.replyToCaller(operation, new(wire.Response))
 	}
 }
 

@@ -27,7 +27,7 @@ func (l *shardLeader) serveAccountRead(operation *operation, respond continuatio
 			return
 		}
 		l.host.counters["token_waits"]++
-		l.cuts.await(operation, required, 0, func() { l.requireAccounts(operation, accountIDs, respond) })
+		l.cuts.waitForCut(operation, required, 0, func() { l.requireAccounts(operation, accountIDs, respond) })
 	})
 }
 
@@ -53,19 +53,19 @@ func (l *shardLeader) requireAccounts(operation *operation, accountIDs []string,
 
 // serveAfterCut calls respond once the applied cut covers required and is at or past the operation's position.
 func (l *shardLeader) serveAfterCut(operation *operation, required []cut.Timestamp, respond continuation) {
-	l.cuts.await(operation, cut.NewVector(required), operation.Position.GetCutNumber(), func() { respond(l, operation) })
+	l.cuts.waitForCut(operation, cut.NewVector(required), operation.Position.GetCutNumber(), func() { respond(l, operation) })
 }
 
 func (l *shardLeader) replyWithAccount(operation *operation) {
 	key, _ := l.ledger.FindAccount([]byte(operation.Account))
 	account := l.ledger.GetAccount(key)
 	l.placer.policy.ObserveRead(key)
-	l.reply(operation, &wire.Response{Accounts: []*wire.AccountState{l.describeAccount(operation.Account, &account)}})
+	l.replyToCaller(operation, &wire.Response{Accounts: []*wire.AccountState{l.describeAccount(operation.Account, &account)}})
 }
 
 func (l *shardLeader) replyWithPosition(operation *operation) {
 	applied := *l.ledger.GetCut()
-	l.reply(operation, &wire.Response{Position: &wire.Position{
+	l.replyToCaller(operation, &wire.Response{Position: &wire.Position{
 		CutNumber: applied.Number, Cut: applied.Vector[:l.host.regionCount],
 		LatestTimestamp: l.ledger.GetLatest(l.host.region), ArrivalCount: l.ledger.GetArrivalCount(),
 	}})
@@ -86,7 +86,7 @@ func (l *shardLeader) replyWithSnapshot(operation *operation) {
 		if exists {
 			var err error
 			account, exists, err = l.ledger.GetAccountAt(key, &snapshot)
-			l.host.fail(err)
+			l.host.recordFailure(err)
 		}
 		if !exists {
 			l.replyFailure(operation, wire.Code_UNAVAILABLE, "account %q is not in the snapshot", accountID)
@@ -94,7 +94,7 @@ func (l *shardLeader) replyWithSnapshot(operation *operation) {
 		}
 		response.Accounts = append(response.Accounts, l.describeAccount(accountID, &account))
 	}
-	l.reply(operation, response)
+	l.replyToCaller(operation, response)
 }
 
 const (
@@ -131,9 +131,9 @@ func (l *shardLeader) continueAudits() {
 		l.audits = slices.Delete(l.audits, 0, 1)
 		return
 	}
-	result, err := running.audit.Continue(min(max(l.ledger.CountAccounts()/auditTickCount, minAuditStepSize), maxAuditStepSize))
-	if l.host.fail(err); result != nil {
-		l.reply(running.operation, &wire.Response{ShardAudit: result})
+	result, err := running.audit.RunStep(min(max(l.ledger.CountAccounts()/auditTickCount, minAuditStepSize), maxAuditStepSize))
+	if l.host.recordFailure(err); result != nil {
+		l.replyToCaller(running.operation, &wire.Response{ShardAudit: result})
 	}
 	if result != nil || l.isExpired(running.operation) {
 		l.audits = slices.Delete(l.audits, 0, 1)
@@ -142,7 +142,7 @@ func (l *shardLeader) continueAudits() {
 
 func (l *shardLeader) servePaymentLookup(operation *operation) {
 	if l.host.getOwner(operation.PaymentId) != l.host.region {
-		l.forwarder.serve(operation)
+		l.forwarder.serveOperation(operation)
 		return
 	}
 	l.group.Read(func() {
@@ -167,7 +167,7 @@ func (l *shardLeader) replyWithEntries(operation *operation) {
 	response, first, pageSize := new(wire.Response), max(operation.PageStart, 1), int(operation.PageSize)
 	for next := first; response.NextPageStart == 0; {
 		records, err := l.ledger.ListPostings(key, next, max(pageSize+1-len(response.Entries), 64))
-		if l.host.fail(err); len(records) == 0 {
+		if l.host.recordFailure(err); len(records) == 0 {
 			break
 		}
 		for index := range records {
@@ -181,5 +181,5 @@ func (l *shardLeader) replyWithEntries(operation *operation) {
 			}
 		}
 	}
-	l.reply(operation, response)
+	l.replyToCaller(operation, response)
 }

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -27,10 +27,10 @@ func (l *shardLeader) resolveOriginal(operation *operation) {
 }
 
 // getRefundableAmount returns what payment gave payeeID, if it is a confirmed transfer or capture, and otherwise 0.
-func getRefundableAmount(payment *escrowdbv1.Payment, payeeID string) int64 {
-	isRefundable := payment.GetKind() == escrowdbv1.PaymentKind_transfer || payment.GetKind() == escrowdbv1.PaymentKind_capture
+func getRefundableAmount(payment *pb.Payment, payeeID string) int64 {
+	isRefundable := payment.GetKind() == pb.PaymentKind_transfer || payment.GetKind() == pb.PaymentKind_capture
 	for _, payee := range payment.GetPayees() {
-		if payee.To == payeeID && isRefundable && payment.Status == escrowdbv1.Status_confirmed {
+		if payee.To == payeeID && isRefundable && payment.Status == pb.Status_confirmed {
 			return payee.Amount
 		}
 	}

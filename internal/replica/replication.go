@@ -158,7 +158,7 @@ func (r *replication) getCatchUpStatus(peer, origin int) *wire.CatchUpStatus {
 		}
 	}
 	if net := incoming.net; net != nil && net.source == peer {
-		status.NetId, status.NetCursor, status.HasNetGap, net.hasGap = net.id, net.received.End().Encode(), net.hasGap, false
+		status.NetId, status.NetCursor, status.HasNetGap, net.hasGap = net.id, net.received.GetEnd().Encode(), net.hasGap, false
 	}
 	return status
 }
@@ -189,7 +189,7 @@ func (r *replication) receiveStatus(peer int, previous *wire.LinkStatus, isNewLi
 	for origin := range r.incoming {
 		r.handleStreamError(peer, origin, r.sendBackfill(peer, origin))
 	}
-	r.notePeerOffset(peer, status)
+	r.recordPeerOffset(peer, status)
 }
 
 // sendBatches sends what is new to every subscriber. It is called when the shard has added a marker, since no
@@ -221,7 +221,7 @@ type batchTemplate struct {
 
 // sendRecords sends the batches of source that are due to a peer whose newest status has cursor.
 func (r *replication) sendRecords(peer int, sender *stream.Sender, source stream.Source, cursor stream.Cursor, limits stream.Limits, template batchTemplate) error {
-	if cursor.Offset > source.End().Offset {
+	if cursor.Offset > source.GetEnd().Offset {
 		return nil
 	}
 	if cursor.Offset < sender.GetAcknowledged() {
@@ -252,7 +252,7 @@ func (r *replication) handleStreamError(peer, origin int, err error) {
 	if errors.Is(err, stream.ErrFork) {
 		r.raiseForkAlarm(peer, origin)
 	} else {
-		r.host.fail(err)
+		r.host.recordFailure(err)
 	}
 }
 
@@ -296,7 +296,7 @@ func (r *replication) receiveLiveBatch(peer, origin int, batch stream.Batch) {
 	}
 }
 
-func (r *replication) afterApply() {
+func (r *replication) handleApplied() {
 	r.hasApplied = true
 	for origin := range r.incoming {
 		if incoming := &r.incoming[origin]; origin != r.host.region {
@@ -316,9 +316,9 @@ func (r *replication) afterApply() {
 // them is only a copy, and the 5 s convergence depends on it.
 const netBatchesPerEntry = 8
 
-// tick works on the outgoing net changes, and proposes batches of net changes or else of backfill. The origins take
+// handleTick works on the outgoing net changes, and proposes batches of net changes or else of backfill. The origins take
 // turns. Backfill pauses while the proposer has a queue, and until the balances have caught up.
-func (r *replication) tick() {
+func (r *replication) handleTick() {
 	r.continueNets()
 	hasRoom := r.proposer.hasRoom()
 	if !hasRoom && (!r.hasApplied || len(r.proposer.queued) > maxEntriesInFlight) {

@@ -65,8 +65,8 @@ func newRouter(host *Host) router {
 
 func (r *router) countPending() int { return len(r.slots) - len(r.freeSlots) }
 
-// call sends request to the leader of shard, and calls done with its response, or with a timeout by the deadline.
-func (r *router) call(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) {
+// callShard sends request to the leader of shard, and calls done with its response, or with a timeout by the deadline.
+func (r *router) callShard(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) {
 	if len(r.freeSlots) == 0 {
 		r.freeSlots, r.slots = append(r.freeSlots, len(r.slots)), append(r.slots, pendingCall{})
 	}
@@ -77,10 +77,10 @@ func (r *router) call(shard int, request *wire.Request, deadline time.Duration, 
 		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, index: index, done: done,
 		startTime: r.host.now, deadline: deadline,
 	}
-	r.send(&r.slots[slot])
+	r.sendCall(&r.slots[slot])
 }
 
-func (r *router) send(call *pendingCall) {
+func (r *router) sendCall(call *pendingCall) {
 	call.resendTime = r.host.now + callResendInterval
 	if envelope := r.host.getLeaderEnvelope(call.shard); envelope != nil {
 		envelope.Calls = append(envelope.Calls, &wire.Call{
@@ -103,17 +103,17 @@ func (r *router) receiveReply(reply *wire.Reply) {
 		if call, response := &r.slots[slot], reply.Response; call.isWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
 			r.admission.observeWrite(r.host.now - call.startTime)
 		}
-		r.finish(slot, reply.Response)
+		r.finishCall(slot, reply.Response)
 	}
 }
 
-func (r *router) finish(slot int, response *wire.Response) {
+func (r *router) finishCall(slot int, response *wire.Response) {
 	index, done := r.slots[slot].index, r.slots[slot].done
 	r.slots[slot], r.freeSlots = pendingCall{}, append(r.freeSlots, slot)
 	done(index, response)
 }
 
-func (r *router) tick() {
+func (r *router) handleTick() {
 	now := r.host.now
 	r.admission.updateLimit(now)
 	if now < r.sweepTime || r.countPending() == 0 {
@@ -125,9 +125,9 @@ func (r *router) tick() {
 		case call.id == 0:
 		case call.deadline <= r.sweepTime+TickInterval:
 			r.host.counters["timeouts"]++
-			r.finish(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
+			r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
 		case call.resendTime <= now:
-			r.send(call)
+			r.sendCall(call)
 		}
 	}
 }
@@ -135,7 +135,7 @@ func (r *router) tick() {
 func (r *router) failAll(message string) {
 	for slot := 0; r.countPending() > 0; slot = (slot + 1) % len(r.slots) {
 		if r.slots[slot].id != 0 {
-			r.finish(slot, wire.NewFailure(wire.Code_UNAVAILABLE, message))
+			r.finishCall(slot, wire.NewFailure(wire.Code_UNAVAILABLE, message))
 		}
 	}
 }
@@ -151,7 +151,7 @@ func (r *router) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 	}
 	for slot := range r.slots {
 		if call := &r.slots[slot]; call.id != 0 && call.shard == int(notice.Group) {
-			r.send(call)
+			r.sendCall(call)
 		}
 	}
 	for _, replica := range r.host.replicas {

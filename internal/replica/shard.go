@@ -43,7 +43,7 @@ func (s *shardReplica) Apply(entry []byte) error {
 		s.publishFingerprint()
 	}
 	if err == nil && s.leader != nil {
-		s.leader.afterApply()
+		s.leader.handleApplied()
 	}
 	return err
 }
@@ -54,14 +54,14 @@ func (s *shardReplica) observeNewLeader(group int) {
 	case group == s.host.getCoordinatorGroup():
 		s.leader.cuts.sendReport()
 	default:
-		s.leader.credits.resend(group)
+		s.leader.credits.resendCredits(group)
 	}
 }
 
-func (s *shardReplica) tick() {
-	s.host.fail(s.RunBackgroundWork())
+func (s *shardReplica) handleTick() {
+	s.host.recordFailure(s.RunBackgroundWork())
 	if s.leader != nil {
-		s.leader.tick()
+		s.leader.handleTick()
 	}
 }
 
@@ -118,8 +118,8 @@ func newShardLeader(replica *shardReplica) *shardLeader {
 	return l
 }
 
-// afterApply reacts to the entry that the ledger has just applied, which is the oldest proposal in flight.
-func (l *shardLeader) afterApply() {
+// handleApplied reacts to the entry that the ledger has just applied, which is the oldest proposal in flight.
+func (l *shardLeader) handleApplied() {
 	applied := l.proposer.takeApplied()
 	writeResults, grantResults := l.ledger.GetResults()
 	for index, operation := range applied.writes {
@@ -128,28 +128,28 @@ func (l *shardLeader) afterApply() {
 	for index, grant := range applied.grants {
 		l.lending.finishGrant(grant, grantResults[index])
 	}
-	l.expiry.afterApply()
-	l.credits.afterApply()
-	l.replication.afterApply()
-	if l.cuts.afterApply() {
-		l.barrier.poll()
+	l.expiry.handleApplied()
+	l.credits.handleApplied()
+	l.replication.handleApplied()
+	if l.cuts.handleApplied() {
+		l.barrier.pollAnswers()
 		l.borrowing.markAllDue()
 		l.replication.sendBatches()
 	}
 }
 
-func (l *shardLeader) tick() {
-	l.credits.tick()
-	l.cuts.tick()
-	l.links.tick()
-	l.replication.tick()
-	l.barrier.poll()
-	l.borrowing.tick()
-	l.lending.tick()
-	l.forwarder.tick()
-	l.expiry.tick()
-	l.freezes.tick()
-	l.statements.tick()
+func (l *shardLeader) handleTick() {
+	l.credits.handleTick()
+	l.cuts.handleTick()
+	l.links.handleTick()
+	l.replication.handleTick()
+	l.barrier.pollAnswers()
+	l.borrowing.handleTick()
+	l.lending.handleTick()
+	l.forwarder.handleTick()
+	l.expiry.handleTick()
+	l.freezes.handleTick()
+	l.statements.handleTick()
 	l.continueAudits()
 }
 
@@ -180,7 +180,7 @@ func (l *shardLeader) receiveRegionMessage(message *wire.RegionMessage) {
 		l.replication.receiveBatch(peer, batch)
 	}
 	if message.BarrierNonce != 0 {
-		l.barrier.answer(peer, message.BarrierNonce)
+		l.barrier.answerPeer(peer, message.BarrierNonce)
 	}
 	if message.BarrierAnswer != nil {
 		l.barrier.receiveAnswer(peer, message.BarrierAnswer)
@@ -192,7 +192,7 @@ func (l *shardLeader) receiveRegionMessage(message *wire.RegionMessage) {
 		l.placer.receiveHint(hint)
 	}
 	for _, call := range message.Calls {
-		l.serve(caller{isRegion: true, region: peer}, call)
+		l.serveCall(caller{isRegion: true, region: peer}, call)
 	}
 	for _, reply := range message.Replies {
 		l.forwarder.receiveReply(reply)

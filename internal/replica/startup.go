@@ -52,8 +52,8 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 		}
 	}
 	h.now = h.Clock.Elapsed()
-	h.startup.beginTime, h.startup.firstSequence = h.now, h.disk.wal.Sequence()
-	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts, h.disk.wal.Sequence(), h.Random, h.now)
+	h.startup.beginTime, h.startup.firstSequence = h.now, h.disk.wal.GetSequence()
+	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts, h.disk.wal.GetSequence(), h.Random, h.now)
 	return nil
 }
 
@@ -86,7 +86,7 @@ func (h *Host) tickStartup() {
 		startup.vouched = true
 		h.disk.record.Starts = startup.check.BeginStart()
 		h.disk.storeNodeRecord()
-		h.disk.wal.AfterSync(func() { h.fail(h.startReplicas()) })
+		h.disk.wal.AfterSync(func() { h.recordFailure(h.startReplicas()) })
 	}
 	if h.now < startup.sendTime {
 		return
@@ -137,7 +137,7 @@ func (h *Host) getDiskPosition() *wire.DiskPosition {
 	}
 	start := h.disk.record.Starts[len(h.disk.record.Starts)-1]
 	return &wire.DiskPosition{
-		Incarnation: start.Incarnation, StartNumber: start.StartNumber, StartId: start.StartId, Sequence: h.disk.wal.Sequence(),
+		Incarnation: start.Incarnation, StartNumber: start.StartNumber, StartId: start.StartId, Sequence: h.disk.wal.GetSequence(),
 	}
 }
 
@@ -157,7 +157,7 @@ func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelop
 	if answer := envelope.WitnessAnswer; answer != nil {
 		if err := h.startup.check.ReceiveAnswer(from, answer); err != nil {
 			h.counters["stale_disks_detected"]++
-			h.fail(fmt.Errorf("%w: %w", ErrDiskUnusable, err))
+			h.recordFailure(fmt.Errorf("%w: %w", ErrDiskUnusable, err))
 		}
 	}
 }

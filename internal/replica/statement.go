@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -69,7 +69,7 @@ func (l *shardLeader) fixPeriod(key ledger.AccountKey, requested *wire.Statement
 	return query
 }
 
-func (r *statementRunner) tick() {
+func (r *statementRunner) handleTick() {
 	r.running = slices.DeleteFunc(r.running, func(s runningStatement) bool { return r.isExpired(s.operation) })
 	if len(r.running) > 0 {
 		next := r.running[0]
@@ -79,9 +79,9 @@ func (r *statementRunner) tick() {
 }
 
 func (r *statementRunner) runStep(statement runningStatement) {
-	done, err := statement.Continue(statementStepSize)
-	if r.host.fail(err); done {
-		r.reply(statement.operation, &wire.Response{Statement: r.describeStatement(statement)})
+	done, err := statement.RunStep(statementStepSize)
+	if r.host.recordFailure(err); done {
+		r.replyToCaller(statement.operation, &wire.Response{Statement: r.describeStatement(statement)})
 	} else {
 		r.running = append(r.running, statement)
 	}
@@ -90,7 +90,7 @@ func (r *statementRunner) runStep(statement runningStatement) {
 func (r *statementRunner) describeStatement(statement runningStatement) *wire.StatementPage {
 	accountID, query := statement.operation.Account, statement.query
 	key, _ := r.ledger.FindAccount([]byte(accountID))
-	page := &wire.StatementPage{Statement: &escrowdbv1.Statement{
+	page := &wire.StatementPage{Statement: &pb.Statement{
 		AccountId: accountID, Currency: r.ledger.GetCurrency(key).String(),
 		StartTime: describeTime(query.Start), EndTime: describeTime(query.End), Final: query.Final,
 		OpeningBalance: statement.Opening.String(), ClosingBalance: statement.Closing.String(),

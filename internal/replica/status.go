@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // alarmLifetime is how long an alarm is reported after it was last raised.
@@ -21,15 +21,15 @@ func (h *Host) raiseAlarm(message string) {
 // GetCounters returns a copy of the event counts since the Host was created.
 func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.counters) }
 
-func (h *Host) getStatus() *escrowdbv1.NodeStatus {
-	status := &escrowdbv1.NodeStatus{
+func (h *Host) getStatus() *pb.NodeStatus {
+	status := &pb.NodeStatus{
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.region].Name,
 		Ready:    h.startup.running && h.err == nil && !h.disk.stalled && !h.stopping,
 		Counters: h.GetCounters(), ShardCount: uint32(len(h.shards)),
 		ConfigurationVersion: h.Cluster.Version, Nodes: h.listServingNodes(),
 	}
 	status.Counters["replica_mismatches"] = h.countMismatches()
-	status.Counters["syncs"] = h.disk.wal.Sequence() - h.startup.firstSequence
+	status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
 	for group, placement := range h.placement[h.region] {
 		status.Ready = status.Ready && h.router.hasLeader(group)
 		if group < len(h.shards) {
@@ -61,8 +61,8 @@ func (h *Host) getLeaderName(group int) string {
 	return h.Cluster.GetNode(h.router.leaders[group].node).Name
 }
 
-func (h *Host) getReplicaStatus(group int) *escrowdbv1.ReplicaStatus {
-	status := &escrowdbv1.ReplicaStatus{Group: h.Cluster.GetGroupName(group), Role: "recovering", Leader: h.getLeaderName(group)}
+func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
+	status := &pb.ReplicaStatus{Group: h.Cluster.GetGroupName(group), Role: "recovering", Leader: h.getLeaderName(group)}
 	running := h.findGroup(uint32(group))
 	if running == nil {
 		return status
@@ -79,8 +79,8 @@ func (h *Host) getReplicaStatus(group int) *escrowdbv1.ReplicaStatus {
 }
 
 // getPeerStatus returns the worst view of another region among the shards that this node leads, or nil.
-func (h *Host) getPeerStatus(region int) *escrowdbv1.PeerRegionStatus {
-	var status *escrowdbv1.PeerRegionStatus
+func (h *Host) getPeerStatus(region int) *pb.PeerRegionStatus {
+	var status *pb.PeerRegionStatus
 	worst := linkDirect
 	for shard := range h.shards {
 		leader := h.findShardLeader(uint32(shard))
@@ -88,7 +88,7 @@ func (h *Host) getPeerStatus(region int) *escrowdbv1.PeerRegionStatus {
 			continue
 		}
 		if status == nil {
-			status = &escrowdbv1.PeerRegionStatus{Region: h.Cluster.Regions[region].Name}
+			status = &pb.PeerRegionStatus{Region: h.Cluster.Regions[region].Name}
 		}
 		worst = max(worst, leader.links.getState(region))
 		status.Link = linkStateNames[worst]

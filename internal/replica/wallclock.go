@@ -38,15 +38,15 @@ func newWallClock(host *Host) wallClock {
 	return wallClock{host: host, samples: map[config.NodeID]clockSample{}}
 }
 
-func (c *wallClock) observe(node config.NodeID, wallTime int64) {
+func (c *wallClock) observePeer(node config.NodeID, wallTime int64) {
 	if _, known := c.samples[node]; !known {
 		c.updateTime = 0
 	}
 	c.samples[node] = clockSample{epoch: wallTime - int64(c.host.now), time: c.host.now}
 }
 
-// tick sets the limit from the median of this region's nodes, and from the median of the regions' medians.
-func (c *wallClock) tick() {
+// handleTick sets the limit from the median of this region's nodes, and from the median of the regions' medians.
+func (c *wallClock) handleTick() {
 	host := c.host
 	if host.now < c.updateTime {
 		return

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/money"
@@ -22,7 +22,7 @@ func (l *shardLeader) serveWrite(operation *operation) {
 		l.host.counters["overload_rejections"]++
 		l.replyFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.writeCount)
 	case l.host.getOwner(operation.getWriteID()) != l.host.region:
-		l.forwarder.serve(operation)
+		l.forwarder.serveOperation(operation)
 	case operation.Operation == wire.Operation_CAPTURE:
 		l.proposeCapture(operation)
 	case operation.Operation == wire.Operation_REFUND:
@@ -74,7 +74,7 @@ func (l *shardLeader) buildWrite(operation *operation) *ledger.Write {
 
 // proposeWrite proposes a write whose payees have been resolved. refusal is the reason to record if it cannot be
 // executed, and reserve the part of the local share that it must not spend.
-func (l *shardLeader) proposeWrite(operation *operation, refusal escrowdbv1.Reason, reserve int64) {
+func (l *shardLeader) proposeWrite(operation *operation, refusal pb.Reason, reserve int64) {
 	write := l.buildWrite(operation)
 	write.Refusal, write.Reserve = refusal, reserve
 	l.proposer.addWrite(operation, write)
@@ -91,19 +91,19 @@ func (l *shardLeader) proposeFirstAttempt(operation *operation) {
 			return
 		}
 	}
-	refusal := escrowdbv1.Reason_none
+	refusal := pb.Reason_none
 	if l.host.getOwner(operation.Account) == l.host.region {
-		refusal = escrowdbv1.Reason_account_not_found
+		refusal = pb.Reason_account_not_found
 	}
 	l.proposeWrite(operation, refusal, l.borrowing.getReserve(operation))
 }
 
 func (l *shardLeader) finishWrite(operation *operation, result *ledger.Result) {
 	if result.Outcome == ledger.ShareTooSmall {
-		l.borrowing.enqueue(operation, result.Account)
+		l.borrowing.enqueueDebit(operation, result.Account)
 		return
 	}
-	l.borrowing.release(operation)
+	l.borrowing.dequeueDebit(operation)
 	switch result.Outcome {
 	case ledger.Decided:
 		response := &wire.Response{Reason: result.Refusal, Origin: uint32(l.host.region), Timestamp: result.Timestamp}
@@ -118,7 +118,7 @@ func (l *shardLeader) finishWrite(operation *operation, result *ledger.Result) {
 		l.replyConflict(operation)
 	case ledger.AccountUnknown:
 		l.barrier.awaitOwner(operation, operation.Account, func() {
-			l.proposeWrite(operation, escrowdbv1.Reason_account_not_found, l.borrowing.getReserve(operation))
+			l.proposeWrite(operation, pb.Reason_account_not_found, l.borrowing.getReserve(operation))
 		})
 	default:
 		l.replyFailure(operation, wire.Code_INVALID, "id %q: this region has opened the limit of %d accounts on shard %d",
@@ -136,10 +136,10 @@ func (l *shardLeader) findOutcome(operation *operation) *wire.Response {
 	var record ledger.Record
 	_, paymentName := ids.Split(operation.PaymentId)
 	found, err := l.ledger.FindPayment([]byte(operation.Account), l.host.getOwner(operation.getWriteID()), []byte(paymentName), &record)
-	if l.host.fail(err); !found {
+	if l.host.recordFailure(err); !found {
 		return nil
 	}
-	response := &wire.Response{Reason: record.Refusal, Origin: uint32(record.Origin()), Timestamp: record.Timestamp}
+	response := &wire.Response{Reason: record.Refusal, Origin: uint32(record.GetOrigin()), Timestamp: record.Timestamp}
 	if operation.Operation == wire.Operation_GET_PAYMENT {
 		response.Payment = l.describePayment(&record)
 	} else if !record.HasSameBody(&l.buildWrite(operation).Posting) {
@@ -149,7 +149,7 @@ func (l *shardLeader) findOutcome(operation *operation) *wire.Response {
 	return response
 }
 
-func (l *shardLeader) setPayeeShards(operation *operation, payees []*escrowdbv1.Payee) {
+func (l *shardLeader) setPayeeShards(operation *operation, payees []*pb.Payee) {
 	operation.payees = nil
 	for _, payee := range payees {
 		operation.payees = append(operation.payees, ledger.Payee{Shard: l.host.getShard(payee.To)})
@@ -162,7 +162,7 @@ func (l *shardLeader) replyWithOutcome(operation *operation, response *wire.Resp
 	case response.Code == wire.Code_CONFLICT:
 		l.replyConflict(operation)
 	case response.Code != wire.Code_OK:
-		l.reply(operation, response)
+		l.replyToCaller(operation, response)
 	case int(response.Origin) == l.host.region:
 		l.credits.replyAfterCredits(operation, response)
 	default:

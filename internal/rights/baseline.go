@@ -46,16 +46,16 @@ type homePolicy struct {
 }
 
 func (p *homePolicy) ObserveActivity(activity ledger.Activity) {
-	if activity.Change > 0 && activity.Origin == p.Region && activity.Account.Owner() != p.Region {
+	if activity.Change > 0 && activity.Origin == p.Region && activity.Account.GetOwner() != p.Region {
 		p.returns.add(activity.Account, activity.Origin)
 	}
 }
 
 func (p *homePolicy) Rebalance(now time.Duration) {
 	p.returns.visitDue(now, func(account ledger.AccountKey, _ int) {
-		if view := p.Shard.GetView(account); !view.IsBorrowing && view.Reachable[account.Owner()] && view.Shares[p.Region] > 0 {
+		if view := p.Shard.GetView(account); !view.IsBorrowing && view.Reachable[account.GetOwner()] && view.Shares[p.Region] > 0 {
 			var amounts Amounts
-			amounts[account.Owner()] = math.MaxInt64
+			amounts[account.GetOwner()] = math.MaxInt64
 			p.Shard.Grant(account, &amounts, 0)
 		}
 	})

@@ -62,7 +62,7 @@ func (t *busyTable) find(account ledger.AccountKey) *busyAccount {
 // countDebit scores a debit of an account that is not busy, and reports whether the account should become busy.
 func (t *busyTable) countDebit(account ledger.AccountKey, origin int, epoch uint8) bool {
 	slot, points := &t.sketch[hashAccount(account, sketchBits)], uint8(awayDebitScore)
-	if origin == account.Owner() {
+	if origin == account.GetOwner() {
 		points = homeDebitScore
 	}
 	slot.score, slot.epoch = slot.score>>(epoch-slot.epoch), epoch

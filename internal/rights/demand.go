@@ -102,7 +102,7 @@ func (p *demandPolicy) PlanBorrow(account ledger.AccountKey, view *View, shortfa
 }
 
 func (p *demandPolicy) SetHint(account ledger.AccountKey, hint Hint) bool {
-	p.urgentReviews.add(account, account.Owner())
+	p.urgentReviews.add(account, account.GetOwner())
 	return p.hints.set(account, hint)
 }
 
@@ -125,10 +125,10 @@ func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
 	case activity.Change < 0:
 		p.observeOrdinaryDebit(&activity)
 	case activity.Origin != p.Region || !p.isSignificant(&activity):
-	case activity.Origin == account.Owner() || len(p.hints.byAccount[account]) > 0:
-		p.ordinaryReviews.add(account, account.Owner())
+	case activity.Origin == account.GetOwner() || len(p.hints.byAccount[account]) > 0:
+		p.ordinaryReviews.add(account, account.GetOwner())
 	default:
-		p.returns.add(account, account.Owner())
+		p.returns.add(account, account.GetOwner())
 	}
 }
 
@@ -153,7 +153,7 @@ func (p *demandPolicy) observeBusy(activity *ledger.Activity, busy *busyAccount)
 }
 
 func (p *demandPolicy) observeOrdinaryDebit(activity *ledger.Activity) {
-	isAway := activity.Origin != activity.Account.Owner()
+	isAway := activity.Origin != activity.Account.GetOwner()
 	p.travel.observeDebit(activity.Account, activity.Origin, p.now)
 	if isAway && activity.Origin == p.Region {
 		p.reads.observeDebit(activity.Account, p.now)
@@ -180,20 +180,20 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	p.busy.dropIdle(now)
 	if now >= p.hintSweepTime {
 		p.hintSweepTime = now + hintSweepInterval
-		p.hints.sweep(now, func(account ledger.AccountKey) { p.returns.add(account, account.Owner()) })
+		p.hints.removeExpired(now, func(account ledger.AccountKey) { p.returns.add(account, account.GetOwner()) })
 	}
-	p.urgentReviews.visitDue(now, p.review)
-	p.busyReviews.visitDue(now, p.review)
-	p.ordinaryReviews.visitDue(now, p.review)
+	p.urgentReviews.visitDue(now, p.reviewOwnAccount)
+	p.busyReviews.visitDue(now, p.reviewOwnAccount)
+	p.ordinaryReviews.visitDue(now, p.reviewOwnAccount)
 	p.prefetches.visitDue(now, func(account ledger.AccountKey, home int) { p.returns.add(account, home) })
 	p.returns.visitDue(now, func(account ledger.AccountKey, home int) {
 		p.lateReturns.add(account, home)
-		p.review(account, home)
+		p.reviewOwnAccount(account, home)
 	})
 	p.lateReturns.visitDue(now, func(account ledger.AccountKey, home int) { p.reviewAccount(account, home, true) })
 }
 
-func (p *demandPolicy) review(account ledger.AccountKey, visited int) {
+func (p *demandPolicy) reviewOwnAccount(account ledger.AccountKey, visited int) {
 	p.reviewAccount(account, visited, false)
 }
 
@@ -205,7 +205,7 @@ func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isL
 		p.reviewBusy(account, busy)
 		return
 	}
-	view, home := p.Shard.GetView(account), account.Owner()
+	view, home := p.Shard.GetView(account), account.GetOwner()
 	if view.Shares[p.Region] == 0 || view.IsBorrowing {
 		return
 	}

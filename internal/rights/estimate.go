@@ -36,8 +36,8 @@ func (e *rateEstimator) addDebit(amount float64) {
 	e.pending.squareSum += amount * amount
 }
 
-// advance spreads the pending debits evenly over the time up to progress.
-func (e *rateEstimator) advance(progress cut.Timestamp) {
+// advanceTime spreads the pending debits evenly over the time up to progress.
+func (e *rateEstimator) advanceTime(progress cut.Timestamp) {
 	if progress <= e.progress {
 		return
 	}

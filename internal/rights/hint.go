@@ -57,8 +57,8 @@ func (t *hintTable) recordDebit(account ledger.AccountKey, region int, amount in
 	}
 }
 
-// sweep drops the expired hints of the next few accounts, and calls expired for each account that had one.
-func (t *hintTable) sweep(now time.Duration, expired func(account ledger.AccountKey)) {
+// removeExpired drops the expired hints of the next few accounts, and calls expired for each account that had one.
+func (t *hintTable) removeExpired(now time.Duration, expired func(account ledger.AccountKey)) {
 	for range min(hintSweepCount, len(t.accounts)) {
 		account := t.accounts[0]
 		hints := t.byAccount[account]

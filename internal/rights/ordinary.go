@@ -90,7 +90,7 @@ func (m *travelModel) observeDebit(account ledger.AccountKey, region int, now ti
 		m.repeatRate.addEvent(int(slot.region) == region)
 		slot.expiryTime = 0
 	}
-	if region != account.Owner() && now >= slot.expiryTime {
+	if region != account.GetOwner() && now >= slot.expiryTime {
 		*slot = visit{account, int32(region), now + visitLifetime}
 	}
 }

@@ -96,7 +96,7 @@ func TestSpentHintIsDropped(t *testing.T) {
 		_, claimed := table.getClaims(1, &view, 1000)
 		require.InDelta(t, expected, claimed, 0)
 	}
-	table.sweep(0, nil)
+	table.removeExpired(0, nil)
 	require.Empty(t, table.byAccount)
 }
 
@@ -128,7 +128,7 @@ func TestEstimatorIsPreciseAndFollowsChange(t *testing.T) {
 				estimator.addDebit(random.ExpFloat64())
 			}
 			now += busyReviewDelay
-			estimator.advance(cut.Timestamp(now))
+			estimator.advanceTime(cut.Timestamp(now))
 		}
 		estimate, _ := estimator.getRate()
 		return estimate

@@ -41,7 +41,7 @@ func (m *readModel) observeDebit(account ledger.AccountKey, now time.Duration) {
 // ObserveRead asks for the rights of an ordinary account that is about to be debited here. It has to ask, because the
 // other regions do not see reads.
 func (p *demandPolicy) ObserveRead(account ledger.AccountKey) {
-	home := account.Owner()
+	home := account.GetOwner()
 	if home == p.Region || p.busy.find(account) != nil {
 		return
 	}

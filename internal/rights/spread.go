@@ -69,7 +69,7 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 	var reachableCount float64
 	for region := range busy.demand {
 		progress := p.Shard.GetProgress(region)
-		if busy.demand[region].advance(progress); view.Reachable[region] {
+		if busy.demand[region].advanceTime(progress); view.Reachable[region] {
 			reachableCount++
 			rates[region], standardErrors[region] = busy.demand[region].getRate()
 			lag := min(max(time.Duration(now-progress), 0), maxProjection)

@@ -71,7 +71,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 
 	nodeStatus, err := c.service.probeStatus(context.Background())
-	sendGauge("ready", "1 if every Raft group of the region has a known leader.", boolToFloat(nodeStatus.GetReady()), nil)
+	sendGauge("ready", "1 if every Raft group of the region has a known leader.", convertBoolToFloat(nodeStatus.GetReady()), nil)
 	if err != nil {
 		return
 	}
@@ -86,8 +86,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for _, replica := range nodeStatus.GetReplicas() {
 		labels := prometheus.Labels{"group": replica.Group}
-		sendGauge("replica_is_leader", "1 if this replica leads its group.", boolToFloat(replica.Role == "leader"), labels)
-		sendGauge("replica_has_leader", "1 if the group's leader is known.", boolToFloat(replica.Leader != ""), labels)
+		sendGauge("replica_is_leader", "1 if this replica leads its group.", convertBoolToFloat(replica.Role == "leader"), labels)
+		sendGauge("replica_has_leader", "1 if the group's leader is known.", convertBoolToFloat(replica.Leader != ""), labels)
 		sendGauge("replica_term", "Raft term.", float64(replica.Term), labels)
 		sendGauge("replica_applied_index", "Last applied Raft index.", float64(replica.AppliedIndex), labels)
 		sendGauge("replica_accounts", "Number of accounts.", float64(replica.AccountCount), labels)
@@ -97,7 +97,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, peer := range nodeStatus.GetPeers() {
 		labels := prometheus.Labels{"peer_region": peer.Region}
 		sendGauge("peer_reachable", "1 if the region is reachable, directly or by relay.",
-			boolToFloat(peer.Link != "unreachable"), labels)
+			convertBoolToFloat(peer.Link != "unreachable"), labels)
 		sendGauge("peer_lag_seconds", "Age of the newest applied cut of the region.", peer.LagSeconds, labels)
 		sendGauge("peer_balance_seconds_left", "Estimated time until the region's net changes have arrived.", peer.BalanceSecondsLeft, labels)
 		sendGauge("peer_history_lag_seconds", "Age of the region's oldest posting that the history lacks.", peer.HistoryLagSeconds, labels)
@@ -106,7 +106,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func boolToFloat(value bool) float64 {
+func convertBoolToFloat(value bool) float64 {
 	if value {
 		return 1
 	}

@@ -16,11 +16,11 @@ import (
 const testPartitionDuration = 4 * time.Second
 
 // startCatchUpRun runs retail traffic with a threshold that testPartitionDuration exceeds.
-func startCatchUpRun(t *testing.T) *rightsRun {
+func startCatchUpRun(t *testing.T) *scriptedRun {
 	t.Parallel()
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)
-	r := startRightsRun(t, Options{Seed: 1, Workload: spec, AccountCount: 1000, Rate: 300}, func(s *scenario) {
+	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 1000, Rate: 300}, func(s *scenario) {
 		s.cluster = newCluster(s.topology.Regions, 2, func() int { return 3 })
 		s.tuning.NetThreshold = 2 << 10
 		s.tuning.NetAge = time.Nanosecond
@@ -29,7 +29,7 @@ func startCatchUpRun(t *testing.T) *rightsRun {
 	return r
 }
 
-func (r *rightsRun) unblockLinks() {
+func (r *scriptedRun) unblockLinks() {
 	for from := range r.network.links {
 		for to := range r.network.links[from] {
 			r.network.links[from][to].blocked = 0
@@ -37,7 +37,7 @@ func (r *rightsRun) unblockLinks() {
 	}
 }
 
-func (r *rightsRun) isolateRegion(region int) {
+func (r *scriptedRun) isolateRegion(region int) {
 	for peer := range r.regions {
 		if peer != region {
 			r.blockLinks(region, peer)
@@ -45,7 +45,7 @@ func (r *rightsRun) isolateRegion(region int) {
 	}
 }
 
-func (r *rightsRun) sumCounter(name string) (sum uint64) {
+func (r *scriptedRun) sumCounter(name string) (sum uint64) {
 	for _, target := range r.nodes {
 		if target.process != nil {
 			sum += target.process.host.GetCounters()[name]
@@ -55,7 +55,7 @@ func (r *rightsRun) sumCounter(name string) (sum uint64) {
 }
 
 // runUntilCaughtUp runs the load until every shard has applied a cut of every origin from after the call.
-func (r *rightsRun) runUntilCaughtUp() time.Duration {
+func (r *scriptedRun) runUntilCaughtUp() time.Duration {
 	healedAt, lag := r.now, time.Hour
 	for lag >= r.now-healedAt && r.now-healedAt < convergenceLimit {
 		r.runLoad(50 * time.Millisecond)
@@ -73,28 +73,28 @@ func (r *rightsRun) runUntilCaughtUp() time.Duration {
 
 func TestEveryShapeOfPartitionConvergesByNetChanges(t *testing.T) {
 	for name, test := range map[string]struct {
-		partition func(r *rightsRun)
+		partition func(r *scriptedRun)
 		// heal runs after all links have been unblocked.
-		heal    func(r *rightsRun)
+		heal    func(r *scriptedRun)
 		counter string
 	}{
-		"one region out": {partition: func(r *rightsRun) { r.isolateRegion(regionAP) }},
-		"three groups": {partition: func(r *rightsRun) {
+		"one region out": {partition: func(r *scriptedRun) { r.isolateRegion(regionAP) }},
+		"three groups": {partition: func(r *scriptedRun) {
 			r.isolateRegion(regionAP)
 			r.blockLinks(regionUS, regionSA, regionAF)
 			r.blockLinks(regionEU, regionSA, regionAF)
 		}},
-		"all apart": {partition: func(r *rightsRun) {
+		"all apart": {partition: func(r *scriptedRun) {
 			for region := range r.regions {
 				r.isolateRegion(region)
 			}
 		}},
 		"reachable only through another": {
-			partition: func(r *rightsRun) { r.isolateRegion(regionAP) },
-			heal:      func(r *rightsRun) { r.blockLinks(regionAP, regionUS, regionSA, regionAF) },
+			partition: func(r *scriptedRun) { r.isolateRegion(regionAP) },
+			heal:      func(r *scriptedRun) { r.blockLinks(regionAP, regionUS, regionSA, regionAF) },
 			counter:   "nets_relayed",
 		},
-		"every leader restarts in the partition": {partition: func(r *rightsRun) {
+		"every leader restarts in the partition": {partition: func(r *scriptedRun) {
 			r.isolateRegion(regionAP)
 			r.runLoad(testPartitionDuration)
 			for _, target := range r.nodes {
@@ -102,7 +102,7 @@ func TestEveryShapeOfPartitionConvergesByNetChanges(t *testing.T) {
 				target.startProcess()
 			}
 		}},
-		"flapping": {partition: func(r *rightsRun) { r.isolateRegion(regionAP) }, heal: func(r *rightsRun) {
+		"flapping": {partition: func(r *scriptedRun) { r.isolateRegion(regionAP) }, heal: func(r *scriptedRun) {
 			for range 3 {
 				r.runLoad(300 * time.Millisecond)
 				r.isolateRegion(regionAP)
@@ -137,7 +137,7 @@ func TestEveryShapeOfPartitionConvergesByNetChanges(t *testing.T) {
 }
 
 // readFeed returns how often the feed of region lists each payment, and whether its last page claims more.
-func (r *rightsRun) readFeed(region int) (counts map[string]int, hasMore bool) {
+func (r *scriptedRun) readFeed(region int) (counts map[string]int, hasMore bool) {
 	counts = map[string]int{}
 	for position := new(wire.Position); ; {
 		page := r.callNode(r.drawServer(region), &wire.Request{Operation: wire.Operation_LIST_CHANGES, PageSize: 1000, Position: position}).GetFeed()
@@ -208,7 +208,7 @@ func TestDebitThatWaitedForAnotherRegionIsNotReportedAsLocal(t *testing.T) {
 	t.Parallel()
 	spec, err := workload.Load("circular")
 	require.NoError(t, err)
-	r := startRightsRun(t, Options{Seed: 1, Workload: spec, AccountCount: 100, Rate: 500}, useOneShard)
+	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 100, Rate: 500}, useOneShard)
 	r.isolateRegion(regionAP)
 	r.runLoad(testPartitionDuration)
 	r.unblockLinks()

@@ -86,7 +86,7 @@ func TestStoredDataDirectory(t *testing.T) {
 		target.disk, target.clockOffset = disks[target.name], time.Hour
 		require.NotNil(t, target.disk, target.name)
 	}
-	r.waitUntilWhole()
+	r.waitUntilRecovered()
 
 	expectedHistory, err := os.ReadFile(storedHistoryPath)
 	require.NoError(t, err)
@@ -115,7 +115,7 @@ func TestStoredDataDirectory(t *testing.T) {
 }
 
 // storedRun is a run without generated traffic.
-type storedRun struct{ rightsRun }
+type storedRun struct{ scriptedRun }
 
 // newStoredRun formats the disks. The nodes start with the first event.
 func newStoredRun(t *testing.T, cluster *config.Cluster) *storedRun {
@@ -131,12 +131,12 @@ func newStoredRun(t *testing.T, cluster *config.Cluster) *storedRun {
 	}
 	s.startCluster()
 	s.checker = checker.New(checker.Options{Regions: regions})
-	return &storedRun{rightsRun{simulation: s, t: t}}
+	return &storedRun{scriptedRun{simulation: s, t: t}}
 }
 
 func writeStoredDirectory(t *testing.T) {
 	r := newStoredRun(t, newCluster([]string{"us", "eu"}, 2, func() int { return config.ReplicaCount }))
-	r.waitUntilWhole()
+	r.waitUntilRecovered()
 	r.executeWrites(slices.Concat(writesBeforePartition, listFillerWrites("before")))
 	r.runFor(time.Second)
 	r.isolateRegion(regionEU)

@@ -9,7 +9,7 @@ import (
 // witnessContactPeriod is how long all of a node's witnesses are in contact with it before its disk is rolled back.
 const witnessContactPeriod = 2 * time.Second
 
-func (i *injector) slowDisk() {
+func (i *injector) slowDownDisk() {
 	target, duration := i.drawNode(), i.drawDuration()
 	target.slowDiskUntil = i.s.now + duration
 	target.slowDiskDelay = drawLogUniform(i.s.random, 20*time.Millisecond, 4*time.Second)
@@ -34,7 +34,7 @@ func (i *injector) failDisk() {
 }
 
 // drawDamageableNode returns a node whose data may be destroyed, within the limit of one such node per region.
-// A region's damaged node stays the only choice until the region is whole, and while it has undetected corruption.
+// A region's damaged node stays the only choice until the region has recovered, and while it has undetected corruption.
 func (i *injector) drawDamageableNode() *node {
 	target := i.drawNode()
 	home := i.s.regions[target.id.Region()]
@@ -68,7 +68,7 @@ func (i *injector) corruptDisk() {
 func (i *injector) rollBackDisk() {
 	s := i.s
 	i.healAll()
-	s.waitUntilWhole()
+	s.waitUntilRecovered()
 	target := i.drawDamageableNode()
 	disk, backup, isCorrupt := target.disk, target.disk.Clone(), target.isCorrupt
 	s.runFor(witnessContactPeriod)

@@ -27,7 +27,7 @@ var faultKinds = []faultKind{
 	{"pause", 6, (*injector).pauseNodes},
 	{"suspend", 1, (*injector).suspendCluster},
 	{"clock_step", 4, (*injector).stepClocks},
-	{"slow_disk", 4, (*injector).slowDisk},
+	{"slow_disk", 4, (*injector).slowDownDisk},
 	{"full_disk", 3, (*injector).fillDisk},
 	{"disk_error", 3, (*injector).failDisk},
 	{"empty_disk", 5, (*injector).emptyDisk},

@@ -30,7 +30,7 @@ func TestLaggingPeerCausesNoRefusal(t *testing.T) {
 }
 
 // stallBulkTraffic delays the replication batches between region and all others until duration has passed.
-func (r *rightsRun) stallBulkTraffic(region int, duration time.Duration) {
+func (r *scriptedRun) stallBulkTraffic(region int, duration time.Duration) {
 	for _, other := range r.regions {
 		for _, path := range r.listLinksBetween(r.regions[region], other) {
 			path.lastArrivals[1] = r.now + duration

@@ -23,7 +23,7 @@ type loadSecond struct {
 func runRates(t *testing.T, rates []int) []loadSecond {
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)
-	run := startRightsRun(t, Options{Seed: 1, Workload: spec, AccountCount: 10_000, Rate: 1, RouteToLeaders: true}, func(*scenario) {})
+	run := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 10_000, Rate: 1, RouteToLeaders: true}, func(*scenario) {})
 	run.network.observe, run.scenario.byteCost = nil, 2*time.Microsecond
 	for _, rate := range rates {
 		for end := run.now + time.Second; run.now < end; run.runFor(time.Second / time.Duration(rate)) {

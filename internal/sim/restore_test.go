@@ -39,10 +39,10 @@ func forEachRestoreSeed(t *testing.T, test func(r restoreRun)) {
 				r.checker = checker.New(checker.Options{
 					Regions: r.scenario.topology.Regions, GetAccountID: traffic.getAccountID, DeadlineSlack: deadlineSlack, Exclusive: true,
 				})
-				r.waitUntilWhole()
+				r.waitUntilRecovered()
 				r.client.openAccounts(traffic.listOpenings())
 				r.client.isLoading = true
-				traffic.start()
+				traffic.startLoad()
 				r.runFor(500*time.Millisecond + r.random.drawUniform(time.Second))
 				test(r)
 			}))
@@ -134,7 +134,7 @@ func (r restoreRun) rebuildRegion(merged *backup.Archive, region int) *backup.Re
 
 // requireConsistency ends the load, and requires equal audits that conserve money. It allows lost payments.
 func (r restoreRun) requireConsistency() {
-	r.waitUntilWhole()
+	r.waitUntilRecovered()
 	r.runFor(time.Second)
 	r.client.isLoading = false
 	r.client.waitForCalls()
@@ -164,7 +164,7 @@ func TestRestoreFromSalvagedMajorityLosesNothing(t *testing.T) {
 		r.loseRegion()
 		lost := r.drawServer(0)
 		r.restoreRegion(slices.DeleteFunc(slices.Clone(r.regions[0].servers), func(other *node) bool { return other == lost }))
-		r.waitUntilWhole()
+		r.waitUntilRecovered()
 		r.runFor(time.Second)
 		r.client.isLoading = false
 		r.verifyCluster()
@@ -201,7 +201,7 @@ func TestRestoreFencesAnOldDisk(t *testing.T) {
 		target := r.drawServer(0)
 		oldDisk, oldCluster := target.disk, target.cluster
 		r.restoreRegion(nil)
-		r.waitUntilWhole()
+		r.waitUntilRecovered()
 		target.killProcess()
 		target.disk, target.cluster = oldDisk, oldCluster
 		target.startProcess()

@@ -51,7 +51,7 @@ func TestComparePolicies(t *testing.T) {
 			t.Run(spec.Name+"/"+string(policy), func(t *testing.T) {
 				t.Parallel()
 				options := Options{Seed: *comparisonSeed, Workload: spec, AccountCount: compared.accountCount}
-				run := startRightsRun(t, options, func(s *scenario) {
+				run := startScriptedRun(t, options, func(s *scenario) {
 					useOneShard(s)
 					s.tuning.RightsPolicy = policy
 				})
@@ -78,7 +78,7 @@ func TestComparePolicies(t *testing.T) {
 const seriesInterval = 250 * time.Millisecond
 
 // runSampledLoad returns, for the start of each seriesInterval, each region's own view of its share of the last account.
-func (r *rightsRun) runSampledLoad(duration time.Duration) [][defaultRegionCount]int64 {
+func (r *scriptedRun) runSampledLoad(duration time.Duration) [][defaultRegionCount]int64 {
 	series := make([][defaultRegionCount]int64, duration/seriesInterval)
 	for step := range series {
 		for region := range defaultRegionCount {
@@ -90,7 +90,7 @@ func (r *rightsRun) runSampledLoad(duration time.Duration) [][defaultRegionCount
 }
 
 // formatSeries adds to each share the p99 latency of the region's confirmed payments in that interval.
-func (r *rightsRun) formatSeries(series [][defaultRegionCount]int64) string {
+func (r *scriptedRun) formatSeries(series [][defaultRegionCount]int64) string {
 	latencies := make([][defaultRegionCount][]time.Duration, len(series))
 	for _, sample := range r.samples {
 		if sample.class == checker.ClassConfirmed {
@@ -112,7 +112,7 @@ func (r *rightsRun) formatSeries(series [][defaultRegionCount]int64) string {
 
 // getOnTimeShareWhileFunded returns on_time_share of the last account's debits while it has 5 s of demand left, leaving
 // out the first 500 ms after each top-up.
-func (r *rightsRun) getOnTimeShareWhileFunded() float64 {
+func (r *scriptedRun) getOnTimeShareWhileFunded() float64 {
 	opening := r.traffic.workload.GetAccount(r.getLastAccount()).OpeningBalance
 	margin := int64(float64(opening) * 5 / r.options.Workload.HotAccounts[0].OpeningDemand.Seconds())
 	balance, settledAt := opening, time.Duration(0)

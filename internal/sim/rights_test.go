@@ -18,11 +18,11 @@ import (
 // maxAnswerLatency is the limit on any answer while the links are healthy.
 const maxAnswerLatency = 1200 * time.Millisecond
 
-func startOneShard(t *testing.T, seed uint64, workloadText string, adjustments ...func(*scenario)) *rightsRun {
+func startOneShard(t *testing.T, seed uint64, workloadText string, adjustments ...func(*scenario)) *scriptedRun {
 	t.Parallel()
 	spec, err := workload.Parse([]byte(workloadText))
 	require.NoError(t, err)
-	return startRightsRun(t, Options{Seed: seed, Workload: spec}, func(s *scenario) {
+	return startScriptedRun(t, Options{Seed: seed, Workload: spec}, func(s *scenario) {
 		useOneShard(s)
 		for _, adjust := range adjustments {
 			adjust(s)
@@ -31,7 +31,7 @@ func startOneShard(t *testing.T, seed uint64, workloadText string, adjustments .
 }
 
 // startIdleAccounts opens accounts in us, for scripted payments.
-func startIdleAccounts(t *testing.T, seed uint64, accountCount int, balance int64) *rightsRun {
+func startIdleAccounts(t *testing.T, seed uint64, accountCount int, balance int64) *scriptedRun {
 	return startOneShard(t, seed, fmt.Sprintf(`{name: idle, accounts: %d, rate: 1,
   populations: [{name: all, weight: 1, balance: %d, homes: {us: 1}}],
   classes: [{name: unused, kind: deposit, weight: 1, payee: {population: all}, amount: 1}]}`, accountCount, balance))
@@ -45,7 +45,7 @@ func formatHotWorkload(rate int, fields string) string {
   hot_accounts: [{name: hot, rate_share: 1, homes: {us: 1}, amount: "lognormal(120000, 0.6)", %s}]}`, rate, fields)
 }
 
-func (r *rightsRun) countClass(class checker.Class) (count int) {
+func (r *scriptedRun) countClass(class checker.Class) (count int) {
 	for _, sample := range r.samples {
 		if sample.class == class {
 			count++
@@ -54,7 +54,7 @@ func (r *rightsRun) countClass(class checker.Class) (count int) {
 	return count
 }
 
-func (r *rightsRun) getMaxLatency() (latency time.Duration) {
+func (r *scriptedRun) getMaxLatency() (latency time.Duration) {
 	for _, sample := range r.samples {
 		latency = max(latency, sample.latency)
 	}

@@ -142,12 +142,12 @@ func (s *simulation) runPhases() {
 		Regions: s.scenario.topology.Regions, GetAccountID: traffic.getAccountID,
 		DeadlineSlack: deadlineSlack, Exclusive: true,
 	})
-	s.waitUntilWhole()
+	s.waitUntilRecovered()
 
 	healthySince := s.now
 	s.client.openAccounts(traffic.listOpenings())
 	s.client.isLoading = true
-	traffic.start()
+	traffic.startLoad()
 	var meter *usageMeter
 	if s.options.Workload != nil && len(s.options.Faults) == 0 && !s.options.ChangeMembership {
 		meter = startUsageMeter(s)

@@ -96,7 +96,7 @@ func (t *randomTraffic) listOpenings() (openings []checker.Write) {
 	return openings
 }
 
-func (t *randomTraffic) start() {
+func (t *randomTraffic) startLoad() {
 	t.s.checker.DeclareAccountSet(t.closedSet)
 	feed := &feedReader{s: t.s, region: t.drawRegion()}
 	t.s.client.feedReaders = append(t.s.client.feedReaders, feed)

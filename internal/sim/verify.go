@@ -25,7 +25,7 @@ const (
 	balanceReadCount    = 10_000
 )
 
-// findDefect returns why a region is not whole, or "" if every replica is one of three voters and knows its leader.
+// findDefect returns why a region has not recovered, or "" if every replica is one of three voters and knows its leader.
 func (s *simulation) findDefect(home *region) string {
 	for _, target := range home.nodes {
 		if !target.isAbsent && (target.process == nil || target.pausedUntil > s.now) {
@@ -34,19 +34,19 @@ func (s *simulation) findDefect(home *region) string {
 	}
 	for _, target := range slices.Clone(home.servers) {
 		status := s.callNode(target, &wire.Request{Operation: wire.Operation_STATUS}).GetStatus()
-		isWhole := status.GetReady()
+		isRecovered := status.GetReady()
 		for _, replica := range status.GetReplicas() {
 			isVoter := replica.GetRole() == "leader" || replica.GetRole() == "follower"
-			isWhole = isWhole && isVoter && replica.GetVoterCount() == config.ReplicaCount
+			isRecovered = isRecovered && isVoter && replica.GetVoterCount() == config.ReplicaCount
 		}
-		if !isWhole {
+		if !isRecovered {
 			return fmt.Sprintf("%s is not ready: %v", target.name, status.GetReplicas())
 		}
 	}
 	return ""
 }
 
-func (s *simulation) waitUntilWhole() {
+func (s *simulation) waitUntilRecovered() {
 	deadline := s.now + recoveryTimeout
 	for _, home := range s.regions {
 		for defect := s.findDefect(home); defect != ""; defect = s.findDefect(home) {
@@ -86,10 +86,10 @@ func (s *simulation) verifyCluster() {
 	expected := s.resolveOutcomes()
 	s.operator.waitUntilIdle()
 	for range leaderRotationCount {
-		s.waitUntilWhole()
+		s.waitUntilRecovered()
 		s.compareAuditsAfterHandover(expected)
 	}
-	s.waitUntilWhole()
+	s.waitUntilRecovered()
 	s.logger.Info("final verification")
 	for _, feed := range s.client.feedReaders {
 		feed.verifyFeed()

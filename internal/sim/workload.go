@@ -15,8 +15,8 @@ type traffic interface {
 	getAccountID(account checker.AccountIndex) string
 	// listOpenings returns the accounts to open before the load.
 	listOpenings() []checker.Write
-	// start schedules requests for as long as client.isLoading.
-	start()
+	// startLoad schedules requests for as long as client.isLoading.
+	startLoad()
 }
 
 func (s *simulation) newTraffic() traffic {
@@ -75,7 +75,7 @@ func (t *fileTraffic) listOpenings() []checker.Write {
 	return openings
 }
 
-func (t *fileTraffic) start() {
+func (t *fileTraffic) startLoad() {
 	generator, err := t.workload.NewGenerator(workload.Part{})
 	if err != nil {
 		failRun("workload: %w", err)

@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // byteOrderMark makes spreadsheets read the file as UTF-8.
@@ -29,7 +29,7 @@ type Writer struct {
 func NewWriter(output io.Writer) *Writer { return &Writer{output: output} }
 
 // WritePage writes the statement's next page.
-func (w *Writer) WritePage(page *escrowdbv1.Statement) error {
+func (w *Writer) WritePage(page *pb.Statement) error {
 	final := strconv.FormatBool(page.GetFinal())
 	newBalanceRow := func(at *timestamppb.Timestamp, kind, balance string) []string {
 		return []string{formatTime(at), kind, "", "", "", "", "", page.GetCurrency(), "", balance, final}
@@ -60,7 +60,7 @@ func (w *Writer) WritePage(page *escrowdbv1.Statement) error {
 
 func formatTime(at *timestamppb.Timestamp) string { return at.AsTime().Format(time.RFC3339Nano) }
 
-func formatCounterparties(entry *escrowdbv1.Entry) string {
+func formatCounterparties(entry *pb.Entry) string {
 	if entry.GetCounterparty() != "" {
 		return entry.GetCounterparty()
 	}

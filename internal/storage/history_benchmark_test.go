@@ -179,7 +179,7 @@ func newNameKey(account uint64, name []byte) storage.IndexKey {
 func (h *logHistory) appendPosting(account, ordinal uint64, name, posting []byte, isDebit bool) {
 	var arrival [arrivalSize]byte
 	binary.LittleEndian.PutUint64(arrival[:], h.newest[account])
-	binary.LittleEndian.PutUint64(arrival[8:], h.postings.Length())
+	binary.LittleEndian.PutUint64(arrival[8:], h.postings.GetLength())
 	h.postings.Append(posting)
 	h.arrivals.Append(arrival[:])
 	h.count++

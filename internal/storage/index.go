@@ -32,7 +32,7 @@ type IndexOptions struct {
 // probes the filter of each run whose range of orders contains the key's: for a new time-ordered ID, of none.
 //
 // The index has no log of its own. Values never decrease and a memtable ends only between two values, so the runs hold
-// exactly the values below Covered. After a restart the caller inserts the others again.
+// exactly the values below GetCoveredLimit. After a restart the caller inserts the others again.
 type Index struct {
 	fs              FS
 	scheduler       Scheduler
@@ -107,7 +107,7 @@ func (x *Index) markFinished(output *run) {
 	x.startMerges()
 }
 
-// Insert stores value under key. It panics if value is below the previous value or Covered, or above 48 bits.
+// Insert stores value under key. It panics if value is below the previous value or GetCoveredLimit, or above 48 bits.
 func (x *Index) Insert(key IndexKey, value uint64) {
 	if value < x.lastValue || value > maxIndexValue {
 		panic(fmt.Sprintf("index %s: value %d is outside [%d, %d]", x.prefix, value, x.lastValue, uint64(maxIndexValue)))
@@ -124,7 +124,7 @@ func (x *Index) flushMemtable(covered uint64) {
 	table := x.active
 	x.flushing = append(x.flushing, table)
 	x.active = &memtable{}
-	x.active.reserve(x.memtableEntries)
+	x.active.reserveEntries(x.memtableEntries)
 	output := x.allocateRun(runInfo{entryCount: uint64(len(table.entries)), orders: table.orders})
 	x.scheduler.Schedule(LaneBulk, func() error {
 		writer, err := newRunWriter(x.fs, output)
@@ -167,9 +167,9 @@ func (x *Index) Find(key IndexKey, values []uint64) ([]uint64, error) {
 	return values, nil
 }
 
-// Covered returns the value below which all entries are in durable runs. Right after OpenIndex, the index has no entry
+// GetCoveredLimit returns the value below which all entries are in durable runs. Right after OpenIndex, the index has no entry
 // at or above it.
-func (x *Index) Covered() uint64 {
+func (x *Index) GetCoveredLimit() uint64 {
 	return x.covered
 }
 

@@ -57,8 +57,8 @@ type memtable struct {
 // maxEntriesWithoutSlot bounds the work that inserts leave to a lookup.
 const maxEntriesWithoutSlot = 256
 
-// reserve makes room for entryCount entries.
-func (m *memtable) reserve(entryCount int) {
+// reserveEntries makes room for entryCount entries.
+func (m *memtable) reserveEntries(entryCount int) {
 	m.slots = make([]uint32, 2<<bits.Len(uint(entryCount-1)))
 	m.entries = slices.Grow(m.entries, len(m.slots)/2-len(m.entries))
 	m.slotCount = 0
@@ -77,7 +77,7 @@ func (m *memtable) fillSlots() {
 
 func (m *memtable) insert(key IndexKey, value uint64) {
 	if 2*len(m.entries) >= len(m.slots) {
-		m.reserve(max(2*len(m.entries), 16))
+		m.reserveEntries(max(2*len(m.entries), 16))
 	}
 	m.entries = append(m.entries, indexEntry{key.Hash, value})
 	m.orders.add(key.Order)

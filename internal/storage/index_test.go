@@ -51,7 +51,7 @@ func TestIndexRecoversCheckpointAfterCrashes(t *testing.T) {
 			scheduler := &memfs.Scheduler{}
 			index, err := storage.OpenIndex(fs, scheduler, "index", durableState, options)
 			require.NoError(t, err)
-			require.Equal(t, durableCovered, index.Covered())
+			require.Equal(t, durableCovered, index.GetCoveredLimit())
 			for key := range model {
 				model[key] = slices.DeleteFunc(model[key], func(value uint64) bool { return value >= durableCovered })
 				model.requireKey(t, index, key)
@@ -68,7 +68,7 @@ func TestIndexRecoversCheckpointAfterCrashes(t *testing.T) {
 				}
 				if choice := random.IntN(10); choice == 0 {
 					state, release := index.Checkpoint()
-					covered := index.Covered()
+					covered := index.GetCoveredLimit()
 					finishCheckpoint = func() {
 						durableState, durableCovered = state, covered
 						release()
@@ -112,7 +112,7 @@ func TestIndexReadsOncePerMatchingRun(t *testing.T) {
 			indexModel{}.requireKey(t, index, getKey(filledKeyCount+number, isOrdered))
 		}
 		require.InDelta(t, readsPerLookup, float64(fs.readCount)/1000, readsPerLookup/50)
-		for number := range index.Covered() {
+		for number := range index.GetCoveredLimit() {
 			key := getKey(number, isOrdered)
 			indexModel{key: {number}}.requireKey(t, index, key)
 		}
@@ -132,7 +132,7 @@ func TestIndexReportsDamage(t *testing.T) {
 	for _, offset := range []int64{filterOffset, entriesOffset} {
 		flipByte(t, fs, name, offset)
 		var findErr error
-		for number := uint64(0); number < index.Covered() && findErr == nil; number++ {
+		for number := uint64(0); number < index.GetCoveredLimit() && findErr == nil; number++ {
 			_, findErr = index.Find(getKey(number, false), nil)
 		}
 		require.ErrorIs(t, findErr, storage.ErrCorrupt)

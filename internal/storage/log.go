@@ -124,7 +124,7 @@ func (l *Log) growActiveChunk() {
 
 // writeFullBlocks schedules the write of the active chunk's full blocks that are not scheduled yet.
 func (l *Log) writeFullBlocks() {
-	start, end := l.scheduledLength, l.Length()-l.Length()%logBlockPayloadSize
+	start, end := l.scheduledLength, l.GetLength()-l.GetLength()%logBlockPayloadSize
 	if start == end {
 		return
 	}
@@ -132,7 +132,7 @@ func (l *Log) writeFullBlocks() {
 	data := l.active.getRange(start, end)
 	l.scheduler.Schedule(LaneHistory, func() error { return l.writeBlocks(start/logBlockPayloadSize, data) }, func() {
 		l.writtenLength = end
-		for len(l.sealed) > 0 && l.sealed[0].getEnd() <= end && l.sealed[0].getEnd()+recentLogBytes <= l.Length() {
+		for len(l.sealed) > 0 && l.sealed[0].getEnd() <= end && l.sealed[0].getEnd()+recentLogBytes <= l.GetLength() {
 			l.sealed[0] = extent{}
 			l.sealed = l.sealed[1:]
 		}
@@ -151,14 +151,14 @@ func (l *Log) writeBlocks(firstBlock uint64, data []byte) error {
 	return err
 }
 
-// Length returns the number of bytes appended, written or not.
-func (l *Log) Length() uint64 {
+// GetLength returns the number of bytes appended, written or not.
+func (l *Log) GetLength() uint64 {
 	return l.active.getEnd()
 }
 
-// UnwrittenBytes returns the number of bytes that wait for the disk, for backpressure. It excludes the chunk that is
+// CountUnwrittenBytes returns the number of bytes that wait for the disk, for backpressure. It excludes the chunk that is
 // still being filled, so it reaches 0 without further calls.
-func (l *Log) UnwrittenBytes() int {
+func (l *Log) CountUnwrittenBytes() int {
 	return int(l.scheduledLength - l.writtenLength)
 }
 
@@ -166,7 +166,7 @@ func (l *Log) UnwrittenBytes() int {
 // never runs before Sync returns. If no block was filled since the last call, there is no I/O.
 func (l *Log) Sync(done func(LogState)) {
 	l.writeFullBlocks()
-	state := LogState{Length: l.Length(), Tail: l.active.getRange(l.scheduledLength, l.Length())}
+	state := LogState{Length: l.GetLength(), Tail: l.active.getRange(l.scheduledLength, l.GetLength())}
 	needsFileSync, needsDirectorySync := l.syncedLength < l.scheduledLength, !l.isDirectorySynced
 	l.syncedLength, l.isDirectorySynced = l.scheduledLength, true
 	l.scheduler.Schedule(LaneHistory, func() error {
@@ -198,8 +198,8 @@ func (l *Log) Remove() {
 
 // Read returns length bytes from offset. The result must not be modified, and stays valid.
 func (l *Log) Read(offset uint64, length int) ([]byte, error) {
-	if length < 0 || offset > l.Length() || uint64(length) > l.Length()-offset {
-		return nil, fmt.Errorf("read of %d bytes at offset %d is outside log %s of %d bytes", length, offset, l.name, l.Length())
+	if length < 0 || offset > l.GetLength() || uint64(length) > l.GetLength()-offset {
+		return nil, fmt.Errorf("read of %d bytes at offset %d is outside log %s of %d bytes", length, offset, l.name, l.GetLength())
 	}
 	end := offset + uint64(length)
 	if offset >= l.active.start {

@@ -36,7 +36,7 @@ func TestLogRecoversSyncedStateAfterCrashes(t *testing.T) {
 				data := generateBytes(random, random.IntN(1<<random.IntN(18)))
 				content = append(content, data...)
 				log.Append(data)
-				require.EqualValues(t, len(content), log.Length())
+				require.EqualValues(t, len(content), log.GetLength())
 				if length := len(content); random.IntN(8) == 0 {
 					log.Sync(func(state storage.LogState) {
 						require.EqualValues(t, length, state.Length)
@@ -85,10 +85,10 @@ func writeLog(t *testing.T, fs storage.FS, content []byte) (state storage.LogSta
 	require.NoError(t, err)
 	log.Append(content)
 	log.Sync(func(durable storage.LogState) { state = durable })
-	require.Equal(t, len(content)-len(content)%4088, log.UnwrittenBytes())
+	require.Equal(t, len(content)-len(content)%4088, log.CountUnwrittenBytes())
 	log.Close()
 	require.NoError(t, scheduler.RunAll())
-	require.Zero(t, log.UnwrittenBytes())
+	require.Zero(t, log.CountUnwrittenBytes())
 	return state
 }
 

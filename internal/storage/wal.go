@@ -152,8 +152,8 @@ func (w *WAL) IsSyncing() bool {
 	return w.isSyncing
 }
 
-// Sequence returns the number of the last durable frame. It rises by one per commit and survives restarts.
-func (w *WAL) Sequence() uint64 {
+// GetSequence returns the number of the last durable frame. It rises by one per commit and survives restarts.
+func (w *WAL) GetSequence() uint64 {
 	return w.sequence
 }
 

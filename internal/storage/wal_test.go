@@ -104,8 +104,8 @@ func TestWALRecoversDurablePrefixAfterCrashes(t *testing.T) {
 				f.fs.Crash(random)
 			}
 			records := f.reopenWAL()
-			frameEnds = frameEnds[:f.Sequence()+1]
-			history = history[:frameEnds[f.Sequence()]]
+			frameEnds = frameEnds[:f.GetSequence()+1]
+			history = history[:frameEnds[f.GetSequence()]]
 			require.GreaterOrEqual(t, len(history), durableCount)
 			require.Equal(t, replayRecords(history), records)
 			durableCount = len(history)
@@ -132,8 +132,8 @@ func TestWALCorruptionLosesAtMostLastFrame(t *testing.T) {
 			require.ErrorIs(t, err, storage.ErrCorrupt)
 			return
 		}
-		require.GreaterOrEqual(t, int(f.Sequence()), len(history)-1)
-		require.Equal(t, replayRecords(history[:f.Sequence()]), records)
+		require.GreaterOrEqual(t, int(f.GetSequence()), len(history)-1)
+		require.Equal(t, replayRecords(history[:f.GetSequence()]), records)
 	})
 }
 
@@ -207,7 +207,7 @@ func TestWALGroupsCommitsAndOrdersCallbacks(t *testing.T) {
 	require.Equal(t, []int{0}, calls)
 	require.NoError(t, f.scheduler.RunAll())
 	require.Equal(t, []int{0, 1, 2, 3}, calls)
-	require.EqualValues(t, 1, f.Sequence())
+	require.EqualValues(t, 1, f.GetSequence())
 }
 
 func TestWALRecyclesSegments(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 func FuzzAcceptBatch(f *testing.F) {
 	var backlog Backlog
 	backlog.Append([]byte("first"))
-	middle := backlog.End()
+	middle := backlog.GetEnd()
 	backlog.Append([]byte("second"))
 	f.Add(middle.Offset, middle.Hash, uint64(0), uint32(0), backlog.Records)
 	f.Add(uint64(2), uint32(0), uint64(0), uint32(0), backlog.Records)

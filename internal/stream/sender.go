@@ -26,12 +26,12 @@ func NewSender(offset uint64) Sender { return Sender{acknowledged: offset, next:
 func (s *Sender) GetAcknowledged() uint64 { return s.acknowledged }
 
 // HasSentAll reports whether every record of source is acknowledged or in flight.
-func (s *Sender) HasSentAll(source Source) bool { return s.next >= source.End().Offset }
+func (s *Sender) HasSentAll(source Source) bool { return s.next >= source.GetEnd().Offset }
 
 // Acknowledge records the receiver's committed cursor. A cursor past the end of source cannot be verified, and is
 // ignored. It returns ErrFork if the cursor does not belong to source.
 func (s *Sender) Acknowledge(source Source, cursor Cursor, now time.Duration) error {
-	if cursor.Offset <= s.acknowledged || cursor.Offset > source.End().Offset {
+	if cursor.Offset <= s.acknowledged || cursor.Offset > source.GetEnd().Offset {
 		return nil
 	}
 	expected, err := ReadCursor(source, cursor.Offset)
@@ -60,7 +60,7 @@ func (s *Sender) NextBatch(source Source, limits Limits, now time.Duration) (Bat
 	if s.next > s.acknowledged && now-s.progressTime >= limits.ResendTimeout {
 		s.Rewind(now)
 	}
-	if s.next >= source.End().Offset || s.next-s.acknowledged >= uint64(limits.WindowSize) {
+	if s.next >= source.GetEnd().Offset || s.next-s.acknowledged >= uint64(limits.WindowSize) {
 		return Batch{}, nil
 	}
 	start, err := ReadCursor(source, s.next)

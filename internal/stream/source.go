@@ -9,17 +9,17 @@ import (
 
 // Source is the committed records of a stream.
 type Source interface {
-	// Start returns the first cursor that is still stored.
-	Start() Cursor
-	// End returns the cursor after the last record.
-	End() Cursor
+	// GetStart returns the first cursor that is still stored.
+	GetStart() Cursor
+	// GetEnd returns the cursor after the last record.
+	GetEnd() Cursor
 	// Read returns stored bytes, which stay valid and must not be modified.
 	Read(offset uint64, length int) ([]byte, error)
 }
 
 // ReadCursor returns the cursor at offset.
 func ReadCursor(source Source, offset uint64) (Cursor, error) {
-	start := source.Start()
+	start := source.GetStart()
 	if offset == start.Offset {
 		return start, nil
 	}
@@ -35,7 +35,7 @@ func ReadCursor(source Source, offset uint64) (Cursor, error) {
 
 // ReadRecords returns the whole records from offset that fit in sizeLimit bytes, and at least one.
 func ReadRecords(source Source, offset uint64, sizeLimit int) ([]byte, error) {
-	remaining := source.End().Offset - offset
+	remaining := source.GetEnd().Offset - offset
 	data, err := source.Read(offset, int(min(remaining, uint64(sizeLimit))))
 	if err != nil || uint64(len(data)) == remaining {
 		return data, err
@@ -70,11 +70,11 @@ type Backlog struct {
 	Batch
 }
 
-// Start implements Source.
-func (b *Backlog) Start() Cursor { return b.Batch.Start }
+// GetStart implements Source.
+func (b *Backlog) GetStart() Cursor { return b.Start }
 
-// End implements Source.
-func (b *Backlog) End() Cursor { return b.Batch.Start.Advance(b.Records) }
+// GetEnd implements Source.
+func (b *Backlog) GetEnd() Cursor { return b.Start.Advance(b.Records) }
 
 // Read implements Source.
 func (b *Backlog) Read(offset uint64, length int) ([]byte, error) {
@@ -83,17 +83,17 @@ func (b *Backlog) Read(offset uint64, length int) ([]byte, error) {
 
 // GetRecordsFrom returns the records at and after offset.
 func (b *Backlog) GetRecordsFrom(offset uint64) []byte {
-	return b.Records[offset-b.Batch.Start.Offset:]
+	return b.Records[offset-b.Start.Offset:]
 }
 
 // Append adds a record.
-func (b *Backlog) Append(payload []byte) { b.Records = b.End().AppendRecord(b.Records, payload) }
+func (b *Backlog) Append(payload []byte) { b.Records = b.GetEnd().AppendRecord(b.Records, payload) }
 
 // Trim drops the records before offset, if that lies within the backlog.
 func (b *Backlog) Trim(offset uint64) {
-	if offset < b.Batch.Start.Offset+HashSize || offset > b.End().Offset {
+	if offset < b.Start.Offset+HashSize || offset > b.GetEnd().Offset {
 		return
 	}
-	size := offset - b.Batch.Start.Offset
-	b.Batch = Batch{b.Batch.Start.Advance(b.Records[:size]), b.Records[size:]}
+	size := offset - b.Start.Offset
+	b.Batch = Batch{b.Start.Advance(b.Records[:size]), b.Records[size:]}
 }

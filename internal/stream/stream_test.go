@@ -35,10 +35,10 @@ func TestDeliveryIsExactlyOnceOverAFaultyLink(t *testing.T) {
 			}
 		}
 		deliver := func(batch Batch) {
-			records, err := received.End().Accept(batch)
+			records, err := received.GetEnd().Accept(batch)
 			require.NotErrorIs(t, err, ErrFork)
 			received.Records = append(received.Records, records...)
-			acknowledgements = append(acknowledgements, received.End())
+			acknowledgements = append(acknowledgements, received.GetEnd())
 		}
 		source.Append(nil)
 		send()
@@ -58,7 +58,7 @@ func TestDeliveryIsExactlyOnceOverAFaultyLink(t *testing.T) {
 		})
 		for range len(source.Records) {
 			now += testLimits.ResendTimeout
-			require.NoError(t, sender.Acknowledge(source, received.End(), now))
+			require.NoError(t, sender.Acknowledge(source, received.GetEnd(), now))
 			send()
 			deliver(batches[len(batches)-1])
 		}
@@ -68,16 +68,16 @@ func TestDeliveryIsExactlyOnceOverAFaultyLink(t *testing.T) {
 
 func TestRolledBackSenderIsAFork(t *testing.T) {
 	received, rolledBack := newBacklog("a", "b"), newBacklog("a", "c", "d")
-	_, err := received.End().Accept(rolledBack.Batch)
+	_, err := received.GetEnd().Accept(rolledBack.Batch)
 	require.ErrorIs(t, err, ErrFork)
-	require.ErrorIs(t, new(Sender).Acknowledge(rolledBack, received.End(), 0), ErrFork)
+	require.ErrorIs(t, new(Sender).Acknowledge(rolledBack, received.GetEnd(), 0), ErrFork)
 }
 
 func TestBatchPastTheCursorIsAGap(t *testing.T) {
 	source := newBacklog("a", "b")
-	source.Trim(newBacklog("a").End().Offset)
-	require.Equal(t, newBacklog("a").End(), source.Start())
-	require.Equal(t, newBacklog("a", "b").End(), source.End())
+	source.Trim(newBacklog("a").GetEnd().Offset)
+	require.Equal(t, newBacklog("a").GetEnd(), source.GetStart())
+	require.Equal(t, newBacklog("a", "b").GetEnd(), source.GetEnd())
 	_, err := Cursor{}.Accept(source.Batch)
 	require.ErrorIs(t, err, ErrGap)
 }

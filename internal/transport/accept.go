@@ -33,7 +33,7 @@ func (t *Transport) acceptConnections() {
 		semaphore <- struct{}{}
 		go func() {
 			defer func() { <-semaphore }()
-			if err := t.accept(plain, tlsConfig); err != nil {
+			if err := t.acceptConnection(plain, tlsConfig); err != nil {
 				_ = plain.Close()
 				// Abandoned attempts are routine, since dialers overlap them.
 				var socketError *net.OpError
@@ -46,7 +46,7 @@ func (t *Transport) acceptConnections() {
 	}
 }
 
-func (t *Transport) accept(plain net.Conn, tlsConfig *tls.Config) error {
+func (t *Transport) acceptConnection(plain net.Conn, tlsConfig *tls.Config) error {
 	socket, err := newSocket(plain)
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func (t *Transport) accept(plain net.Conn, tlsConfig *tls.Config) error {
 	}
 	for index := range t.classes {
 		if t.classes[index].protocol == state.NegotiatedProtocol {
-			t.register(t.getLink(peer, index), socket, secure)
+			t.registerConnection(t.getLink(peer, index), socket, secure)
 			return nil
 		}
 	}

@@ -50,8 +50,8 @@ func (c *connection) readFrames() {
 	}
 }
 
-// encrypt appends the frames of batch to the socket's output. It blocks only if batch exceeds maxInlineBatchSize.
-func (c *connection) encrypt(batch batch) {
+// encryptBatch appends the frames of batch to the socket's output. It blocks only if batch exceeds maxInlineBatchSize.
+func (c *connection) encryptBatch(batch batch) {
 	c.sent.Store(true)
 	if batch.size > frameHeaderSize*len(batch.payloads) {
 		c.carriedPayload.Store(true)
@@ -64,15 +64,15 @@ func (c *connection) encrypt(batch batch) {
 // writeBlocking sends the socket's buffered output, then batch, then the link's queue until it is empty.
 func (c *connection) writeBlocking(batch batch) {
 	for more := true; more; batch, more = c.link.takeNextBatch(c) {
-		c.encrypt(batch)
+		c.encryptBatch(batch)
 		if err := c.socket.flush(); err != nil {
 			c.close(err)
 		}
 	}
 }
 
-// maintain closes a silent or idle connection, and sends a keepalive on an unused current one.
-func (c *connection) maintain() {
+// checkLiveness closes a silent or idle connection, and sends a keepalive on an unused current one.
+func (c *connection) checkLiveness() {
 	countTick(&c.ticksSinceReceive, &c.socket.received)
 	countTick(&c.ticksSinceSend, &c.sent)
 	countTick(&c.ticksSincePayload, &c.carriedPayload)
@@ -82,7 +82,7 @@ func (c *connection) maintain() {
 	case c.ticksSincePayload >= idleTickCount:
 		c.close(errIdle)
 	case c.ticksSinceSend >= keepaliveTickCount && c.link.current.Load() == c:
-		c.link.enqueue(nil)
+		c.link.enqueuePayload(nil)
 		c.link.flush()
 	}
 }
@@ -97,7 +97,7 @@ func countTick(tickCount *int, active *atomic.Bool) {
 
 // close is idempotent. It bypasses TLS, whose closing alert could block.
 func (c *connection) close(cause error) {
-	c.link.detach(c, cause)
-	c.link.transport.unregister(c)
+	c.link.detachConnection(c, cause)
+	c.link.transport.unregisterConnection(c)
 	_ = c.socket.Close()
 }

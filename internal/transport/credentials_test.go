@@ -94,7 +94,7 @@ func TestEveryClassRejectsInvalidListeners(t *testing.T) {
 					_ = tls.Server(plain, &tls.Config{Certificates: certificates, NextProtos: []string{eu.classes[index].protocol}}).Handshake()
 				}
 			}()
-			require.ErrorContains(t, eu.getLink(usNode, index).dial(t.Context()), "handshake", "%s: %s", eu.classes[index].name, name)
+			require.ErrorContains(t, eu.getLink(usNode, index).dialPeer(t.Context()), "handshake", "%s: %s", eu.classes[index].name, name)
 			<-finished
 		}
 	}

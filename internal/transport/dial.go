@@ -59,7 +59,7 @@ func (l *link) dialRepeatedly(ctx context.Context, initialDelay time.Duration) {
 }
 
 func (l *link) attemptDial(ctx context.Context) {
-	if err := l.dial(ctx); err != nil {
+	if err := l.dialPeer(ctx); err != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if ctx.Err() == nil {
@@ -68,7 +68,7 @@ func (l *link) attemptDial(ctx context.Context) {
 	}
 }
 
-func (l *link) dial(ctx context.Context) error {
+func (l *link) dialPeer(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	options, cluster := &l.transport.options, l.transport.getCluster()
@@ -89,6 +89,6 @@ func (l *link) dial(ctx context.Context) error {
 		_ = socket.Close()
 		return fmt.Errorf("handshake with %s for protocol %q: %w", address, l.class.protocol, err)
 	}
-	l.transport.register(l, socket, secure)
+	l.transport.registerConnection(l, socket, secure)
 	return nil
 }

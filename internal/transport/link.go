@@ -49,8 +49,8 @@ type link struct {
 	failureLogged bool
 }
 
-// enqueue adds payload to the queue, or drops it if the queue is full. An empty queue accepts a payload of any size.
-func (l *link) enqueue(payload []byte) {
+// enqueuePayload adds payload to the queue, or drops it if the queue is full. An empty queue accepts a payload of any size.
+func (l *link) enqueuePayload(payload []byte) {
 	size := frameHeaderSize + len(payload)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -86,7 +86,7 @@ func (l *link) flush() {
 		return
 	}
 	if batch.size <= maxInlineBatchSize {
-		connection.encrypt(batch)
+		connection.encryptBatch(batch)
 		batch.payloads, batch.size = nil, 0
 		if connection.socket.tryFlush() {
 			var more bool
@@ -126,8 +126,8 @@ func (l *link) takeNextBatch(connection *connection) (next batch, more bool) {
 	return l.takeQueueLocked(), true
 }
 
-// attach makes connection current and sends the queue on it.
-func (l *link) attach(connection *connection) {
+// attachConnection makes connection current and sends the queue on it.
+func (l *link) attachConnection(connection *connection) {
 	l.mutex.Lock()
 	l.current.Store(connection)
 	l.stopDialingLocked()
@@ -139,7 +139,7 @@ func (l *link) attach(connection *connection) {
 func (l *link) observeReceive(connection *connection) {
 	current := l.current.Load()
 	if current != connection && (current == nil || l.transport.options.Node > l.peer) {
-		l.attach(connection)
+		l.attachConnection(connection)
 	}
 	if !connection.hasReceived {
 		connection.hasReceived = true
@@ -147,13 +147,13 @@ func (l *link) observeReceive(connection *connection) {
 		defer l.mutex.Unlock()
 		if l.failureTime = (time.Time{}); l.failureLogged {
 			l.failureLogged = false
-			l.log(slog.LevelInfo, "peer is reachable again")
+			l.logEvent(slog.LevelInfo, "peer is reachable again")
 		}
 	}
 }
 
-// detach drops the queue if connection is current.
-func (l *link) detach(connection *connection, cause error) {
+// detachConnection drops the queue if connection is current.
+func (l *link) detachConnection(connection *connection, cause error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.current.CompareAndSwap(connection, nil) {
@@ -173,11 +173,11 @@ func (l *link) handleFailureLocked(cause error) {
 	}
 	if time.Since(l.failureTime) >= outageLogDelay {
 		l.failureLogged = true
-		l.log(slog.LevelWarn, "no connection to peer", "error", cause)
+		l.logEvent(slog.LevelWarn, "no connection to peer", "error", cause)
 	}
 }
 
-func (l *link) log(level slog.Level, message string, attributes ...any) {
+func (l *link) logEvent(level slog.Level, message string, attributes ...any) {
 	options := &l.transport.options
 	attributes = append(attributes, "peer", l.transport.getCluster().GetNode(l.peer).Name, "class", l.class.name)
 	options.Logger.Log(l.transport.context, level, message, attributes...)

@@ -119,9 +119,9 @@ func (t *Transport) Send(to config.NodeID, bulk bool, payload []byte) {
 	case to == t.options.Node:
 		t.options.Receive(to, payload)
 	case bulk:
-		t.getLink(to, bulkClass).enqueue(payload)
+		t.getLink(to, bulkClass).enqueuePayload(payload)
 	default:
-		t.getLink(to, liveClass).enqueue(payload)
+		t.getLink(to, liveClass).enqueuePayload(payload)
 	}
 }
 
@@ -161,8 +161,8 @@ func (t *Transport) Close() {
 	t.receivers.Wait()
 }
 
-// register starts using a connection whose handshake is complete.
-func (t *Transport) register(link *link, socket *socket, secure *tls.Conn) {
+// registerConnection starts using a connection whose handshake is complete.
+func (t *Transport) registerConnection(link *link, socket *socket, secure *tls.Conn) {
 	if link.peer.Region() == t.options.Node.Region() {
 		socket.startBuffering(&t.lanBytesSent)
 	} else {
@@ -179,12 +179,12 @@ func (t *Transport) register(link *link, socket *socket, secure *tls.Conn) {
 	}
 	t.connections[connection] = struct{}{}
 	t.receivers.Go(func() {
-		link.attach(connection)
+		link.attachConnection(connection)
 		connection.readFrames()
 	})
 }
 
-func (t *Transport) unregister(connection *connection) {
+func (t *Transport) unregisterConnection(connection *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.connections, connection)
@@ -210,7 +210,7 @@ func (t *Transport) maintainConnections() {
 		idleScale := t.getCluster().Regions[region].GetIdleScale()
 		for _, connection := range t.listConnections() {
 			if peer := connection.link.peer; peer.Region() != region || (tickCount+peer.Index())%idleScale == 0 {
-				connection.maintain()
+				connection.checkLiveness()
 			}
 		}
 	}

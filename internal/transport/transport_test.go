@@ -156,7 +156,7 @@ func TestAnotherClusterIDIsRejected(t *testing.T) {
 	options, other := fixture.newOptions(usNode, func(config.NodeID, []byte) {}), *fixture.cluster
 	other.ID, options.Cluster = "other-cluster", &other
 	us := fixture.startWithOptions(options)
-	require.ErrorContains(t, us.getLink(euNode, liveClass).dial(t.Context()), "no application protocol")
+	require.ErrorContains(t, us.getLink(euNode, liveClass).dialPeer(t.Context()), "no application protocol")
 	require.Empty(t, inbox)
 }
 

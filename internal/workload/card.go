@@ -30,7 +30,7 @@ type Settlement struct {
 func (v *validator) checkSettlement(field string, class Class) {
 	settlement := class.Settlement
 	if class.Kind != Hold {
-		v.check(settlement == Settlement{}, "%s is set, but applies only to the kind hold", field)
+		v.checkCondition(settlement == Settlement{}, "%s is set, but applies only to the kind hold", field)
 		return
 	}
 	checkRange(v, field+".delay", settlement.Delay, time.Millisecond, MaxDelay)

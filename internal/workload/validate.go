@@ -27,11 +27,11 @@ type validator struct {
 // Validate returns an error that names every invalid field and its value.
 func (s *Spec) Validate() error {
 	v := &validator{spec: s}
-	v.check(s.Name != "", "name is required")
-	v.check(currencyPattern.MatchString(s.Currency), "currency is %q, expected three upper-case letters", s.Currency)
+	v.checkCondition(s.Name != "", "name is required")
+	v.checkCondition(currencyPattern.MatchString(s.Currency), "currency is %q, expected three upper-case letters", s.Currency)
 	checkRange(v, "accounts", s.AccountCount, 1, MaxAccountCount)
 	checkRange(v, "rate", s.Rate, minRate, MaxRate)
-	v.check(len(s.Populations) > 0, "populations is required")
+	v.checkCondition(len(s.Populations) > 0, "populations is required")
 
 	populationNames, classNames := map[string]bool{}, map[string]bool{}
 	for index, population := range s.Populations {
@@ -52,13 +52,13 @@ func (s *Spec) Validate() error {
 		hotShare += hot.RateShare
 	}
 	const roundingError = 1e-9
-	v.check(hotShare <= 1+roundingError, "the rate_share values of hot_accounts sum to %v, expected at most 1", hotShare)
-	v.check(len(s.Classes) > 0 || hotShare >= 1-roundingError,
+	v.checkCondition(hotShare <= 1+roundingError, "the rate_share values of hot_accounts sum to %v, expected at most 1", hotShare)
+	v.checkCondition(len(s.Classes) > 0 || hotShare >= 1-roundingError,
 		"classes is required unless the rate_share values of hot_accounts sum to 1")
 	return errors.Join(v.errors...)
 }
 
-func (v *validator) check(valid bool, format string, arguments ...any) {
+func (v *validator) checkCondition(valid bool, format string, arguments ...any) {
 	if !valid {
 		v.errors = append(v.errors, fmt.Errorf(format, arguments...))
 	}
@@ -66,14 +66,14 @@ func (v *validator) check(valid bool, format string, arguments ...any) {
 
 // checkRange also rejects NaN.
 func checkRange[T int | float64 | time.Duration](v *validator, field string, value, low, high T) {
-	v.check(value >= low && value <= high, "%s is %v, expected %v to %v", field, value, low, high)
+	v.checkCondition(value >= low && value <= high, "%s is %v, expected %v to %v", field, value, low, high)
 }
 
 func (v *validator) checkShare(field string, share float64) { checkRange(v, field, share, 0, 1) }
 
 func (v *validator) checkName(field, name string, usedNames map[string]bool) {
-	v.check(name != "", "%s.name is required", field)
-	v.check(!usedNames[name], "%s.name is %q, which is already used", field, name)
+	v.checkCondition(name != "", "%s.name is required", field)
+	v.checkCondition(!usedNames[name], "%s.name is %q, which is already used", field, name)
 	usedNames[name] = true
 }
 
@@ -83,15 +83,15 @@ func (v *validator) checkWeights(field string, weights Weights) {
 		checkRange(v, field+"."+region, weights[region], 0, maxWeight)
 		sum += weights[region]
 	}
-	v.check(len(weights) == 0 || sum > 0, "%s sums to %v, expected a positive weight", field, sum)
+	v.checkCondition(len(weights) == 0 || sum > 0, "%s sums to %v, expected a positive weight", field, sum)
 }
 
 func (v *validator) checkSelection(field string, selection Selection, required bool) {
 	if !required {
-		v.check(selection == Selection{}, "%s is set to population %q, but does not apply", field, selection.Population)
+		v.checkCondition(selection == Selection{}, "%s is set to population %q, but does not apply", field, selection.Population)
 		return
 	}
-	v.check(v.spec.findPopulation(selection.Population) >= 0,
+	v.checkCondition(v.spec.findPopulation(selection.Population) >= 0,
 		"%s.population is %q, expected the name of a population", field, selection.Population)
 	checkRange(v, field+".zipf", selection.Zipf, 0, maxZipfExponent)
 }
@@ -107,14 +107,14 @@ func (v *validator) checkDistribution(field string, distribution Distribution, m
 		checkRange(v, field+" median", distribution.First, 1, MaxAmount)
 		checkRange(v, field+" sigma", distribution.Second, 0, maxSigma)
 	default:
-		v.check(false, "%s is required", field)
+		v.checkCondition(false, "%s is required", field)
 	}
 }
 
 func (v *validator) checkPopulation(field string, population Population) {
 	checkRange(v, field+".count", population.Count, 0, MaxAccountCount)
 	checkRange(v, field+".weight", population.Weight, 0, maxWeight)
-	v.check((population.Count > 0) != (population.Weight > 0),
+	v.checkCondition((population.Count > 0) != (population.Weight > 0),
 		"%s has count %d and weight %v, expected exactly one of them", field, population.Count, population.Weight)
 	v.checkDistribution(field+".balance", population.Balance, 0)
 	v.checkWeights(field+".homes", population.Homes)
@@ -125,16 +125,16 @@ func (v *validator) checkPopulation(field string, population Population) {
 }
 
 func (v *validator) checkClass(field string, class Class) {
-	v.check(class.Kind.IsPayment() && !class.Kind.IsFollowUp(), "%s.kind is %q, expected transfer, deposit, withdrawal or hold", field, class.Kind)
+	v.checkCondition(class.Kind.IsPayment() && !class.Kind.IsFollowUp(), "%s.kind is %q, expected transfer, deposit, withdrawal or hold", field, class.Kind)
 	v.checkSettlement(field+".settlement", class)
-	v.check(class.Weight > 0 && class.Weight <= maxWeight,
+	v.checkCondition(class.Weight > 0 && class.Weight <= maxWeight,
 		"%s.weight is %v, expected above 0 and at most %v", field, class.Weight, maxWeight)
 	v.checkSelection(field+".payer", class.Payer, class.Kind != Deposit)
 	v.checkSelection(field+".payee", class.Payee, class.Kind != Withdrawal)
 	v.checkDistribution(field+".amount", class.Amount, 1)
 	v.checkShare(field+".away_share", class.AwayShare)
 	v.checkWeights(field+".regions", class.Regions)
-	v.check(class.Regions == nil || class.AwayShare == 0,
+	v.checkCondition(class.Regions == nil || class.AwayShare == 0,
 		"%s has both regions and away_share %v, expected at most one of them", field, class.AwayShare)
 	v.checkShare(field+".reads.before_share", class.Reads.BeforeShare)
 	v.checkShare(field+".reads.after_share", class.Reads.AfterShare)

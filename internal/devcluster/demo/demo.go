@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	escrowdbv1 "woodhaven.example/escrowdb/api/escrowdb/v1"
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/devcluster"
 	"woodhaven.example/escrowdb/internal/ids"
@@ -43,7 +43,7 @@ type payment struct {
 	region, payer, payee string
 	amount               int64
 	// expectedReason is none for a payment that must be confirmed.
-	expectedReason escrowdbv1.Reason
+	expectedReason pb.Reason
 }
 
 // Run executes the scenario and describes it on output. It returns an error if any answer or the audit is wrong.
@@ -113,7 +113,7 @@ func (s *scenario) openAccounts(ctx context.Context) error {
 		homeRegion, _ := ids.Split(id)
 		response, err := s.clients[homeRegion].CreateAccount(ctx, id, "USD", s.balances[id])
 		if err == nil {
-			err = checkOutcome(response, escrowdbv1.Reason_none)
+			err = checkOutcome(response, pb.Reason_none)
 		}
 		if err != nil {
 			return fmt.Errorf("open %s: %w", id, err)
@@ -143,7 +143,7 @@ func (s *scenario) spendAwayFromHome(ctx context.Context) error {
 	s.printLine("sa holds only part of the rights to %s's balance, so it borrows the rest", bob)
 	return s.showPayments(ctx,
 		payment{region: "sa", payer: bob, payee: shop, amount: s.balances[bob]},
-		payment{region: "eu", payer: bob, payee: shop, amount: 1, expectedReason: escrowdbv1.Reason_insufficient_funds},
+		payment{region: "eu", payer: bob, payee: shop, amount: 1, expectedReason: pb.Reason_insufficient_funds},
 	)
 }
 
@@ -154,7 +154,7 @@ func (s *scenario) payDuringPartition(ctx context.Context) error {
 	return s.showPayments(ctx,
 		payment{region: "ap", payee: chen, amount: 50_00},
 		payment{region: "ap", payer: chen, payee: shop, amount: 25_00},
-		payment{region: "ap", payer: alice, payee: chen, amount: 800_00, expectedReason: escrowdbv1.Reason_rights_unavailable},
+		payment{region: "ap", payer: alice, payee: chen, amount: 800_00, expectedReason: pb.Reason_rights_unavailable},
 		payment{region: "us", payer: alice, payee: chen, amount: 10_00},
 	)
 }
@@ -197,7 +197,7 @@ func (s *scenario) showPayments(ctx context.Context, payments ...payment) error 
 			return err
 		}
 		outcome := "confirmed"
-		if next.expectedReason != escrowdbv1.Reason_none {
+		if next.expectedReason != pb.Reason_none {
 			outcome = fmt.Sprintf("refused (%s)", next.expectedReason)
 		}
 		s.printLine("%s: %s in %s", next, outcome, formatLatency(latency))
@@ -207,7 +207,7 @@ func (s *scenario) showPayments(ctx context.Context, payments ...payment) error 
 
 // sendPayment returns an error unless the payment has its expected outcome.
 func (s *scenario) sendPayment(ctx context.Context, next payment) (latency time.Duration, err error) {
-	var response *escrowdbv1.WriteResponse
+	var response *pb.WriteResponse
 	startTime := time.Now()
 	if next.payer == "" {
 		response, err = s.clients[next.region].Deposit(ctx, next.payee, next.amount)
@@ -231,9 +231,9 @@ func (s *scenario) sendPayment(ctx context.Context, next payment) (latency time.
 	return latency, nil
 }
 
-func checkOutcome(response *escrowdbv1.WriteResponse, expectedReason escrowdbv1.Reason) error {
+func checkOutcome(response *pb.WriteResponse, expectedReason pb.Reason) error {
 	expectedStatus := client.Refused
-	if expectedReason == escrowdbv1.Reason_none {
+	if expectedReason == pb.Reason_none {
 		expectedStatus = client.Confirmed
 	}
 	if response.GetStatus() != expectedStatus || response.GetReason() != expectedReason {

@@ -21,9 +21,9 @@ import (
 // The indexes of the default topology's regions.
 const regionUS, regionEU, regionSA, regionAP, regionAF, defaultRegionCount = 0, 1, 2, 3, 4, 5
 
-// rightsRun is a run on the default topology, with scripted steps. It records what placement needs beyond Metrics:
+// scriptedRun is a run on the default topology, with scripted steps. It records what placement needs beyond Metrics:
 // each payment's time and region, and the traffic between regions.
-type rightsRun struct {
+type scriptedRun struct {
 	*simulation
 	t         *testing.T
 	traffic   *fileTraffic
@@ -54,17 +54,17 @@ func (p *paymentSample) isOnTime() bool {
 	return p.class == checker.ClassConfirmed && p.latency <= onTimeLimit
 }
 
-// startRightsRun opens the accounts of options.Workload. adjust may change the scenario.
-func startRightsRun(t *testing.T, options Options, adjust func(*scenario)) *rightsRun {
+// startScriptedRun opens the accounts of options.Workload. adjust may change the scenario.
+func startScriptedRun(t *testing.T, options Options, adjust func(*scenario)) *scriptedRun {
 	s := newSimulation(options)
 	s.scenario = drawScenario(s.random, options)
 	adjust(&s.scenario)
 	s.startCluster()
-	r := &rightsRun{simulation: s, t: t, traffic: s.newTraffic().(*fileTraffic)}
+	r := &scriptedRun{simulation: s, t: t, traffic: s.newTraffic().(*fileTraffic)}
 	s.checker = checker.New(checker.Options{
 		Regions: s.scenario.topology.Regions, GetAccountID: r.traffic.getAccountID, DeadlineSlack: deadlineSlack, Exclusive: true,
 	})
-	s.waitUntilWhole()
+	s.waitUntilRecovered()
 	s.client.openAccounts(r.traffic.listOpenings())
 	var err error
 	r.generator, err = r.traffic.workload.NewGenerator(workload.Part{})
@@ -78,7 +78,7 @@ func useOneShard(s *scenario) {
 }
 
 // runLoad sends the workload's next operations for duration.
-func (r *rightsRun) runLoad(duration time.Duration) {
+func (r *scriptedRun) runLoad(duration time.Duration) {
 	end := r.now + duration
 	for ; r.loadStart+r.next.At < end; r.next = r.generator.GenerateOperation() {
 		r.runFor(max(0, r.loadStart+r.next.At-r.now))
@@ -90,21 +90,21 @@ func (r *rightsRun) runLoad(duration time.Duration) {
 	r.runFor(end - r.now)
 }
 
-func (r *rightsRun) addSample(sent *payment, region int) {
+func (r *scriptedRun) addSample(sent *payment, region int) {
 	r.samples = append(r.samples, paymentSample{payment: sent, region: region, sentAt: r.now - r.loadStart})
 }
 
 // sendPayment sends a deposit or a withdrawal without waiting for the answer.
-func (r *rightsRun) sendPayment(kind pb.PaymentKind, account, region int, amount int64) {
+func (r *scriptedRun) sendPayment(kind pb.PaymentKind, account, region int, amount int64) {
 	sent := r.client.recordPayment(checker.Write{Kind: kind, ID: r.mintOrderedID(region), Account: checker.AccountIndex(account), Amount: amount})
 	r.addSample(sent, region)
 	r.client.sendPayment(sent, region, server.DefaultTimeout, func(checker.Outcome) {})
 }
 
-func (r *rightsRun) getLastAccount() int { return r.traffic.workload.GetOptions().AccountCount - 1 }
+func (r *scriptedRun) getLastAccount() int { return r.traffic.workload.GetOptions().AccountCount - 1 }
 
 // readShares calls handle with the account's shares as region sees them.
-func (r *rightsRun) readShares(account, region int, handle func(shares []int64)) {
+func (r *scriptedRun) readShares(account, region int, handle func(shares []int64)) {
 	request := &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: r.traffic.workload.GetAccountID(account)}
 	r.sendRequest(r.drawServer(region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
 		require.NoError(r.t, server.ConvertError(response))
@@ -119,7 +119,7 @@ func (r *rightsRun) readShares(account, region int, handle func(shares []int64))
 }
 
 // getSettledShares waits until no rights are in flight.
-func (r *rightsRun) getSettledShares(account int) (shares []int64) {
+func (r *scriptedRun) getSettledShares(account int) (shares []int64) {
 	r.client.waitForCalls()
 	r.runFor(time.Second)
 	r.readShares(account, regionUS, func(read []int64) { shares = read })
@@ -128,7 +128,7 @@ func (r *rightsRun) getSettledShares(account int) (shares []int64) {
 }
 
 // blockLinks drops every further message between region and each of peers.
-func (r *rightsRun) blockLinks(region int, peers ...int) {
+func (r *scriptedRun) blockLinks(region int, peers ...int) {
 	for _, first := range r.regions[region].nodes {
 		for _, second := range r.nodes {
 			if slices.Contains(peers, second.id.Region()) {
@@ -142,7 +142,7 @@ func (r *rightsRun) blockLinks(region int, peers ...int) {
 // envelopeOverhead is an upper bound on the size of an envelope without its parts.
 const envelopeOverhead = 48
 
-func (r *rightsRun) countMessage(sent message) {
+func (r *scriptedRun) countMessage(sent message) {
 	from, to := sent.from.id.Region(), sent.to.id.Region()
 	if from == to {
 		return
@@ -166,7 +166,7 @@ func (r *rightsRun) countMessage(sent message) {
 }
 
 // countGrants counts the bytes of every copy of a grant, and the grant itself if isFirstCopy.
-func (r *rightsRun) countGrants(batch *wire.StreamBatch, isFirstCopy bool) {
+func (r *scriptedRun) countGrants(batch *wire.StreamBatch, isFirstCopy bool) {
 	for records := batch.Records; len(records) > 0; {
 		payload, size := stream.SplitRecord(records)
 		records = records[size:]
@@ -193,7 +193,7 @@ func (w *wanTraffic) getBusiestLinkCount() (count int) {
 }
 
 // finishRun waits for every answer, requires that no promise was broken, and classifies the samples.
-func (r *rightsRun) finishRun() Metrics {
+func (r *scriptedRun) finishRun() Metrics {
 	r.client.waitForCalls()
 	r.network.observe = nil
 	require.Empty(r.t, r.checker.Check().Violations)
@@ -207,7 +207,7 @@ func (r *rightsRun) finishRun() Metrics {
 }
 
 // getOnTimeShare returns on_time_share over the samples that include accepts.
-func (r *rightsRun) getOnTimeShare(include func(sample *paymentSample) bool) float64 {
+func (r *scriptedRun) getOnTimeShare(include func(sample *paymentSample) bool) float64 {
 	var onTimeCount, fundedCount float64
 	for index := range r.samples {
 		if sample := &r.samples[index]; include(sample) && sample.class != checker.ClassJustifiedRefusal {
