@@ -127,7 +127,9 @@ func TestAPICommandsRejectBadInput(t *testing.T) {
 }
 
 func TestReadCommandsPrintTables(t *testing.T) {
-	account := &pb.Account{Id: "us.a", Currency: "USD", Balance: "9", Held: "0", Available: "9", Rights: map[string]string{"us": "8", "eu": "1"}}
+	account := &pb.Account{
+		Id: "us.a", Currency: "USD", Balance: "9", Held: "0", Available: "9", Rights: map[string]string{"us": "8", "eu": "1"},
+	}
 	cluster := startScriptedCluster(t, func(_ string, node *clienttest.Node) {
 		node.HandleOperation = func(_ *pb.OperationBatch, operation *pb.Operation) *pb.Result {
 			if operation.GetGetAccount() != nil {

@@ -51,7 +51,8 @@ func (f *apiFlags) registerTokenFlag(command *cobra.Command) {
 
 // registerFlags adds the flags of a command that calls one region.
 func (f *apiFlags) registerFlags(command *cobra.Command) {
-	f.registerConnectionFlags(command, client.DefaultTimeout, "`region` to call (default: the prefix of the payment's ID, or else of the account's)")
+	f.registerConnectionFlags(command, client.DefaultTimeout,
+		"`region` to call (default: the prefix of the payment's ID, or else of the account's)")
 	f.registerTokenFlag(command)
 }
 

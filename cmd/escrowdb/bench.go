@@ -79,17 +79,22 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&options.Surge.Factor, "surge-factor", 0, "multiply the rate by this from --surge-start for --surge-duration")
 	flags.DurationVar(&options.Surge.Start, "surge-start", 0, "time from the start of the load to the surge")
 	flags.DurationVar(&options.Surge.Duration, "surge-duration", 0, "length of the surge")
-	flags.BoolVar(&options.DeferRetries, "defer-retries", false, "resolve payments that time out after the load, instead of retrying them during it")
+	flags.BoolVar(&options.DeferRetries, "defer-retries", false,
+		"resolve payments that time out after the load, instead of retrying them during it")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the accounts and operations (default: random)")
 	flags.StringVar((*string)(&options.Interface), "interface", string(bench.InterfaceSDK), "sdk (batched), grpc (unary) or json (HTTP)")
-	flags.IntVar(&options.Concurrency, "concurrency", 0, "outstanding operations of a closed-loop workload (default: 40000 for sdk, else 512)")
+	flags.IntVar(&options.Concurrency, "concurrency", 0,
+		"outstanding operations of a closed-loop workload (default: 40000 for sdk, else 512)")
 	flags.DurationVar(&options.SettleTimeout, "settle-timeout", time.Minute, "limit on each wait for the cluster before and after the load")
 	flags.DurationVar(&options.AuditInterval, "audit-interval", 5*time.Second, "time between audits during the load; 0 disables them")
-	flags.BoolVar(&options.CheckDeadlines, "check-deadlines", false, "treat an answer after its timeout as a violation; with grpc or json, pause no node")
+	flags.BoolVar(&options.CheckDeadlines, "check-deadlines", false,
+		"treat an answer after its timeout as a violation; with grpc or json, pause no node")
 	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
-	flags.DurationVar(&options.BatchInterval, "batch-interval", client.DefaultBatchInterval, "minimum time between the SDK's messages to a node")
-	flags.BoolVar(&options.DisableLeaderRouting, "disable-leader-routing", false, "with sdk: send to any node, which forwards to the shard's leader")
+	flags.DurationVar(&options.BatchInterval, "batch-interval", client.DefaultBatchInterval,
+		"minimum time between the SDK's messages to a node")
+	flags.BoolVar(&options.DisableLeaderRouting, "disable-leader-routing", false,
+		"with sdk: send to any node, which forwards to the shard's leader")
 	flags.StringVar(&part, "part", "", "INDEX/COUNT: run as one of several generators; part 0 checks and reports the run")
 	flags.StringVar(&options.Part.CollectorAddress, "collector", "", "with --part: the HOST:PORT on which part 0 listens")
 	flags.StringVar(&options.Part.Region, "region", "", "with --part: send only the payments that arrive in this region")

@@ -16,9 +16,11 @@ import (
 func newCertificateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "certificate", Short: "List, reissue and revoke the nodes' certificates"}
 	command.AddCommand(
-		newLocalCertificateCommand(&cobra.Command{Use: "list", Short: "List the certificates in credentials/", Args: cobra.NoArgs}, listCertificates),
+		newLocalCertificateCommand(&cobra.Command{Use: "list", Short: "List the certificates in credentials/", Args: cobra.NoArgs},
+			listCertificates),
 		newLocalCertificateCommand(&cobra.Command{
-			Use: "reissue NODE", Short: "Write a new key and certificate for a node, with credentials/ca-key.pem", Args: requireArgumentCount(1),
+			Use: "reissue NODE", Short: "Write a new key and certificate for a node, with credentials/ca-key.pem",
+			Args: requireArgumentCount(1),
 		}, reissueCertificate),
 		newCredentialCommand(&cobra.Command{
 			Use:   "revoke SERIAL_NUMBER",

@@ -158,9 +158,10 @@ func applyConfiguration(ctx context.Context, s *adminSession, arguments []string
 func newRestartCommand() *cobra.Command {
 	var script string
 	command := newAdminCommand(&cobra.Command{
-		Use:     "restart --command COMMAND",
-		Short:   "Restart the nodes one at a time",
-		Long:    "Runs COMMAND with sh for each node, with its name in $NODE, each time once the region is healthy.\nCOMMAND must return after the old process has exited. A dev cluster needs no COMMAND.",
+		Use:   "restart --command COMMAND",
+		Short: "Restart the nodes one at a time",
+		Long: "Runs COMMAND with sh for each node, with its name in $NODE, each time once the region is healthy.\n" +
+			"COMMAND must return after the old process has exited. A dev cluster needs no COMMAND.",
 		Example: `  escrowdb cluster restart --region us --command 'ssh "$NODE" sudo systemctl restart escrowdb'`,
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, s *adminSession, _ []string) error {
@@ -169,7 +170,8 @@ func newRestartCommand() *cobra.Command {
 		}
 		restart := func(name string) error {
 			if script == "" {
-				return errors.Join(devcluster.SendFault(ctx, s.dataDirectory, "stop", name), devcluster.SendFault(ctx, s.dataDirectory, "start", name))
+				return errors.Join(devcluster.SendFault(ctx, s.dataDirectory, "stop", name),
+					devcluster.SendFault(ctx, s.dataDirectory, "start", name))
 			}
 			shell := exec.CommandContext(ctx, "sh", "-c", script)
 			shell.Env, shell.Stdout, shell.Stderr = slices.Concat(os.Environ(), []string{"NODE=" + name}), s.logger.Writer(), os.Stderr

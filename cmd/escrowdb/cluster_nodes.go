@@ -123,7 +123,8 @@ func newReplaceCommand() *cobra.Command {
 func newDrainCommand() *cobra.Command {
 	var undo bool
 	command := newAdminCommand(&cobra.Command{
-		Use: "drain NAME", Short: "Move all replicas off a node, which may be down", Args: requireArgumentCount(1), Annotations: movingAnnotations,
+		Use: "drain NAME", Short: "Move all replicas off a node, which may be down", Args: requireArgumentCount(1),
+		Annotations: movingAnnotations,
 	}, func(ctx context.Context, s *adminSession, arguments []string) error {
 		id, err := s.FindNode(arguments[0])
 		if err != nil {

@@ -51,7 +51,8 @@ different zones. A region of exactly three also gets a witness-only node on its 
 	flags.StringVar(&hostsPath, "hosts", "", "file with one host per line")
 	flags.StringArrayVar(&hostFlags, "host", nil, "one host, as REGION,ADDRESS[,OPTION...]; repeatable")
 	flags.StringVar(&outputDirectory, "output-dir", "cluster", "directory to write to")
-	flags.IntVar(&shardCount, "shards", 0, "shards per region, which cannot change later (default: a third of the nodes in the largest region, at least 4)")
+	flags.IntVar(&shardCount, "shards", 0,
+		"shards per region, which cannot change later (default: a third of the nodes in the largest region, at least 4)")
 	command.MarkFlagsOneRequired("hosts", "host")
 	command.MarkFlagsMutuallyExclusive("hosts", "host")
 	return command

@@ -35,7 +35,8 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 				return err
 			}
 			if isSameFile(options.DataDirectory, filepath.Dir(configPath)) {
-				return fmt.Errorf("--data-dir %s contains the configuration file, expected a directory for the node's data only", options.DataDirectory)
+				return fmt.Errorf("--data-dir %s contains the configuration file, expected a directory for the node's data only",
+					options.DataDirectory)
 			}
 			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("node", options.Name)
 			if format {

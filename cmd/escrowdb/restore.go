@@ -88,7 +88,8 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 	if isDev {
 		return r.installDevNodes(ctx)
 	}
-	r.Logger.Printf("Give each node its directory in %s as its data directory, and that cluster.json. Then start them, without --format.", r.OutputDirectory)
+	r.Logger.Printf("Give each node its directory in %s as its data directory, and that cluster.json. Then start them, without --format.",
+		r.OutputDirectory)
 	return nil
 }
 

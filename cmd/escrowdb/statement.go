@@ -48,8 +48,10 @@ func newStatementCommand() *cobra.Command {
 		},
 	}
 	flags.registerFlags(command)
-	command.Flags().TimeVar(&start, "start", time.Time{}, timeFormats, "start of the period, included: an RFC 3339 `time`, or a date in UTC (default: the opening)")
-	command.Flags().TimeVar(&end, "end", time.Time{}, timeFormats, "end of the period, excluded: an RFC 3339 `time`, or a date in UTC (default: now)")
+	command.Flags().TimeVar(&start, "start", time.Time{}, timeFormats,
+		"start of the period, included: an RFC 3339 `time`, or a date in UTC (default: the opening)")
+	command.Flags().TimeVar(&end, "end", time.Time{}, timeFormats,
+		"end of the period, excluded: an RFC 3339 `time`, or a date in UTC (default: now)")
 	command.Flags().BoolVar(&asCSV, "csv", false, "print CSV instead of a table")
 	command.MarkFlagsMutuallyExclusive("csv", "json")
 	return command
@@ -90,7 +92,8 @@ func newBalanceCommand() *cobra.Command {
 					return err
 				}
 				table := outputTable{{"ACCOUNT", "CURRENCY", "TIME", "BALANCE", "FINAL"}}
-				table.addRow(balance.GetAccountId(), balance.GetCurrency(), formatTimestamp(balance.GetTime()), balance.GetBalance(), balance.GetFinal())
+				table.addRow(balance.GetAccountId(), balance.GetCurrency(), formatTimestamp(balance.GetTime()), balance.GetBalance(),
+					balance.GetFinal())
 				return flags.printOutput(command.OutOrStdout(), apiJSON{balance}, table)
 			})
 		},

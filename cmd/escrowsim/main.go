@@ -69,7 +69,8 @@ func newRootCommand() *cobra.Command {
 	set.IntVar(&f.options.ShardCount, "shards", 0, "shards with --workload (default 4)")
 	set.BoolVar(&f.options.RouteToLeaders, "route-to-leaders", false, "send each operation to its shard's preferred leader, as the SDK does")
 	set.BoolVar(&f.printsLog, "log", false, "print the faults and the nodes' logs of one seed")
-	set.BoolVar(&f.options.SkipWitnessCheck, "skip-witness-check", false, "start nodes without asking their witnesses, which the rollback fault should expose")
+	set.BoolVar(&f.options.SkipWitnessCheck, "skip-witness-check", false,
+		"start nodes without asking their witnesses, which the rollback fault should expose")
 	return command
 }
 
@@ -150,7 +151,8 @@ func (f *flags) runSeeds(output io.Writer) error {
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
 		fmt.Fprintf(output, "%-36s %d\n", name, counters[name])
 	}
-	fmt.Fprintf(output, "%d of %d seeds passed in %v\n", f.seedCount-len(failedSeeds), f.seedCount, time.Since(startedAt).Round(time.Millisecond))
+	fmt.Fprintf(output, "%d of %d seeds passed in %v\n", f.seedCount-len(failedSeeds), f.seedCount,
+		time.Since(startedAt).Round(time.Millisecond))
 	if len(failedSeeds) > 0 {
 		slices.Sort(failedSeeds)
 		return fmt.Errorf("seeds %v failed; replay one with the same flags, but --seed N --seeds 1 --log", failedSeeds)

@@ -170,7 +170,10 @@ func (c *cluster) getCPUTime() (total time.Duration, err error) {
 	processes, err := procfs.AllProcs()
 	for _, process := range processes {
 		stat, err := process.Stat()
-		if err == nil && slices.ContainsFunc(c.servers, func(s *exec.Cmd) bool { return s.Process.Pid == stat.PID || s.Process.Pid == stat.PPID }) {
+		if err == nil && slices.ContainsFunc(c.servers, func(s *exec.Cmd) bool {
+			return s.Process.Pid == stat.PID ||
+				s.Process.Pid == stat.PPID
+		}) {
 			total += time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * clockTick
 		}
 	}

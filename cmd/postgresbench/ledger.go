@@ -143,7 +143,8 @@ func (l *ledger) verifyTotals(ctx context.Context, confirmedCount, unknownCount 
 	err := l.pool.QueryRow(ctx, `SELECT (SELECT sum(balance) FROM accounts) - coalesce(sum(change) FILTER (WHERE payee IS NULL), 0), count(*)
 		FROM payments WHERE confirmed`).Scan(&openingSum, &count)
 	if err == nil && (openingSum != l.openingSum || count < confirmedCount || count > confirmedCount+unknownCount) {
-		err = fmt.Errorf("balances less net inflow are %d with %d payments, expected %d with %d", openingSum, count, l.openingSum, confirmedCount)
+		err = fmt.Errorf("balances less net inflow are %d with %d payments, expected %d with %d", openingSum, count, l.openingSum,
+			confirmedCount)
 	}
 	return err
 }

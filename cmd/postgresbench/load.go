@@ -46,7 +46,8 @@ type load struct {
 
 func newLoad(database *ledger, traffic *workload.Workload, layout *topology.Topology, o options) *load {
 	return &load{
-		options: o, database: database, traffic: traffic, layout: layout, latencyMicroseconds: hdrhistogram.New(1, time.Hour.Microseconds(), 3),
+		options: o, database: database, traffic: traffic, layout: layout,
+		latencyMicroseconds: hdrhistogram.New(1, time.Hour.Microseconds(), 3),
 	}
 }
 

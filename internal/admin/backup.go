@@ -76,7 +76,8 @@ func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, reg
 		return fmt.Sprintf("read shard %d through %s: %v", shard, name, callError), nil
 	})
 	if err != nil {
-		err = fmt.Errorf("fetch origin %s on shard %d from %s: %w", o.Cluster.Regions[origin].Name, shard, o.Cluster.Regions[region].Name, err)
+		err = fmt.Errorf("fetch origin %s on shard %d from %s: %w", o.Cluster.Regions[origin].Name, shard,
+			o.Cluster.Regions[region].Name, err)
 	}
 	return fetch.endOffset, err
 }
@@ -92,9 +93,11 @@ func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region i
 			endOffset, err := o.fetchStream(ctx, archive, region, shard, origin)
 			switch {
 			case errors.Is(err, stream.ErrFork) || err == nil && step == 0 && endOffset < summary.End.Offset:
-				return errors.Join(fmt.Errorf("%s is damaged, or holds records that a restore discarded; use a new directory", archive.Directory), err)
+				return errors.Join(fmt.Errorf("%s is damaged, or holds records that a restore discarded; use a new directory",
+					archive.Directory), err)
 			case err == nil && summary.End.Offset < endOffset:
-				return fmt.Errorf("shard %d is still fetching the history of %s after a partition; repeat the backup later", shard, o.Cluster.Regions[origin].Name)
+				return fmt.Errorf("shard %d is still fetching the history of %s after a partition; repeat the backup later", shard,
+					o.Cluster.Regions[origin].Name)
 			case pass == 0 && step == 0:
 				required = max(required, summary.Latest)
 			}

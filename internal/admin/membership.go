@@ -85,7 +85,8 @@ func (o *Operator) RemoveNode(ctx context.Context, id config.NodeID, moveLimit i
 
 // RestartNodes calls restart for each node of the region in turn, each time once the region is healthy.
 func (o *Operator) RestartNodes(ctx context.Context, region int, restart func(name string) error) error {
-	nodes := slices.DeleteFunc(slices.Clone(o.Cluster.Regions[region].Nodes), func(node config.Node) bool { return node.State == config.NodeRemoved })
+	nodes := slices.DeleteFunc(slices.Clone(o.Cluster.Regions[region].Nodes),
+		func(node config.Node) bool { return node.State == config.NodeRemoved })
 	for index, node := range nodes {
 		if err := o.WaitUntilHealthy(ctx, region); err != nil {
 			return err

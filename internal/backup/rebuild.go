@@ -92,7 +92,9 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, scratch stora
 			release()
 		})
 	}
-	checkpoints[len(a.Shards)].State = wire.Marshal(&wire.CoordinatorState{Cuts: []*wire.Cut{rebuilder.GetLastCut().Encode(len(cluster.Regions))}})
+	checkpoints[len(a.Shards)].State = wire.Marshal(&wire.CoordinatorState{
+		Cuts: []*wire.Cut{rebuilder.GetLastCut().Encode(len(cluster.Regions))},
+	})
 	return report, checkpoints, scheduler.RunAll()
 }
 

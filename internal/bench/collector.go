@@ -46,7 +46,8 @@ func (r *run) acceptPeers(ctx context.Context) (peerGroup, error) {
 	for slices.Contains(peers, nil) {
 		socket, err := listener.Accept()
 		if err != nil {
-			return nil, fmt.Errorf("part %d has not joined within %v: %w", slices.Index(peers, nil)+1, r.SettleTimeout, errors.Join(ctx.Err(), err))
+			return nil, fmt.Errorf("part %d has not joined within %v: %w", slices.Index(peers, nil)+1, r.SettleTimeout,
+				errors.Join(ctx.Err(), err))
 		}
 		peer := newPeerConnection(ctx, socket)
 		err = errors.Join(socket.SetDeadline(time.Now().Add(introductionTimeout)), peer.receiveMessage(&peer.introduction))
@@ -87,7 +88,8 @@ func (r *run) divideWorkload(peers peerGroup) ([]workload.Part, error) {
 		parts[index].Count = counts[regions[index]]
 	}
 	if counts[""] > 0 && len(counts) > 1 || counts[""] == 0 && len(counts) != len(r.regions) {
-		return nil, fmt.Errorf("the parts per region are %v, expected no part with a region, or at least one for each of %v", counts, r.regions)
+		return nil, fmt.Errorf("the parts per region are %v, expected no part with a region, or at least one for each of %v", counts,
+			r.regions)
 	}
 	return parts, nil
 }

@@ -148,7 +148,9 @@ func (n *fakeNode) readAccounts(consistencyToken string, ids ...string) (account
 	}
 	for _, id := range ids {
 		balance := strconv.FormatInt(n.accounts[id].balance, 10)
-		accounts = append(accounts, &pb.Account{Id: id, Balance: balance, Held: "0", Available: balance, Rights: map[string]string{n.region: balance}})
+		accounts = append(accounts, &pb.Account{
+			Id: id, Balance: balance, Held: "0", Available: balance, Rights: map[string]string{n.region: balance},
+		})
 	}
 	return accounts
 }

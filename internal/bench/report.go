@@ -247,7 +247,8 @@ func computeCosts(counters map[string]uint64, answeredCount int, seconds float64
 // WriteTable writes the report for a terminal, without the per-second series.
 func (r *Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	text := fmt.Sprintf("workload %s, %d accounts, %v s, interface %s, seed %d\n\n", r.Workload, r.AccountCount, r.DurationSeconds, r.Interface, r.Seed)
+	text := fmt.Sprintf("workload %s, %d accounts, %v s, interface %s, seed %d\n\n", r.Workload, r.AccountCount, r.DurationSeconds,
+		r.Interface, r.Seed)
 	text += "CLASS\tCONFIRMED/S\tON TIME\tLOCAL\tLOCAL P50\tLOCAL P99\tP99\tP99.9\tREFUSED\tFALSELY\tUNKNOWN\n"
 	for _, name := range r.classNames {
 		text += formatRow(name, r.PerClass[name])

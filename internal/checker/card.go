@@ -26,7 +26,9 @@ type Terms struct {
 
 // NewHold returns a hold.
 func NewHold(id string, payer, payee AccountIndex, amount int64, timeout time.Duration) Write {
-	return Write{Kind: pb.PaymentKind_hold, ID: id, Account: payer, Payee: payee, Amount: amount, Terms: &Terms{RelatedID: id, Timeout: timeout}}
+	return Write{
+		Kind: pb.PaymentKind_hold, ID: id, Account: payer, Payee: payee, Amount: amount, Terms: &Terms{RelatedID: id, Timeout: timeout},
+	}
 }
 
 // NewFollowUp returns a capture or void of the hold w, or a refund by w.Payee of the transfer or capture w. index is

@@ -17,7 +17,8 @@ func newStatement(end int64, isFinal bool, timesAndAmounts ...int64) *pb.Stateme
 	for index := 0; index < len(timesAndAmounts); index += 2 {
 		balance += timesAndAmounts[index+1]
 		statement.Entries = append(statement.Entries, &pb.Entry{
-			Time: timestamppb.New(time.Unix(timesAndAmounts[index], 0)), Amount: timesAndAmounts[index+1], Balance: new(strconv.FormatInt(balance, 10)),
+			Time: timestamppb.New(time.Unix(timesAndAmounts[index], 0)), Amount: timesAndAmounts[index+1],
+			Balance: new(strconv.FormatInt(balance, 10)),
 		})
 	}
 	statement.ClosingBalance = strconv.FormatInt(balance, 10)
@@ -112,14 +113,25 @@ func TestCardRules(t *testing.T) {
 			f.setFrozen(us, unfreeze)
 			f.send(us, debit, AccountFrozen)
 		}, RuleFalseRefusal},
-		"concurrent with unfreeze": {func(f *cardFixture) { f.setFrozen(eu, unfreeze); f.setFrozen(us, freeze); f.send(us, debit, Confirmed) }, ""},
+		"concurrent with unfreeze": {func(f *cardFixture) {
+			f.setFrozen(eu, unfreeze)
+			f.setFrozen(us, freeze)
+			f.send(us, debit,
+				Confirmed)
+		}, ""},
 		"applied region ignores it": {func(f *cardFixture) {
 			f.RecordAppliedRegions(f.setFrozen(us, freeze), newAttempt(us, 0, f.now+10), &pb.RegionProgress{Applied: []string{"us", "eu"}})
 			f.send(eu, debit, Confirmed)
 		}, RuleFreeze},
 
-		"negative running balance": {func(f *cardFixture) { f.RecordStatement(alice, Attempt{}, newStatement(9, false, 1, -5, 2, 5)) }, RuleStatement},
-		"statement out of order":   {func(f *cardFixture) { f.RecordStatement(alice, Attempt{}, newStatement(9, false, 2, 5, 1, 5)) }, RuleStatement},
+		"negative running balance": {func(f *cardFixture) {
+			f.RecordStatement(alice, Attempt{},
+				newStatement(9, false, 1, -5, 2, 5))
+		}, RuleStatement},
+		"statement out of order": {func(f *cardFixture) {
+			f.RecordStatement(alice, Attempt{},
+				newStatement(9, false, 2, 5, 1, 5))
+		}, RuleStatement},
 		"final statement changes": {func(f *cardFixture) {
 			f.RecordStatement(alice, Attempt{}, newStatement(5, true, 1, 5))
 			f.RecordStatement(alice, Attempt{}, newStatement(9, true, 1, 5, 4, 1))

@@ -67,7 +67,9 @@ type checkPass struct {
 func (p *checkPass) runSteps(stepCount int, step func(worker *checkPass, index int)) {
 	workers := make([]*checkPass, max(p.options.WorkerCount, 1))
 	for index := range workers {
-		workers[index] = &checkPass{Checker: p.Checker, writesByAccount: p.writesByAccount, readsByAccount: p.readsByAccount, followUps: p.followUps}
+		workers[index] = &checkPass{
+			Checker: p.Checker, writesByAccount: p.writesByAccount, readsByAccount: p.readsByAccount, followUps: p.followUps,
+		}
 	}
 	runWorker := func(first int) {
 		for index := first; index < stepCount; index += len(workers) {
@@ -197,17 +199,20 @@ func (p *checkPass) checkListing(listing *listingRecord) {
 		if listed {
 			matchCount++
 			if amount != expected || write.outcome.isRefusal() || write.sentAt > listing.attempt.AnsweredAt {
-				p.found.addViolation(RuleHistory, "entries of %s in %s have amount %d for %s", accountID, region, amount, p.describeWrite(index))
+				p.found.addViolation(RuleHistory, "entries of %s in %s have amount %d for %s", accountID, region, amount,
+					p.describeWrite(index))
 			}
 			continue
 		}
 		visibleAt, visible := p.getVisibleTime(index, listing.attempt.Region)
 		if expected != 0 && (visible && visibleAt < listing.attempt.SentAt || index == listing.attempt.Token) {
-			p.found.addViolation(RuleHistory, "entries of %s in %s at %v lack %s", accountID, region, listing.attempt.SentAt, p.describeWrite(index))
+			p.found.addViolation(RuleHistory, "entries of %s in %s at %v lack %s", accountID, region, listing.attempt.SentAt,
+				p.describeWrite(index))
 		}
 	}
 	if matchCount < len(listing.amounts) {
-		p.found.addViolation(RuleHistory, "entries of %s in %s include %d that no client sent", accountID, region, len(listing.amounts)-matchCount)
+		p.found.addViolation(RuleHistory, "entries of %s in %s include %d that no client sent", accountID, region,
+			len(listing.amounts)-matchCount)
 	}
 }
 

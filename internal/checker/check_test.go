@@ -167,16 +167,28 @@ func TestCheck(t *testing.T) {
 			f.RecordEntries(bob, later, []*pb.Entry{credit, {PaymentId: "us.p5", Amount: -31, Kind: pb.PaymentKind_transfer}})
 		}, RuleHistory},
 
-		{"false insufficient_funds", func(f fixture) { f.recordPayment(newTransfer(bob, alice, 30), laterInEU, InsufficientFunds) }, RuleFalseRefusal},
+		{"false insufficient_funds", func(f fixture) {
+			f.recordPayment(newTransfer(bob, alice, 30), laterInEU,
+				InsufficientFunds)
+		}, RuleFalseRefusal},
 		{"insufficient_funds with concurrent debit", func(f fixture) {
 			f.recordPayment(newTransfer(bob, alice, 30), laterInEU, InsufficientFunds)
 			f.recordPayment(newTransfer(bob, alice, 1), newAttempt(ap, 39, 90), Unknown)
 		}, ""},
-		{"false account_not_found", func(f fixture) { f.recordPayment(newTransfer(alice, bob, 1), later, AccountNotFound) }, RuleFalseRefusal},
-		{"false currency_mismatch", func(f fixture) { f.recordPayment(newTransfer(alice, bob, 1), later, CurrencyMismatch) }, RuleFalseRefusal},
+		{"false account_not_found", func(f fixture) {
+			f.recordPayment(newTransfer(alice, bob, 1), later,
+				AccountNotFound)
+		}, RuleFalseRefusal},
+		{"false currency_mismatch", func(f fixture) {
+			f.recordPayment(newTransfer(alice, bob, 1), later,
+				CurrencyMismatch)
+		}, RuleFalseRefusal},
 		{"true currency_mismatch", func(f fixture) { f.recordPayment(newTransfer(alice, euros, 1), later, CurrencyMismatch) }, ""},
 		{"confirmed across currencies", func(f fixture) { f.recordPayment(newTransfer(alice, euros, 1), later, Confirmed) }, RuleValidAnswer},
-		{"confirmed to missing payee", func(f fixture) { f.recordPayment(newTransfer(alice, missing, 1), later, Confirmed) }, RuleValidAnswer},
+		{"confirmed to missing payee", func(f fixture) {
+			f.recordPayment(newTransfer(alice, missing, 1), later,
+				Confirmed)
+		}, RuleValidAnswer},
 		{"refused deposit", func(f fixture) { f.recordPayment(newDeposit(alice, 1), later, RightsUnavailable) }, RuleFalseRefusal},
 		{"rights_unavailable on healthy links", func(f fixture) {
 			f.RecordHealthyPeriod(0, 100)

@@ -27,7 +27,8 @@ func (c *Checker) RecordStatement(account AccountIndex, attempt Attempt, stateme
 	end := statement.GetEndTime().AsTime()
 	for _, entry := range statement.GetEntries() {
 		at := entry.GetTime().AsTime()
-		if balance += entry.GetAmount(); balance < 0 || entry.GetBalance() != strconv.FormatInt(balance, 10) || at.Before(previous) || !at.Before(end) {
+		if balance += entry.GetAmount(); balance < 0 || entry.GetBalance() != strconv.FormatInt(balance, 10) || at.Before(previous) ||
+			!at.Before(end) {
 			report("entry {%v} is out of order, or its balance is negative or not %d", entry, balance)
 		}
 		previous = at

@@ -226,7 +226,8 @@ func (c *Checker) RecordAnswer(index WriteIndex, attempt Attempt, outcome Outcom
 	switch {
 	case outcome == Unknown:
 	case outcome == Conflict:
-		c.violations.addViolation(RuleConflict, "%s: conflict in %s for the same body", c.describeWrite(index), c.options.Regions[attempt.Region])
+		c.violations.addViolation(RuleConflict, "%s: conflict in %s for the same body", c.describeWrite(index),
+			c.options.Regions[attempt.Region])
 	case !outcome.IsFinal():
 		c.violations.addViolation(RuleValidAnswer, "%s: %s in %s", c.describeWrite(index), outcome, c.options.Regions[attempt.Region])
 	case write.outcome == Unknown:

@@ -161,7 +161,8 @@ func (c *Cluster) checkGroupSuccessors(next *Cluster, region int) error {
 		}
 		for _, replica := range group.Replicas {
 			if next.Version == c.Version+1 && !slices.Contains(nextMembers, replica) {
-				return fmt.Errorf("%s would lose its replica on %s; change nodes only with `escrowdb cluster`", c.GetGroupName(index), replica.Node)
+				return fmt.Errorf("%s would lose its replica on %s; change nodes only with `escrowdb cluster`", c.GetGroupName(index),
+					replica.Node)
 			}
 		}
 	}

@@ -49,7 +49,9 @@ type Cut struct {
 
 // Decode converts from the wire format; nil is the cut before the first.
 func Decode(encoded *wire.Cut) Cut {
-	return Cut{Number: encoded.GetNumber(), Vector: NewVector(encoded.GetComponents()), Clock: encoded.GetClock(), NetEpoch: encoded.GetNetEpoch()}
+	return Cut{
+		Number: encoded.GetNumber(), Vector: NewVector(encoded.GetComponents()), Clock: encoded.GetClock(), NetEpoch: encoded.GetNetEpoch(),
+	}
 }
 
 // Encode converts to the wire format.

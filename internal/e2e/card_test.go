@@ -60,7 +60,9 @@ func TestEveryWriteRouteIsIdempotentAndExact(t *testing.T) {
 		{path: payerPath + "/holds", body: jsonObject{"id": "us.hold", "to": payee, "amount": 2 * exactAmount, "timeout": "600s"}},
 		{path: payerPath + "/holds/us.hold/captures", body: jsonObject{"id": "us.capture", "amount": exactAmount, "keep_open": true}},
 		{path: payerPath + "/holds/us.hold/voids", body: jsonObject{"id": "us.void"}},
-		{path: "/v1/accounts/" + payee + "/refunds", body: jsonObject{"id": "us.refund", "payer": payer, "payment_id": "us.capture", "amount": exactAmount}},
+		{path: "/v1/accounts/" + payee + "/refunds", body: jsonObject{
+			"id": "us.refund", "payer": payer, "payment_id": "us.capture", "amount": exactAmount,
+		}},
 		{path: payerPath + "/freezes", body: jsonObject{"id": "us.freeze"}},
 		{path: payerPath + "/unfreezes", body: jsonObject{"id": "us.unfreeze"}},
 	}
@@ -79,10 +81,13 @@ func TestEveryWriteRouteIsIdempotentAndExact(t *testing.T) {
 
 	exact := formatAmount(exactAmount)
 	require.Subset(t, c.getJSON(t, "eu", payerPath), jsonObject{
-		"balance": formatAmount(2 * exactAmount), "held": "0", "frozen": false, "reference": "=1+1 für", "metadata": jsonObject{"reason": "none", "b": "2"},
+		"balance": formatAmount(2 * exactAmount), "held": "0", "frozen": false, "reference": "=1+1 für",
+		"metadata": jsonObject{"reason": "none", "b": "2"},
 	})
-	require.Subset(t, c.getJSON(t, "eu", payerPath+"/holds/us.hold"), jsonObject{"state": "voided", "captured": exact, "released": exact, "remaining": "0"})
-	require.Subset(t, c.getJSON(t, "eu", payerPath+"/payments/us.capture"), jsonObject{"kind": "capture", "amount": exact, "related_id": "us.hold"})
+	require.Subset(t, c.getJSON(t, "eu", payerPath+"/holds/us.hold"),
+		jsonObject{"state": "voided", "captured": exact, "released": exact, "remaining": "0"})
+	require.Subset(t, c.getJSON(t, "eu", payerPath+"/payments/us.capture"),
+		jsonObject{"kind": "capture", "amount": exact, "related_id": "us.hold"})
 	require.Equal(t, exact, c.getJSON(t, "eu", "/v1/accounts/"+payee+"/balance?time=9999-01-01T00:00:00Z")["balance"])
 	var entries []string
 	for _, entry := range c.getJSON(t, "eu", "/v1/accounts/"+payee+"/entries")["entries"].([]any) {
@@ -94,7 +99,9 @@ func TestEveryWriteRouteIsIdempotentAndExact(t *testing.T) {
 
 	rows := c.getStatementCSV(t, "eu", payee)
 	require.Len(t, rows, 7)
-	require.Equal(t, []string{"refund", "us.refund", payer, "us.capture", "'=1+1 für", `{"b":"2","reason":"none"}`, "USD", "-" + exact, exact}, rows[5][1:10])
+	require.Equal(t, []string{
+		"refund", "us.refund", payer, "us.capture", "'=1+1 für", `{"b":"2","reason":"none"}`, "USD", "-" + exact, exact,
+	}, rows[5][1:10])
 	require.Equal(t, []string{"closing_balance", exact}, []string{rows[6][1], rows[6][9]})
 }
 
@@ -183,7 +190,8 @@ func TestHoldsExpireOnAnIdleCluster(t *testing.T) {
 	c.requireBalances(t, map[string]int64{payer: holdCount, payee: 0})
 	require.Equal(t, "expired", c.getJSON(t, "af", "/v1/accounts/"+payer+"/holds/us.h7")["state"])
 	c.requireRefused(t, newPayment("us", payer, "holds/us.h7/captures", 1), "hold_expired")
-	require.Equal(t, http.StatusNotFound, c.sendHTTP(t, httpRequest{region: "af", path: "/v1/accounts/" + payer + "/holds/us.absent"}).statusCode)
+	require.Equal(t, http.StatusNotFound, c.sendHTTP(t,
+		httpRequest{region: "af", path: "/v1/accounts/" + payer + "/holds/us.absent"}).statusCode)
 }
 
 func TestFreezeStatementAndFeedAcrossAPartition(t *testing.T) {
@@ -260,5 +268,6 @@ func TestImportIsIdempotentAndNamesConflicts(t *testing.T) {
 	output, err = runImport(lastID + ",USD,1")
 	require.Error(t, err)
 	require.Contains(t, output, "line 5002, column 1: account")
-	require.Equal(t, before+accountCount+1, c.requireBalances(t, map[string]int64{lastID: exactAmount, "af." + prefix + "-4999": 4999}).GetAccountCount())
+	require.Equal(t, before+accountCount+1, c.requireBalances(t,
+		map[string]int64{lastID: exactAmount, "af." + prefix + "-4999": 4999}).GetAccountCount())
 }

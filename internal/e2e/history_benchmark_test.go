@@ -68,7 +68,8 @@ func BenchmarkLongHistory(b *testing.B) {
 	loadDuration := time.Since(start)
 
 	var pageTokens []string
-	for request := (&pb.ListEntriesRequest{AccountId: accountID, PageSize: client.MaxPageSize}); len(pageTokens) == 0 || request.PageToken != ""; {
+	for request := (&pb.ListEntriesRequest{AccountId: accountID, PageSize: client.MaxPageSize}); len(pageTokens) == 0 ||
+		request.PageToken != ""; {
 		page, err := ledger.ListEntries(ctx, request)
 		require.NoError(b, err)
 		pageTokens, request.PageToken = append(pageTokens, request.PageToken), page.GetNextPageToken()
@@ -76,7 +77,9 @@ func BenchmarkLongHistory(b *testing.B) {
 	require.Len(b, pageTokens, entryCount/client.MaxPageSize+1)
 	for name, pageSize := range map[string]int32{"entries100": 100, "entries1000": 1000} {
 		measureCalls(b, name, func() error {
-			_, err := ledger.ListEntries(ctx, &pb.ListEntriesRequest{AccountId: accountID, PageSize: pageSize, PageToken: pageTokens[rand.N(len(pageTokens))]})
+			_, err := ledger.ListEntries(ctx, &pb.ListEntriesRequest{
+				AccountId: accountID, PageSize: pageSize, PageToken: pageTokens[rand.N(len(pageTokens))],
+			})
 			return err
 		})
 	}
@@ -87,7 +90,9 @@ func BenchmarkLongHistory(b *testing.B) {
 	require.Equal(b, formatAmount(entryCount), balance.GetBalance())
 	b.ReportMetric(time.Since(firstStart).Seconds(), "first-statement-s")
 	measureCalls(b, "statement100", func() error {
-		_, err := ledger.GetStatement(ctx, &pb.GetStatementRequest{AccountId: accountID, StartTime: timestamppb.New(start.Add(rand.N(loadDuration)))})
+		_, err := ledger.GetStatement(ctx, &pb.GetStatementRequest{
+			AccountId: accountID, StartTime: timestamppb.New(start.Add(rand.N(loadDuration))),
+		})
 		return err
 	})
 }

@@ -20,7 +20,9 @@ func TestTransferAppearsInEveryRegion(t *testing.T) {
 	for _, region := range regions {
 		cluster.requireBalance(t, region, payer, token, 97_500)
 		cluster.requireBalance(t, region, payee, token, 2500)
-		lookup := cluster.sendHTTP(t, httpRequest{region: region, path: fmt.Sprintf("/v1/accounts/%s/payments/%s", payer, transfer.body["id"])})
+		lookup := cluster.sendHTTP(t, httpRequest{
+			region: region, path: fmt.Sprintf("/v1/accounts/%s/payments/%s", payer, transfer.body["id"]),
+		})
 		require.Equal(t, "confirmed", lookup.body["status"], "in %s: %v", region, lookup.body)
 	}
 	cluster.requireBalances(t, map[string]int64{payer: 97_500, payee: 2500})

@@ -28,7 +28,8 @@ func (c *testCluster) runCommand(line string) string {
 // The load must outlast the commands, which take over 30 s on two cores.
 func TestGrowReplaceAndRestartUnderLoad(t *testing.T) {
 	c := startCluster(t, 3)
-	c.runLoad("peak", bench.Options{Interface: bench.InterfaceSDK, Rate: 1000, AccountCount: 10_000, Duration: 70 * time.Second, AssumeHealthy: true}, func() {
+	options := bench.Options{Interface: bench.InterfaceSDK, Rate: 1000, AccountCount: 10_000, Duration: 70 * time.Second, AssumeHealthy: true}
+	c.runLoad("peak", options, func() {
 		c.runCommand("cluster add us-4 --region us --zone us-a --no-rebalance")
 		c.runCommand("cluster add us-5 --region us --zone us-b --no-rebalance")
 		require.Contains(t, c.runCommand("cluster add us-6 --region us --zone us-c"), "[6/6] Moving")

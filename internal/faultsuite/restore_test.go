@@ -119,7 +119,8 @@ func (c *testCluster) spendBalances(accountIDs []string) {
 					expected, balance = pb.Reason_none, 0
 				}
 				if response, err = ledger.Withdraw(c.t.Context(), accountID, amount); err == nil && response.GetReason() != expected {
-					err = fmt.Errorf("a withdrawal of %d from %s returned {%v}, expected the reason %v", amount, accountID, response, expected)
+					err = fmt.Errorf("a withdrawal of %d from %s returned {%v}, expected the reason %v", amount, accountID, response,
+						expected)
 				}
 			}
 			return err

@@ -81,7 +81,8 @@ func (i *importer) checkFile(size int64) (fileSummary, error) {
 			return fileSummary{}, err
 		}
 		bodyHash := maphash.Comparable(seed, Row{Currency: row.Currency, OpeningBalance: row.OpeningBalance})
-		if fingerprints = append(fingerprints, fingerprint{maphash.String(seed, row.ID), uint32(bodyHash), uint32(row.Line)}); len(fingerprints)%batchSize == 0 {
+		fingerprints = append(fingerprints, fingerprint{maphash.String(seed, row.ID), uint32(bodyHash), uint32(row.Line)})
+		if len(fingerprints)%batchSize == 0 {
 			i.display.UpdatePhase(int64(*counter), func() string { return fmt.Sprintf("%d accounts", len(fingerprints)) })
 		}
 	}
@@ -90,10 +91,12 @@ func (i *importer) checkFile(size int64) (fileSummary, error) {
 	})
 	for index := 1; index < len(fingerprints); index++ {
 		if first, second := fingerprints[index-1], fingerprints[index]; first.idHash == second.idHash && first.bodyHash != second.bodyHash {
-			defects.add(reader.newCellError(int(second.line), idColumn, fmt.Errorf("line %d has the same id with another currency or opening_balance", first.line)))
+			defects.add(reader.newCellError(int(second.line), idColumn,
+				fmt.Errorf("line %d has the same id with another currency or opening_balance", first.line)))
 		}
 	}
-	return fileSummary{len(fingerprints), digest.Sum(nil)}, defects.joinErrors(fmt.Sprintf("no account was opened, because of %d invalid rows:", defects.count))
+	return fileSummary{len(fingerprints), digest.Sum(nil)},
+		defects.joinErrors(fmt.Sprintf("no account was opened, because of %d invalid rows:", defects.count))
 }
 
 type byteCounter int64

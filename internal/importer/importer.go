@@ -114,11 +114,13 @@ func (i *importer) importFile() error {
 	}
 	if err := i.openAccounts(); err != nil {
 		i.saveCheckpoint()
-		return fmt.Errorf("stopped after %d of %d accounts; run the same command to resume: %w", i.result.ConfirmedCount, summary.rowCount, err)
+		return fmt.Errorf("stopped after %d of %d accounts; run the same command to resume: %w", i.result.ConfirmedCount,
+			summary.rowCount, err)
 	}
 	// A checkpoint that remains only makes the next run skip confirmed rows.
 	_ = os.Remove(i.checkpointPath)
-	return i.rejections.joinErrors(fmt.Sprintf("%d accounts are open, and %d rows were rejected:", i.result.ConfirmedCount, i.rejections.count))
+	return i.rejections.joinErrors(fmt.Sprintf("%d accounts are open, and %d rows were rejected:", i.result.ConfirmedCount,
+		i.rejections.count))
 }
 
 func (i *importer) rewindInput() (err error) {

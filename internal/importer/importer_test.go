@@ -83,6 +83,7 @@ func TestInterruptedImportResumesOnTheSameClusterOnly(t *testing.T) {
 func TestInvalidFileOpensNothing(t *testing.T) {
 	options, ledger := newImportOptions(t, plainHeader+"us.a,USD,1\nus.b,USD,2\nus.b,USD,2\nus.a,USD,3\nus.c,USD,0.5\n")
 	_, err := Run(t.Context(), options)
-	require.ErrorContains(t, err, "2 invalid rows:\nline 5, column 1: line 2 has the same id with another currency or opening_balance\nline 6, column 3:")
+	require.ErrorContains(t, err, "2 invalid rows:\nline 5, column 1: line 2 has the same id with another currency or opening_balance\n"+
+		"line 6, column 3:")
 	require.Empty(t, ledger.opened)
 }

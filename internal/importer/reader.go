@@ -202,7 +202,8 @@ func (r *Reader) parseRow(line int, cells []string) (row Row, err error) {
 		return row, r.newCellError(line, idColumn, fmt.Errorf("id is %q: %w", row.ID, err))
 	}
 	if !money.IsCurrencyCode(row.Currency) {
-		return row, r.newCellError(line, currencyColumn, fmt.Errorf("currency is %q, expected three letters such as USD", values[currencyColumn]))
+		return row, r.newCellError(line, currencyColumn,
+			fmt.Errorf("currency is %q, expected three letters such as USD", values[currencyColumn]))
 	}
 	if values[balanceColumn] != "" {
 		if row.OpeningBalance, err = money.ParseAmount(columnNames[balanceColumn], values[balanceColumn], 0); err != nil {

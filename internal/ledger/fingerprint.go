@@ -22,7 +22,8 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 		for counter := start; counter < min(count, start+fingerprintWindowSize); counter++ {
 			key := newAccountKey(owner, counter)
 			account := l.GetAccount(key)
-			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.accounts.getID(l.accounts.getRow(key))...), uint16(account.Currency))
+			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.accounts.getID(l.accounts.getRow(key))...),
+				uint16(account.Currency))
 			for _, share := range account.Shares[:len(l.origins)] {
 				buffer = appendSum(buffer, share)
 			}

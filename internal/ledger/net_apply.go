@@ -108,7 +108,8 @@ func (l *Ledger) adoptNet(origin int, limit cut.Timestamp) (*stagedNet, error) {
 	}
 	staged, floor := log.staged, log.getFloor()
 	if limit < floor {
-		return nil, fmt.Errorf("%w: a cut at timestamp %d of origin %d splits a net change that reaches %d", ErrInvariant, limit, origin, floor)
+		return nil, fmt.Errorf("%w: a cut at timestamp %d of origin %d splits a net change that reaches %d", ErrInvariant, limit,
+			origin, floor)
 	}
 	netSize := staged.GetEnd().Offset
 	tail, err := log.nets.Read(staged.netOffset+netSize, int(staged.tail.end.Offset-staged.RangeEnd.Offset))

@@ -27,7 +27,9 @@ type testShard struct {
 
 func newTestShard(t testing.TB, region int) *testShard {
 	scheduler := new(memfs.Scheduler)
-	opened, err := Open(Options{Region: region, RegionCount: netRegionCount, ShardCount: 1, FS: memfs.New(), Scheduler: scheduler, ImageArrivals: 50}, nil, nil)
+	opened, err := Open(Options{
+		Region: region, RegionCount: netRegionCount, ShardCount: 1, FS: memfs.New(), Scheduler: scheduler, ImageArrivals: 50,
+	}, nil, nil)
 	require.NoError(t, err)
 	return &testShard{opened, t, scheduler}
 }
@@ -201,7 +203,8 @@ func (o *testOrigin) postRandomly(count int) cut.Timestamp {
 			o.mustApply(AppendWrite(nil, &o.lastHold))
 		case draw == 6 && o.lastHold.Kind == KindHold:
 			capture := o.newWrite(KindCapture, 20)
-			capture.AccountID, capture.Detail = o.lastHold.AccountID, AppendCaptureDetail(nil, string(o.lastHold.PaymentName), o.random.IntN(2) == 0)
+			capture.AccountID, capture.Detail = o.lastHold.AccountID, AppendCaptureDetail(nil, string(o.lastHold.PaymentName),
+				o.random.IntN(2) == 0)
 			o.mustApply(AppendWrite(nil, &capture))
 		default:
 			o.mustApply(AppendWrite(nil, new(o.newWrite([]Kind{KindDeposit, KindWithdrawal, KindDebit}[draw%3], 1+o.random.Int64N(600)))))

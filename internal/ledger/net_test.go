@@ -88,7 +88,8 @@ func TestRelayedNetChangeSubtractsItsOverlap(t *testing.T) {
 		relay.receiveBackfillBatch(origin.testShard, 1+origin.random.IntN(5000))
 		receiver.receiveBackfillBatch(origin.testShard, 1+origin.random.IntN(5000))
 
-		builder, err := receiver.NewNetBuilderFrom(0, relay.buildNet(min(relay.GetMissingHistory(0).Start.Offset, receiver.GetMissingHistory(0).Start.Offset)))
+		builder, err := receiver.NewNetBuilderFrom(0,
+			relay.buildNet(min(relay.GetMissingHistory(0).Start.Offset, receiver.GetMissingHistory(0).Start.Offset)))
 		require.NoError(t, err)
 		require.NoError(t, builder.MoveStart(receiver.GetStreamEnd(0).Offset))
 		receiver.stageNet(encodeNet(t, builder), 200)

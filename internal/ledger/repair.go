@@ -106,7 +106,9 @@ func (r *Rebuilder) getCurrency(accountID string) money.Currency {
 }
 
 func (r *Rebuilder) reportRepair(kind RepairKind, cause *tailPosting, accountID string, amount int64) {
-	r.repairs = append(r.repairs, Repair{Kind: kind, PaymentID: r.RegionName + "." + string(cause.PaymentName), AccountID: accountID, Amount: amount})
+	r.repairs = append(r.repairs, Repair{
+		Kind: kind, PaymentID: r.RegionName + "." + string(cause.PaymentName), AccountID: accountID, Amount: amount,
+	})
 }
 
 // newName returns a payment name that is unique as long as each is followed by a report.
@@ -129,7 +131,8 @@ func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, ca
 	r.repairs[len(r.repairs)-1].LostAccountID = accountID
 	key := l.accounts.getNextKey(l.options.Region)
 	return suspenseID, key, l.postRepair(&Posting{
-		Kind: KindOpening, Timestamp: cause.Timestamp, Account: key, AccountID: []byte(suspenseID), Detail: AppendOpeningDetail(nil, currency, nil),
+		Kind: KindOpening, Timestamp: cause.Timestamp, Account: key, AccountID: []byte(suspenseID),
+		Detail: AppendOpeningDetail(nil, currency, nil),
 	})
 }
 
@@ -168,7 +171,9 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 	}
 	share := l.accounts.getShare(key, l.accounts.getRow(key), l.options.Region).Clamp()
 	if debit.Kind != KindCapture && share < debit.Amount {
-		funding := Posting{Kind: KindDeposit, Timestamp: debit.Timestamp, Account: key, Amount: debit.Amount - share, PaymentName: r.newName()}
+		funding := Posting{
+			Kind: KindDeposit, Timestamp: debit.Timestamp, Account: key, Amount: debit.Amount - share, PaymentName: r.newName(),
+		}
 		r.reportRepair(RepairFunding, first, payerID, funding.Amount)
 		if err := l.postRepair(&funding); err != nil {
 			return err
@@ -220,7 +225,8 @@ func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
 	if err != nil || remaining == 0 {
 		return err
 	}
-	void := Posting{Kind: KindVoid, AccountID: []byte(posting.payerID), PaymentName: r.newName(), Detail: AppendVoidDetail(nil, string(posting.PaymentName))}
+	void := Posting{Kind: KindVoid, AccountID: []byte(posting.payerID), PaymentName: r.newName(), Detail: AppendVoidDetail(nil,
+		string(posting.PaymentName))}
 	r.reportRepair(RepairVoid, &posting, posting.payerID, remaining)
 	return l.Apply(AppendWrite(nil, &Write{Posting: void}))
 }

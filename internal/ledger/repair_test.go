@@ -81,8 +81,18 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 		available, held int64
 	}{
 		"nothing lost": {func(r *repairRegion) { r.openAccounts(); r.execute(0, KindDebit, "a", 30) }, nil, 70, 0},
-		"lost credit":  {func(r *repairRegion) { r.openAccounts(); r.loseRest(1); r.execute(0, KindDebit, "a", 30) }, []RepairKind{RepairCredit}, 70, 0},
-		"lost debit":   {func(r *repairRegion) { r.openAccounts(); r.loseRest(0); r.execute(0, KindDebit, "a", 30) }, []RepairKind{RepairDebit}, 70, 0},
+		"lost credit": {func(r *repairRegion) {
+			r.openAccounts()
+			r.loseRest(1)
+			r.execute(0, KindDebit, "a",
+				30)
+		}, []RepairKind{RepairCredit}, 70, 0},
+		"lost debit": {func(r *repairRegion) {
+			r.openAccounts()
+			r.loseRest(0)
+			r.execute(0, KindDebit, "a",
+				30)
+		}, []RepairKind{RepairDebit}, 70, 0},
 		"lost credit that funds a lost debit": {func(r *repairRegion) {
 			r.execute(0, KindOpening, "", 0)
 			r.execute(1, KindOpening, "", 50)
@@ -108,7 +118,12 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 			r.loseRest(0)
 			r.execute(0, KindCapture, "a", 60)
 		}, []RepairKind{RepairDebit}, 0, 40},
-		"lost refund": {func(r *repairRegion) { r.openAccounts(); r.loseRest(0); r.execute(0, KindRefund, "a", 30) }, []RepairKind{RepairDebit}, 70, 0},
+		"lost refund": {func(r *repairRegion) {
+			r.openAccounts()
+			r.loseRest(0)
+			r.execute(0, KindRefund, "a",
+				30)
+		}, []RepairKind{RepairDebit}, 70, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			region := &repairRegion{t: t, shards: openRepairShards(t)}

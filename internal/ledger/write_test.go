@@ -42,7 +42,8 @@ func TestEveryKindOfWriteIsIdempotent(t *testing.T) {
 		results := c.applyWrites(us, write, write, annotated, otherKind)
 		results = append(results, c.applyWrites(us, write)...)
 		require.Equal(t, Decided, results[0].Outcome, "%s", write.PaymentName)
-		require.Equal(t, []Result{results[0], results[0], {Outcome: Conflict}, {Outcome: Conflict}, results[0]}, results, "%s", write.PaymentName)
+		require.Equal(t, []Result{results[0], results[0], {Outcome: Conflict}, {Outcome: Conflict}, results[0]}, results, "%s",
+			write.PaymentName)
 	}
 	c.requireBalance(us, alice, 135, 0)
 	c.requireBalance(us, bob, 10, 0)

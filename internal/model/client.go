@@ -41,7 +41,8 @@ func (w *world) retryPayment(home *region) {
 	paymentID := 1 + w.random.IntN(len(w.payments))
 	retried := w.payments[paymentID-1]
 	hasPayment := func(decider *region) bool {
-		return slices.ContainsFunc(decider.shards[retried.shard].arrivals, func(posting *record) bool { return posting.paymentID == paymentID })
+		return slices.ContainsFunc(decider.shards[retried.shard].arrivals,
+			func(posting *record) bool { return posting.paymentID == paymentID })
 	}
 	if !hasPayment(home) && w.mutation != NoForwarding {
 		home = w.regions[retried.owner]
@@ -138,7 +139,8 @@ func (s *shard) continueBarrier(peer *shard) {
 		s.barrier.isAnswered, s.barrier.answer = true, s.barrier.peer.logs[origin].latest
 	case s.cut.vector[origin] >= s.barrier.answer || s.mutation == NoBarrierWait:
 		for _, posting := range s.barrier.confirmed {
-			require(posting.marker != nil || posting.timestamp <= s.cut.vector[origin], "a barrier in region %d lacks a posting of region %d", s.region.index, origin)
+			require(posting.marker != nil || posting.timestamp <= s.cut.vector[origin],
+				"a barrier in region %d lacks a posting of region %d", s.region.index, origin)
 		}
 		s.barrier = nil
 		s.counters["barriers"]++

@@ -109,7 +109,8 @@ func (r *region) adoptCuts(previous vector) vector {
 		if r.mutation == ReceiptByOneShard {
 			newest = slices.MaxFunc(markers, compareCuts)
 		}
-		if received[origin] = max(received[origin], newest.vector[origin]); origin != r.index && !slices.Contains(r.planner.candidates[origin], newest) {
+		if received[origin] = max(received[origin], newest.vector[origin]); origin != r.index &&
+			!slices.Contains(r.planner.candidates[origin], newest) {
 			r.planner.candidates[origin] = append(r.planner.candidates[origin], newest)
 		}
 	}

@@ -135,7 +135,8 @@ func (s *shard) requireExactShares() {
 	expected, _ := s.sumPostings(s.index, at)
 	require(s.shares == expected, "region %d has the shares %v at cut %v, expected %v", s.region.index, s.shares, s.cut.vector, expected)
 	for account := range s.shares {
-		require(slices.Min(s.shares[account][:]) >= 0, "account %d has the shares %v in region %d", account, s.shares[account], s.region.index)
+		require(slices.Min(s.shares[account][:]) >= 0, "account %d has the shares %v in region %d", account, s.shares[account],
+			s.region.index)
 	}
 }
 

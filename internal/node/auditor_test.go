@@ -48,7 +48,8 @@ func TestAuditorRaisesAndClearsTheConservationAlarm(t *testing.T) {
 		require.Empty(t, runRound("leader", "100").Alarms)
 		expected := []string{"conservation failed: the USD balances sum to 101, and the net inflow is 100"}
 		require.Equal(t, expected, runRound("leader", "101").Alarms)
-		require.Equal(t, map[string]uint64{"audits_completed": 2, "audits_incomplete": 1, "conservation_failed": 1}, runRound("leader", "").Counters)
+		require.Equal(t, map[string]uint64{"audits_completed": 2, "audits_incomplete": 1, "conservation_failed": 1},
+			runRound("leader", "").Counters)
 		require.Equal(t, expected, runRound("follower", "101").Alarms)
 		require.Empty(t, runRound("follower", "100").Alarms)
 	})

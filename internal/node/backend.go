@@ -107,7 +107,9 @@ func (s *submission) expireRequests(now time.Time) bool {
 	if elapsed := now.Sub(s.startTime); elapsed >= s.shortestTimeout {
 		for index := range s.states {
 			if state := &s.states[index]; elapsed >= state.timeout && !state.answered.Load() {
-				s.answerRequest(index, &wire.Response{Code: wire.Code_TIMEOUT, Message: "no outcome within the timeout of " + state.timeout.String()})
+				s.answerRequest(index, &wire.Response{
+					Code: wire.Code_TIMEOUT, Message: "no outcome within the timeout of " + state.timeout.String(),
+				})
 			}
 		}
 	}

@@ -61,8 +61,9 @@ func startLoop(t *testing.T, path string, open, work func() error) (*eventLoop, 
 	require.NoError(t, err)
 	loop := &eventLoop{
 		directory: directory,
-		backend:   &backend{inbox: newInbox(), reloader: newReloader("", new(config.Cluster), nil), addCounters: func(counters map[string]uint64) { addProcessCounters(counters, nil) }},
-		logger:    slog.New(slog.DiscardHandler),
+		backend: &backend{inbox: newInbox(), reloader: newReloader("", new(config.Cluster),
+			nil), addCounters: func(counters map[string]uint64) { addProcessCounters(counters, nil) }},
+		logger: slog.New(slog.DiscardHandler),
 		openHost: func(_ storage.FS, scheduler storage.Scheduler) (host, error) {
 			return &fakeHost{scheduler: scheduler, work: work, pending: map[*wire.Request]func(*wire.Response){}}, open()
 		},

@@ -127,7 +127,8 @@ func (l *shardLeader) requireHistory(operation *operation) bool {
 	origin, isIncomplete := l.ledger.FindIncompleteOrigin()
 	if isIncomplete {
 		l.host.counters["history_reads_deferred"]++
-		l.replyFailure(operation, wire.Code_UNAVAILABLE, "the history from region %s is being backfilled after a partition, with %d bytes left on shard %d",
+		l.replyFailure(operation, wire.Code_UNAVAILABLE,
+			"the history from region %s is being backfilled after a partition, with %d bytes left on shard %d",
 			l.host.Cluster.Regions[origin].Name, l.ledger.GetMissingHistory(origin).Size, l.shard)
 	}
 	return !isIncomplete

@@ -89,7 +89,8 @@ func (s *shardReplica) compareFingerprint(added nodeFingerprint) {
 
 	c.mismatches = slices.DeleteFunc(c.mismatches, func(known mismatch) bool { return !slices.Contains(s.group.Placement, known.node) })
 	for _, known := range c.mismatches {
-		s.host.raiseAlarm(fmt.Sprintf("shard %d: this replica differs from the one on node %s", s.shard, s.host.Cluster.GetNode(known.node).Name))
+		s.host.raiseAlarm(fmt.Sprintf("shard %d: this replica differs from the one on node %s", s.shard,
+			s.host.Cluster.GetNode(known.node).Name))
 	}
 }
 

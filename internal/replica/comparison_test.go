@@ -76,7 +76,8 @@ func (r *lockstepRegion) runFor(duration time.Duration) {
 }
 
 func (r *lockstepRegion) getStatus(node config.NodeID) (status *pb.NodeStatus) {
-	r.hosts[node].Submit(&wire.Request{Operation: wire.Operation_STATUS}, 0, func(_ int, response *wire.Response) { status = response.Status })
+	r.hosts[node].Submit(&wire.Request{Operation: wire.Operation_STATUS}, 0,
+		func(_ int, response *wire.Response) { status = response.Status })
 	return status
 }
 

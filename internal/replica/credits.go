@@ -181,7 +181,8 @@ func (e *creditExchange) sendAck(shard int) {
 	cursor := e.ledger.GetCreditCursor(shard)
 	e.peers[shard].acknowledged = cursor.Offset
 	if envelope := e.host.getLeaderEnvelope(shard); envelope != nil {
-		envelope.CreditAcks = append(envelope.CreditAcks, &wire.CreditAck{FromShard: uint32(shard), ToShard: uint32(e.shard), Cursor: cursor.Encode()})
+		envelope.CreditAcks = append(envelope.CreditAcks,
+			&wire.CreditAck{FromShard: uint32(shard), ToShard: uint32(e.shard), Cursor: cursor.Encode()})
 	}
 }
 

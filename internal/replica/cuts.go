@@ -83,7 +83,8 @@ func (t *cutTracker) handleTick() {
 }
 
 func (t *cutTracker) flush() {
-	if elapsed := t.host.now - t.reportTime; elapsed >= max(idleReportInterval, t.host.Tuning.CutInterval) || (t.hasNews && elapsed >= t.host.Tuning.CutInterval/3) {
+	if elapsed := t.host.now - t.reportTime; elapsed >= max(idleReportInterval, t.host.Tuning.CutInterval) ||
+		(t.hasNews && elapsed >= t.host.Tuning.CutInterval/3) {
 		t.sendReport()
 	}
 }

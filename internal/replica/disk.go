@@ -110,12 +110,14 @@ func requireNoHistory(fs storage.FS) error {
 func compareNodeRecords(stored, expected *wire.NodeRecord) error {
 	switch {
 	case stored.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("%w: it has format version %d, this program reads version %d", ErrWrongDisk, stored.FormatVersion, expected.FormatVersion)
+		return fmt.Errorf("%w: it has format version %d, this program reads version %d", ErrWrongDisk, stored.FormatVersion,
+			expected.FormatVersion)
 	case stored.ClusterId != expected.ClusterId || stored.NodeName != expected.NodeName:
 		return fmt.Errorf("%w: it belongs to node %s of cluster %s, not to node %s of cluster %s",
 			ErrWrongDisk, stored.NodeName, stored.ClusterId, expected.NodeName, expected.ClusterId)
 	case stored.Layout != expected.Layout:
-		return fmt.Errorf("%w: shard_count, the list of regions or the node's position in the configuration has changed since it was formatted", ErrWrongDisk)
+		return fmt.Errorf("%w: shard_count, the list of regions or the node's position in the configuration "+
+			"has changed since it was formatted", ErrWrongDisk)
 	}
 	return nil
 }

@@ -105,7 +105,8 @@ func (l *shardLeader) replyWithArrivals(operation *operation) {
 	}
 	page, remainingBytes := new(wire.FeedPage), maxFeedPageBytes/len(l.host.shards)
 	var record ledger.Record
-	for end := min(arrivalCount, index+maxArrivalsPerFeedRead); index < end && len(page.Payments) < int(operation.PageSize) && remainingBytes > 0; {
+	for end := min(arrivalCount, index+maxArrivalsPerFeedRead); index < end && len(page.Payments) < int(operation.PageSize) &&
+		remainingBytes > 0; {
 		if err := l.ledger.ReadArrival(index, &record); err != nil {
 			l.host.recordFailure(err)
 			return

@@ -158,7 +158,8 @@ func (h *Host) reconcileReplicas() {
 		return
 	}
 	if h.Cluster.Version < record.ConfigurationVersion {
-		h.raiseAlarm(fmt.Sprintf("the configuration has version %d, but this node has run version %d", h.Cluster.Version, record.ConfigurationVersion))
+		h.raiseAlarm(fmt.Sprintf("the configuration has version %d, but this node has run version %d", h.Cluster.Version,
+			record.ConfigurationVersion))
 		return
 	}
 	record.ConfigurationVersion, state.isReconciled = h.Cluster.Version, true

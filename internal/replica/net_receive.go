@@ -190,7 +190,8 @@ func (r *replication) requestsDiscard(origin int, staged *ledger.StagedNet) bool
 		return true
 	}
 	for peer := range r.incoming {
-		if !r.links.isDirect(staged.Source) && r.links.isDirect(peer) && r.getPeerEnd(peer, origin).Offset > r.ledger.GetStreamEnd(origin).Offset {
+		if !r.links.isDirect(staged.Source) && r.links.isDirect(peer) &&
+			r.getPeerEnd(peer, origin).Offset > r.ledger.GetStreamEnd(origin).Offset {
 			return true
 		}
 	}
@@ -215,7 +216,8 @@ func (r *replication) fillReport(report *wire.ShardReport) {
 func (r *replication) isCatchingUp() bool {
 	for origin := range r.incoming {
 		staged, isStaged := r.ledger.GetStagedNet(origin)
-		if net := r.incoming[origin].net; (net.hasRecords() && r.links.isDirect(net.source)) || (isStaged && r.links.isDirect(staged.Source)) {
+		if net := r.incoming[origin].net; (net.hasRecords() && r.links.isDirect(net.source)) ||
+			(isStaged && r.links.isDirect(staged.Source)) {
 			return true
 		}
 	}

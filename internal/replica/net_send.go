@@ -119,7 +119,8 @@ func (r *replication) moveRange(net *outgoingNet, origin int, start uint64, budg
 	if err != nil {
 		return err
 	}
-	if span := r.ledger.GetSpan(origin, start); net.builder.CountVerbatimPostings() > r.host.Tuning.NetBatchSize && span.GetEnd().Offset >= limit {
+	if span := r.ledger.GetSpan(origin, start); net.builder.CountVerbatimPostings() > r.host.Tuning.NetBatchSize &&
+		span.GetEnd().Offset >= limit {
 		r.host.counters["nets_abandoned"]++
 		*net = outgoingNet{isAbandoned: true}
 		return nil

@@ -67,7 +67,8 @@ func (l *shardLeader) resolvePayees(operation *operation) {
 	l.callAll(operation, shards, requests, func(responses []*wire.Response) {
 		for position, response := range responses {
 			payee := ledger.Payee{
-				Shard: shards[position], Key: ledger.AccountKey(response.Payee.GetKey()), Currency: money.Currency(response.Payee.GetCurrency()),
+				Shard: shards[position], Key: ledger.AccountKey(response.Payee.GetKey()),
+				Currency: money.Currency(response.Payee.GetCurrency()),
 			}
 			host.observedClock = max(host.observedClock, response.Payee.GetClock())
 			host.payees.add(requests[position].Account, payee)

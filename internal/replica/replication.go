@@ -207,7 +207,8 @@ func (r *replication) sendBatchesTo(peer int, relayedOnly bool) {
 		}
 		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNet(outgoing, origin, cursor) {
 			span := r.ledger.GetSpan(origin, cursor.Offset)
-			r.handleStreamError(peer, origin, r.sendRecords(peer, &outgoing.live, &span, cursor, replicationLimits, batchTemplate{origin: origin}))
+			r.handleStreamError(peer, origin, r.sendRecords(peer, &outgoing.live, &span, cursor, replicationLimits,
+				batchTemplate{origin: origin}))
 		}
 	}
 }
@@ -220,7 +221,9 @@ type batchTemplate struct {
 }
 
 // sendRecords sends the batches of source that are due to a peer whose newest status has cursor.
-func (r *replication) sendRecords(peer int, sender *stream.Sender, source stream.Source, cursor stream.Cursor, limits stream.Limits, template batchTemplate) error {
+func (r *replication) sendRecords(
+	peer int, sender *stream.Sender, source stream.Source, cursor stream.Cursor, limits stream.Limits, template batchTemplate,
+) error {
 	if cursor.Offset > source.GetEnd().Offset {
 		return nil
 	}
@@ -291,7 +294,8 @@ func (r *replication) receiveLiveBatch(peer, origin int, batch stream.Batch) {
 	case err != nil:
 		r.raiseForkAlarm(peer, origin)
 	case len(records) > 0:
-		r.proposer.remoteBatches = append(r.proposer.remoteBatches, remoteBatch{origin, stream.Batch{Start: incoming.proposed, Records: records}})
+		r.proposer.remoteBatches = append(r.proposer.remoteBatches,
+			remoteBatch{origin, stream.Batch{Start: incoming.proposed, Records: records}})
 		incoming.proposed = incoming.proposed.Advance(records)
 	}
 }

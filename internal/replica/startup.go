@@ -53,7 +53,8 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 	}
 	h.now = h.Clock.Elapsed()
 	h.startup.beginTime, h.startup.firstSequence = h.now, h.disk.wal.GetSequence()
-	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts, h.disk.wal.GetSequence(), h.Random, h.now)
+	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts,
+		h.disk.wal.GetSequence(), h.Random, h.now)
 	return nil
 }
 
@@ -126,7 +127,8 @@ func (h *Host) startGroup(group int, machine raftgroup.StateMachine, onLeadershi
 	return raftgroup.Start(raftgroup.Options{
 		Group: uint32(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
 		CheckpointBytes: h.Tuning.CheckpointBytes,
-		Node:            groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)), OnLeadership: onLeadership,
+		Node:            groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
+		OnLeadership: onLeadership,
 	}, h.startup.stored[group], machine, h.now)
 }
 

@@ -60,7 +60,8 @@ func (l *shardLeader) startStatement(operation *operation) {
 // fixPeriod returns the query of a statement's first page, with what must stay the same on later pages.
 func (l *shardLeader) fixPeriod(key ledger.AccountKey, requested *wire.StatementQuery) *wire.StatementQuery {
 	query := &wire.StatementQuery{
-		Start: requested.GetStart(), End: requested.GetEnd(), FirstTimestamp: requested.GetStart(), PostingCount: l.ledger.GetPostingCount(key),
+		Start: requested.GetStart(), End: requested.GetEnd(), FirstTimestamp: requested.GetStart(),
+		PostingCount: l.ledger.GetPostingCount(key),
 	}
 	if query.End == 0 {
 		query.End = max(query.Start, l.ledger.GetClock()+1)

@@ -60,7 +60,8 @@ func (l *shardLeader) buildWrite(operation *operation) *ledger.Write {
 	case wire.Operation_VOID:
 		write.Kind, l.detailBuffer = ledger.KindVoid, ledger.AppendVoidDetail(l.detailBuffer, operation.getRelatedName())
 	case wire.Operation_REFUND:
-		write.Kind, l.detailBuffer = ledger.KindRefund, ledger.AppendRefundDetail(l.detailBuffer, operation.getRelatedName(), operation.Payees)
+		write.Kind, l.detailBuffer = ledger.KindRefund, ledger.AppendRefundDetail(l.detailBuffer, operation.getRelatedName(),
+			operation.Payees)
 	case wire.Operation_FREEZE:
 		write.Kind = ledger.KindFreeze
 	case wire.Operation_UNFREEZE:

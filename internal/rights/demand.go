@@ -221,7 +221,8 @@ func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isL
 			return
 		}
 	}
-	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, visited, p.travel.repeatRate.value, view.Reachable[:p.RegionCount])
+	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, visited, p.travel.repeatRate.value,
+		view.Reachable[:p.RegionCount])
 	targets := next.findBestSplit(balance - claimed)
 	targets.add(&claims)
 	changes := p.divideSurplus(&shares, &targets, 0)

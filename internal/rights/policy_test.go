@@ -50,7 +50,8 @@ func TestDemandPolicyBorrowsLeast(t *testing.T) {
 		options := workload.Options{Seed: 1, AccountCount: 5000, Rate: 1000}
 		best := newModel(config.RightsDemand).runWorkload(t, name, options, 20*time.Second)
 		for _, baseline := range config.ListRightsPolicies()[1:] {
-			require.GreaterOrEqual(t, best+0.001, newModel(baseline).runWorkload(t, name, options, 20*time.Second), "%s on %s", baseline, name)
+			require.GreaterOrEqual(t, best+0.001, newModel(baseline).runWorkload(t, name, options, 20*time.Second), "%s on %s",
+				baseline, name)
 		}
 	}
 }

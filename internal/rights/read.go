@@ -51,7 +51,8 @@ func (p *demandPolicy) ObserveRead(account ledger.AccountKey) {
 	}
 	view := p.Shard.GetView(account)
 	shares := view.getShares()
-	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, p.Region, p.reads.followRate.value, view.Reachable[:p.RegionCount])
+	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, p.Region, p.reads.followRate.value,
+		view.Reachable[:p.RegionCount])
 	targets, missRate := next.findBestSplit(shares.getSum()), next.getMissRate(&shares)
 	amount := min(targets[p.Region]-shares[p.Region], shares[home])
 	shares[p.Region], shares[home] = shares[p.Region]+amount, shares[home]-amount

@@ -67,7 +67,9 @@ func TestResultsWaitForTheBatchIntervalUnlessAllAreComplete(t *testing.T) {
 	const interval = 5 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		backend := make(manualBackend, 1)
-		s := &service{converter: NewConverter(newTestCluster(), 0), backend: backend, stopping: context.Background(), metrics: newRequestMetrics()}
+		s := &service{
+			converter: NewConverter(newTestCluster(), 0), backend: backend, stopping: context.Background(), metrics: newRequestMetrics(),
+		}
 		stream := &singleBatchStream{
 			ctx:   context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeWrite, batchInterval: interval}),
 			batch: newTransferBatch(0, 5), resultCounts: make(chan int, 5),

@@ -71,7 +71,8 @@ func (c *Converter) ConvertGetStatement(source *pb.GetStatementRequest, target *
 	}
 	target.Statement = new(wire.StatementQuery)
 	next := target.Statement
-	if next.UnmarshalVT(payload) != nil || (source.StartTime != nil && next.Start != query.Start) || (source.EndTime != nil && next.End != query.End) {
+	if next.UnmarshalVT(payload) != nil || (source.StartTime != nil && next.Start != query.Start) ||
+		(source.EndTime != nil && next.End != query.End) {
 		return newFieldError("page_token", source.PageToken, "it was issued for another period")
 	}
 	return nil
@@ -86,7 +87,8 @@ func (c *Converter) RenderStatement(request *wire.Request, response *wire.Respon
 	page := response.Statement.GetStatement()
 	statement := &pb.Statement{
 		AccountId: page.GetAccountId(), Currency: page.GetCurrency(), StartTime: page.GetStartTime(), EndTime: page.GetEndTime(),
-		OpeningBalance: page.GetOpeningBalance(), ClosingBalance: page.GetClosingBalance(), Final: page.GetFinal(), Entries: page.GetEntries(),
+		OpeningBalance: page.GetOpeningBalance(), ClosingBalance: page.GetClosingBalance(), Final: page.GetFinal(),
+		Entries: page.GetEntries(),
 	}
 	if next := response.Statement.GetNext(); next != nil {
 		statement.NextPageToken = c.formatToken(wire.Marshal(next), getStatementScope(request.Account))

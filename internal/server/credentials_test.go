@@ -180,7 +180,8 @@ func TestEveryOtherRouteChecksCredentialsOrIsListedAsPublic(t *testing.T) {
 			continue
 		}
 		for name, header := range invalidHeaders {
-			require.Equal(t, http.StatusUnauthorized, f.callRoute(t, httpServer.Handler, route.pattern, header), "%s: %s", route.pattern, name)
+			require.Equal(t, http.StatusUnauthorized, f.callRoute(t, httpServer.Handler, route.pattern, header), "%s: %s",
+				route.pattern, name)
 		}
 		if !strings.HasPrefix(route.pattern, "GET ") {
 			require.Equal(t, http.StatusForbidden, f.callRoute(t, httpServer.Handler, route.pattern, f.readHeader), route.pattern)

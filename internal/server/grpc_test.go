@@ -198,7 +198,8 @@ func TestExecuteBoundsOperationsInFlight(t *testing.T) {
 		// synctest also fails the test if a goroutine of the stream outlives the cancellation.
 		synctest.Test(t, func(t *testing.T) {
 			backend := make(manualBackend, 100)
-			s := &service{converter: NewConverter(newTestCluster(), 0), backend: backend, stopping: context.Background(), metrics: newRequestMetrics()}
+			s := &service{converter: NewConverter(newTestCluster(),
+				0), backend: backend, stopping: context.Background(), metrics: newRequestMetrics()}
 			ctx := context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeWrite})
 			go func() { _ = s.Execute(endlessStream{ctx: ctx}) }()
 			synctest.Wait()

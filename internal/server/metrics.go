@@ -101,7 +101,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge("peer_lag_seconds", "Age of the newest applied cut of the region.", peer.LagSeconds, labels)
 		sendGauge("peer_balance_seconds_left", "Estimated time until the region's net changes have arrived.", peer.BalanceSecondsLeft, labels)
 		sendGauge("peer_history_lag_seconds", "Age of the region's oldest posting that the history lacks.", peer.HistoryLagSeconds, labels)
-		sendGauge("peer_history_backlog_bytes", "Size of the region's postings that the history lacks.", float64(peer.HistoryBacklogBytes), labels)
+		sendGauge("peer_history_backlog_bytes", "Size of the region's postings that the history lacks.",
+			float64(peer.HistoryBacklogBytes), labels)
 		sendGauge("peer_history_seconds_left", "Estimated time until the region's history is complete.", peer.HistorySecondsLeft, labels)
 	}
 }

@@ -100,7 +100,9 @@ func (s *simulation) selectServer(region int, accountID string) *node {
 }
 
 // sendOperation sends an API operation to a node of a region, through the server's own conversions.
-func (s *simulation) sendOperation(region int, operation *pb.Operation, token string, timeout time.Duration, handle func(checker.Attempt, *pb.Result)) {
+func (s *simulation) sendOperation(
+	region int, operation *pb.Operation, token string, timeout time.Duration, handle func(checker.Attempt, *pb.Result),
+) {
 	converter, request := s.regions[region].converter, s.newRequest(token)
 	requireValid(converter.ConvertOperation(operation, request))
 	s.sendRequest(s.selectServer(region, request.Account), request, timeout, func(attempt checker.Attempt, response *wire.Response) {

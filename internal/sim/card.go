@@ -66,7 +66,9 @@ func (t *randomTraffic) sendCardFlow(write checker.Write) {
 // readStatement reads all pages of an account's statement from its opening to end.
 func (c *client) readStatement(region int, account checker.AccountIndex, accountIDs []string, end time.Time) {
 	converter := c.s.regions[region].converter
-	query := &pb.GetStatementRequest{AccountId: accountIDs[account], EndTime: timestamppb.New(end), PageSize: int32(drawLogUniform(c.s.random, 5, 200))}
+	query := &pb.GetStatementRequest{
+		AccountId: accountIDs[account], EndTime: timestamppb.New(end), PageSize: int32(drawLogUniform(c.s.random, 5, 200)),
+	}
 	var entries []*pb.Entry
 	var readPage func()
 	readPage = func() {

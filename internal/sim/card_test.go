@@ -14,7 +14,8 @@ func TestCardWorkloadUnderPartitionsAndCrashes(t *testing.T) {
 	spec, err := workload.Load("card")
 	require.NoError(t, err)
 	result := Run(Options{
-		Seed: 1, Workload: spec, AccountCount: 1000, Rate: 400, Duration: 3 * time.Second, Faults: []string{"partition", "kill", "power_loss"},
+		Seed: 1, Workload: spec, AccountCount: 1000, Rate: 400, Duration: 3 * time.Second,
+		Faults: []string{"partition", "kill", "power_loss"},
 	})
 	require.NoError(t, result.Err)
 	require.Greater(t, result.Counters["sim_card_confirmed"], uint64(500))

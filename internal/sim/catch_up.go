@@ -9,7 +9,8 @@ import (
 type catchUpPhase struct{ name, counter string }
 
 var catchUpPhases = []catchUpPhase{
-	{"net_transfer", "net_bytes_received"}, {"net_staged", "nets_staged"}, {"net_fold", "nets_applied"}, {"backfill", "backfill_bytes_proposed"},
+	{"net_transfer", "net_bytes_received"}, {"net_staged", "nets_staged"}, {"net_fold", "nets_applied"},
+	{"backfill", "backfill_bytes_proposed"},
 }
 
 const (

@@ -125,7 +125,8 @@ func TestEveryShapeOfPartitionConvergesByNetChanges(t *testing.T) {
 			r.runLoad(time.Second)
 			r.finishRun()
 			for _, sample := range r.samples {
-				require.False(t, sample.sentAt > healedAt+time.Second && sample.class == checker.ClassFalseRefusal, "payment sent at %v", sample.sentAt)
+				require.False(t, sample.sentAt > healedAt+time.Second &&
+					sample.class == checker.ClassFalseRefusal, "payment sent at %v", sample.sentAt)
 			}
 			r.waitForConvergence()
 			for _, counter := range []string{"nets_applied", "backfill_bytes_proposed", test.counter} {
@@ -140,7 +141,9 @@ func TestEveryShapeOfPartitionConvergesByNetChanges(t *testing.T) {
 func (r *scriptedRun) readFeed(region int) (counts map[string]int, hasMore bool) {
 	counts = map[string]int{}
 	for position := new(wire.Position); ; {
-		page := r.callNode(r.drawServer(region), &wire.Request{Operation: wire.Operation_LIST_CHANGES, PageSize: 1000, Position: position}).GetFeed()
+		page := r.callNode(r.drawServer(region), &wire.Request{
+			Operation: wire.Operation_LIST_CHANGES, PageSize: 1000, Position: position,
+		}).GetFeed()
 		require.NotNil(r.t, page)
 		if len(page.Payments) == 0 {
 			return counts, page.HasMore
@@ -174,7 +177,8 @@ func TestIncompleteHistoryNeverLooksComplete(t *testing.T) {
 	lookup := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: accountID, PaymentId: netted.ID}
 	require.Contains(t, call(lookup).Message, "region us, which owns")
 	token := []uint64{uint64(epoch.Add(r.loadStart + testPartitionDuration).UnixNano()), 0, 0, 0, 0}
-	require.Contains(t, call(&wire.Request{Operation: wire.Operation_LIST_CHANGES, PageSize: 10, Token: token}).Message, "is being backfilled")
+	require.Contains(t, call(&wire.Request{Operation: wire.Operation_LIST_CHANGES, PageSize: 10, Token: token}).Message,
+		"is being backfilled")
 	counts, hasMore := r.readFeed(regionAP)
 	require.True(t, hasMore)
 	require.Zero(t, counts[netted.ID])
@@ -215,6 +219,7 @@ func TestDebitThatWaitedForAnotherRegionIsNotReportedAsLocal(t *testing.T) {
 	r.runLoad(3 * time.Second)
 	r.finishRun()
 	for _, sample := range r.samples {
-		require.True(t, sample.isCrossRegion || sample.latency < 100*time.Millisecond, "payment sent at %v took %v", sample.sentAt, sample.latency)
+		require.True(t, sample.isCrossRegion || sample.latency < 100*time.Millisecond, "payment sent at %v took %v", sample.sentAt,
+			sample.latency)
 	}
 }

@@ -171,7 +171,9 @@ func (c *client) listEntries(from reader, account checker.AccountIndex, accountI
 	var readPage func(pageToken string)
 	readPage = func(pageToken string) {
 		request := c.s.newRequest(from.getToken())
-		requireValid(converter.ConvertListEntries(&pb.ListEntriesRequest{AccountId: accountID, PageSize: pageSize, PageToken: pageToken}, request))
+		requireValid(converter.ConvertListEntries(&pb.ListEntriesRequest{
+			AccountId: accountID, PageSize: pageSize, PageToken: pageToken,
+		}, request))
 		c.sendRead(from, account, request, func(attempt checker.Attempt, response *wire.Response) {
 			page := converter.RenderEntries(request, response)
 			entries = append(entries, page.GetEntries()...)

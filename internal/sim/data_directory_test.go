@@ -125,7 +125,8 @@ func newStoredRun(t *testing.T, cluster *config.Cluster) *storedRun {
 		cluster:  cluster,
 		topology: &topology.Topology{Regions: regions, Links: []topology.Link{{Between: regions, RoundTripMillis: 80}}},
 		tuning: replica.Tuning{
-			SegmentSize: 64 << 10, CheckpointBytes: 4 << 10, ImageArrivals: 50, MemtableEntries: 50, NetThreshold: 64, NetAge: time.Nanosecond,
+			SegmentSize: 64 << 10, CheckpointBytes: 4 << 10, ImageArrivals: 50, MemtableEntries: 50, NetThreshold: 64,
+			NetAge: time.Nanosecond,
 		},
 		tickInterval: replica.TickInterval, batchDelay: time.Millisecond, localDelay: time.Millisecond, diskDelay: time.Millisecond,
 	}

@@ -63,7 +63,8 @@ func (r restoreRun) fetchStream(archive *backup.Archive, region, shard, origin i
 	require.NoError(r.t, archive.Extend(shard, origin, func(offset uint64) ([]byte, error) {
 		for deadline := r.now + recoveryTimeout; offset < endOffset && r.now < deadline; r.runFor(statusPollInterval) {
 			request := &pb.ReadStreamRequest{Shard: uint32(shard), Origin: uint32(origin), Offset: offset}
-			if response := r.callNode(r.drawServer(region), &wire.Request{Operation: wire.Operation_READ_STREAM, Stream: request}).GetStream(); response != nil {
+			response := r.callNode(r.drawServer(region), &wire.Request{Operation: wire.Operation_READ_STREAM, Stream: request}).GetStream()
+			if response != nil {
 				if endOffset = min(endOffset, response.EndOffset); len(response.Data) > 0 && offset < endOffset {
 					return response.Data[:min(uint64(len(response.Data)), endOffset-offset)], nil
 				}
@@ -142,7 +143,8 @@ func (r restoreRun) requireConsistency() {
 		require.Equal(r.t, total.GetNetInflow(), total.GetBalanceSum())
 	}
 	for _, violation := range r.checker.Check().Violations {
-		require.NotContains(r.t, []checker.Rule{checker.RuleConservation, checker.RuleNegative, checker.RuleConvergence}, violation.Rule, violation.String())
+		require.NotContains(r.t, []checker.Rule{checker.RuleConservation, checker.RuleNegative, checker.RuleConvergence},
+			violation.Rule, violation.String())
 	}
 }
 

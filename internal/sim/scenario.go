@@ -35,7 +35,8 @@ func drawScenario(random source, options Options) scenario {
 			tickInterval: replica.TickInterval, batchDelay: 200 * time.Microsecond,
 			localDelay: time.Millisecond, diskDelay: time.Millisecond,
 		}
-		s.cluster = newCluster(s.topology.Regions, cmp.Or(options.ShardCount, 4), func() int { return cmp.Or(options.NodeCount, config.ReplicaCount) })
+		s.cluster = newCluster(s.topology.Regions, cmp.Or(options.ShardCount, 4),
+			func() int { return cmp.Or(options.NodeCount, config.ReplicaCount) })
 		if options.NodeCount > config.ReplicaCount {
 			s.tuning.SegmentSize = smallSegmentSize
 		}
@@ -103,7 +104,8 @@ func newCluster(regionNames []string, shardCount int, drawNodeCount func() int) 
 func (s scenario) String() string {
 	var nodeCounts []int
 	for _, region := range s.cluster.Regions {
-		nodeCounts = append(nodeCounts, len(slices.DeleteFunc(slices.Clone(region.Nodes), func(node config.Node) bool { return node.Witness })))
+		nodeCounts = append(nodeCounts, len(slices.DeleteFunc(slices.Clone(region.Nodes),
+			func(node config.Node) bool { return node.Witness })))
 	}
 	return fmt.Sprintf("nodes %v, shards %d, duration %v, tick %v, batch %v, local %v, disk %v, tuning %+v, links %v",
 		nodeCounts, s.cluster.ShardCount, s.duration, s.tickInterval, s.batchDelay, s.localDelay, s.diskDelay, s.tuning, s.topology.Links)

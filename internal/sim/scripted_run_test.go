@@ -96,7 +96,9 @@ func (r *scriptedRun) addSample(sent *payment, region int) {
 
 // sendPayment sends a deposit or a withdrawal without waiting for the answer.
 func (r *scriptedRun) sendPayment(kind pb.PaymentKind, account, region int, amount int64) {
-	sent := r.client.recordPayment(checker.Write{Kind: kind, ID: r.mintOrderedID(region), Account: checker.AccountIndex(account), Amount: amount})
+	sent := r.client.recordPayment(checker.Write{
+		Kind: kind, ID: r.mintOrderedID(region), Account: checker.AccountIndex(account), Amount: amount,
+	})
 	r.addSample(sent, region)
 	r.client.sendPayment(sent, region, server.DefaultTimeout, func(checker.Outcome) {})
 }

@@ -218,7 +218,8 @@ func (t *randomTraffic) sendPayment(write checker.Write) *payment {
 	}
 	t.sendAttempts(sent, region, probeShare)
 	if random.drawChance(probeShare / 3) {
-		s.client.scheduleLoad(drawLogUniform(random, time.Millisecond, 4*time.Second), func() { t.sendAttempts(sent, t.drawRegion(), probeShare) })
+		s.client.scheduleLoad(drawLogUniform(random, time.Millisecond, 4*time.Second),
+			func() { t.sendAttempts(sent, t.drawRegion(), probeShare) })
 	}
 	return sent
 }
@@ -265,7 +266,8 @@ func (t *randomTraffic) sendFollowUp(sent *payment, region int, outcome checker.
 func (t *randomTraffic) sendChangedBody(sent *payment) {
 	changed := sent.Write
 	changed.Amount, changed.Legs = changed.Amount+1, nil
-	t.s.sendOperation(t.drawRegion(), t.s.checker.BuildOperation(changed), "", server.DefaultTimeout, func(attempt checker.Attempt, result *pb.Result) {
+	operation := t.s.checker.BuildOperation(changed)
+	t.s.sendOperation(t.drawRegion(), operation, "", server.DefaultTimeout, func(attempt checker.Attempt, result *pb.Result) {
 		t.s.checker.RecordChangedBody(sent.index, attempt, checker.ParseResult(result))
 	})
 }

@@ -57,7 +57,8 @@ func startUsageMeter(s *simulation) *usageMeter {
 
 // getStatus asks the Host directly, without an event.
 func (n *node) getStatus() (status *pb.NodeStatus) {
-	n.process.host.Submit(&wire.Request{Operation: wire.Operation_STATUS}, 0, func(_ int, response *wire.Response) { status = response.Status })
+	n.process.host.Submit(&wire.Request{Operation: wire.Operation_STATUS}, 0,
+		func(_ int, response *wire.Response) { status = response.Status })
 	return status
 }
 

@@ -17,7 +17,9 @@ import (
 // byteOrderMark makes spreadsheets read the file as UTF-8.
 const byteOrderMark = "\uFEFF"
 
-var header = []string{"time", "kind", "payment_id", "counterparty", "related_id", "reference", "metadata", "currency", "amount", "balance", "final"}
+var header = []string{
+	"time", "kind", "payment_id", "counterparty", "related_id", "reference", "metadata", "currency", "amount", "balance", "final",
+}
 
 // Writer writes a header, a row with the opening balance, one row per entry, and a row with the closing balance.
 type Writer struct {
@@ -49,7 +51,8 @@ func (w *Writer) WritePage(page *pb.Statement) error {
 		}
 		rows = append(rows, []string{
 			formatTime(entry.GetTime()), entry.GetKind().String(), entry.GetPaymentId(), formatCounterparties(entry), entry.GetRelatedId(),
-			protectText(entry.GetReference()), string(metadata), page.GetCurrency(), strconv.FormatInt(entry.GetAmount(), 10), entry.GetBalance(), final,
+			protectText(entry.GetReference()), string(metadata), page.GetCurrency(), strconv.FormatInt(entry.GetAmount(), 10),
+			entry.GetBalance(), final,
 		})
 	}
 	if page.GetNextPageToken() == "" {

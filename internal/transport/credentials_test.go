@@ -91,7 +91,9 @@ func TestEveryClassRejectsInvalidListeners(t *testing.T) {
 				defer close(finished)
 				if plain, err := fixture.listeners[usNode].Accept(); err == nil {
 					defer plain.Close()
-					_ = tls.Server(plain, &tls.Config{Certificates: certificates, NextProtos: []string{eu.classes[index].protocol}}).Handshake()
+					_ = tls.Server(plain, &tls.Config{
+						Certificates: certificates, NextProtos: []string{eu.classes[index].protocol},
+					}).Handshake()
 				}
 			}()
 			require.ErrorContains(t, eu.getLink(usNode, index).dialPeer(t.Context()), "handshake", "%s: %s", eu.classes[index].name, name)

@@ -125,7 +125,8 @@ func (v *validator) checkPopulation(field string, population Population) {
 }
 
 func (v *validator) checkClass(field string, class Class) {
-	v.checkCondition(class.Kind.IsPayment() && !class.Kind.IsFollowUp(), "%s.kind is %q, expected transfer, deposit, withdrawal or hold", field, class.Kind)
+	v.checkCondition(class.Kind.IsPayment() && !class.Kind.IsFollowUp(),
+		"%s.kind is %q, expected transfer, deposit, withdrawal or hold", field, class.Kind)
 	v.checkSettlement(field+".settlement", class)
 	v.checkCondition(class.Weight > 0 && class.Weight <= maxWeight,
 		"%s.weight is %v, expected above 0 and at most %v", field, class.Weight, maxWeight)

@@ -38,7 +38,9 @@ func (n *inode) write(data []byte, start int) {
 }
 
 func (n *inode) truncate(size int) {
-	n.unsynced = append(n.unsynced, undoRecord{isTruncation: true, start: size, oldSize: len(n.data), oldData: n.copyRange(size, len(n.data))})
+	n.unsynced = append(n.unsynced, undoRecord{
+		isTruncation: true, start: size, oldSize: len(n.data), oldData: n.copyRange(size, len(n.data)),
+	})
 	n.resize(size)
 }
 
