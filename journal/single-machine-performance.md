@@ -1,0 +1,79 @@
+# Five regions on one 32-core machine
+
+## Problem
+
+The targets were `peak` at 60,000/s with `local_p99_ms` at most 10, `bulk` at 600,000/s and 1.4 µs per payment per replica,
+and 96 bytes per account. The baseline had 29 to 32 ms, about 360,000/s at 2.8 µs. **Only the memory target is met**:
+18 to 20 ms, about 370,000/s at 2.5 µs, and 77 to 82 bytes.
+
+Comparisons are three alternating runs on an otherwise idle virtual machine, all listed. Its host has other tenants: a star
+marks a run in which the virtual CPUs waited over 25 s in total for the host's. The first run on a new machine is also slow.
+
+## Roofline
+
+| Resource | Supply | Demand per payment | Limit |
+| --- | --- | --- | --- |
+| Disk bandwidth | 1.35 to 1.5 GB/s with 15 `dd` writers (once 2.2); `bulk` reaches 1.8 | 15 replicas × 290 to 330 B | **about 400,000/s** |
+| CPU | 32 cores | 38 µs in the nodes, 7 in the generator | about 700,000/s |
+| Syncs | 19,000/s at 0.65 ms | 11,000 to 18,000/s at 60,000 payments/s, 0.65 to 1 ms each | see below |
+
+A replica's bytes, from the formats: 108 of postings, 36 of arrivals, about 110 in the write-ahead log, and the rest in the
+index, images and new log segments. 600,000/s on this disk allows about 190. Getting there takes a design in which remote
+postings are written once, not to both the write-ahead log and the stream log, and smaller records. Neither was built.
+
+A transfer is two commits in sequence. Each waits half a round for the entry in flight and then takes a round, so it takes
+three rounds plus the client's two hops. A round is two messages, the rest of a sync in flight, and a sync: 1.6 to 2.7 ms at
+this load. That gives the measured p50 of 6.5 to 10 ms. At 2,000/s, with little queueing, p99 is already 8.4 to 9.5 ms, and
+deposits, which take one commit, had a p99 of 12 ms against 19 for transfers at 60,000/s. So 10 ms needs both one commit per
+transfer and a disk per node. Confirming after the debit alone was not built.
+
+## Throughput
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| A flat table from ID to key, and prefetching for 32 writes, credits or staged records at a time | CPU per payment 80*, 48.1, 49.6 µs before; 60, 49.6, 46.7 after. Throughput unchanged. | Yes, but the gain is within the noise |
+| 122,880 outstanding payments instead of 40,000 | 371,000 to 395,000/s in four of six runs, lower in the others, with p50 280 ms instead of 95 | No |
+| Transparent huge pages, in a microbenchmark of 128 MiB on a loaded machine | A dependent load takes 207 ns instead of 270, but first touch takes 7 ms per 2 MiB instead of 1.1 | No: that would stall the event loop |
+
+Wrong guess: the profile showed the event loop busy with cache misses, so I began there. The disk's counters then showed
+that it was already saturated. They should have been read first.
+
+## Latency at 60,000/s
+
+Temporary counters timed each turn of the event loop. About 100 turns per second in the cluster took over 3 ms, and
+three quarters or more of that time was in turns that were preempted. Threads waited for a CPU for 45 s per 80 s that they ran,
+while over 40% of the CPU time was idle.
+
+| Change | `local_p99_ms` before | After | Kept |
+| --- | --- | --- | --- |
+| **Pin each node to two CPUs** | 106*, 34.0, 29.7 | 30.8, 22.2, 18.9; CPU 232 to 207 µs; long turns down by two thirds | Yes |
+| No `RoundInterval` and no `SpacingPerPeer` | 57.9*, 30.4, 27.0 | 30.0, 32.1, 28.1 | No: a round outlasts both anyway |
+| Followers apply after the sync and the messages have started, with the default timer slack | 79.4, 26.5*, 30.2* | 34.8, 32.0*, 32.5; CPU up 6% | No |
+| 2 threads per node instead of 4, and 6 in the generator instead of 32 | 54.1, 1,277*, 34.8 | 36.5*, 32.2, 31.3; the generator's lag p99 fell from 5.6 to 1.7 ms, syncs were no faster | Only the generator's cap, as 8 |
+| An audit step of 2,048 accounts instead of 16,384 in small shards | Steps took 4 to 8 ms, and the audit's second had 18 to 31 | That second has 12 to 15 | Yes; measured only together with a faster audit loop |
+
+The first two or three seconds of a run still have 19 to 29 ms. I did not find out why.
+
+## Trade-offs
+
+`peak` at 60,000/s with 300,000 accounts for 4 s, pinned. All variants ran in turn on one machine.
+
+| Variant | `local_p50_ms` | `local_p99_ms` | Server CPU, µs | Generator CPU, µs |
+| --- | --- | --- | --- | --- |
+| **Default**: to the leader, batch interval 1 ms, 4 shards, cuts every 20 ms | 11.0*, 6.8, 6.6 | 39.6*, 17.6, 17.3 | 235*, 207, 203 | 39*, 36, 35 |
+| To any node (`--disable-leader-routing`) | 9.8*, 6.9, 7.5 | 24.5*, 20.1, 22.5 | 228*, 229, 229 | 37*, 36, 36 |
+| `--batch-interval 0` | 6.9*, 5.3, 6.1 | 18.0*, 16.5, 18.5 | 221*, 223, 220 | 51*, 50, 50 |
+| `--shards 9` | 7.8*, 7.2, 10.2 | 24.5*, 28.2, 28.3 | 228*, 233, 217 | 36*, 35, 36 |
+| Cuts every 10 ms | 6.9, 6.4, 11.8* | 19.0, 16.6, 30.5* | 215, 212, 197* | 36, 35, 36* |
+
+- Sending to the leader saves about 4 ms of p99 and 10% of the servers' CPU.
+- No batch interval saves about 1 ms of p50 and no p99, for 8% more CPU in the servers and 40% more in the client.
+- More shards per node only add messages and tail latency.
+- Cuts every 10 ms leave local payments unchanged. They shorten `p99_ms`, that of borrowing payments, from 326 to 309 ms, for 4% more CPU.
+
+All four defaults stay.
+
+## Memory
+
+A row is 64 bytes with five regions, an ID's length 1, and the table from ID to key 10 to 15. `BenchmarkAccountMemory` measures
+82.3, 78.0, 77.9 and 77.3 bytes at 0.25, 1, 3 and 10 million accounts, without the ID.
