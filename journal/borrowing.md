@@ -32,6 +32,25 @@ use separate TCP connections, and one stalled connection of any shard stops the 
 is final and a timeout is not, so cuts must now stall for 5 s. A silent link still counts after 1.5 s, so partitions are answered as
 before. The cost: in the first 5 s after a peer loses the majority of another shard, a debit that needs it times out.
 
+### The rule cannot affect safety
+
+An argument from the code, by a model that did not write it. Assume that `linkUnreachable` and `isStalled` return arbitrary values.
+These are all their uses:
+
+| Use | Effect of a wrong "unreachable" |
+| --- | --- |
+| `findRefusal` | Proposes `rights_unavailable`. A refusal changes no share. `applyWrite` looks up the ID first, so it cannot replace an earlier outcome, and it is committed before it is returned. |
+| `awaitOwner`, the forwarder | A retryable error, which decides nothing |
+| `barrier.flush` | No nonce is sent, so the peer stays uncovered |
+| `placer.GetView` | Other grants, each of which the donor's ledger checks against its own share |
+| The freeze reply, the status | An earlier reply. `applied` comes from the peers' acknowledgements, not from the link. |
+
+`insufficient_funds` and `account_not_found` need `peerCovered`, which `getPeerState` tests first and which only a barrier answer
+under an applied cut sets; `internal/model` checks that rule. A confirmation needs the local share in the state machine, which
+has no link state. No timeout reclaims a grant. A wrong "reachable" only makes a request wait until its deadline. So the rule
+trades the liveness promise against the time to a final answer, and nothing else. It was not added to the model, where it would
+be a step that changes no state.
+
 ## Thin accounts
 
 `circular` at 500 payments/s with few accounts is overloaded by design: 8 accounts hold 28 payments in all, and most payments must

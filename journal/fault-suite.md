@@ -44,6 +44,11 @@ A review of that change, by a model that did not write it:
 began about 45 s into a test whose load lasts 40 s. The commands had outlasted the load, so no payment was left to
 confirm. Timed again on two cores they took 33 s. The load now lasts 70 s, with the same checks.
 
+A model that did not write that change reviewed it. The rate, seed, commands, assertions and the 60 s limit on each command are
+the same, `AssumeHealthy` still makes every false refusal a violation, and 75% more payments are checked. The old test also
+bounded the sum of the commands at 40 s by accident; no document promises that. The assertions after the load run up to 30 s
+later, but never had a deadline. It is as strict on every promise.
+
 ## Failover
 
 Six faults at `peak`, 2,500 payments/s and 30,000 accounts, on a 32-core machine whose load average from other work was

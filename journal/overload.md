@@ -21,7 +21,7 @@ real runs show collapse or its absence, but cannot show 90%. The simulator there
 | 80,000/s on three cores | Confirmations fell from 28,000/s to 3,000/s; 7,662 false refusals, 43 elections; p50 still 1.3 s, 7 s after the end |
 
 **False refusals.** A peer was unreachable once its barrier answer had not been covered for 1.5 s, and an overloaded
-peer lags by that much. Now its component of the cut must have stood still for 1.5 s. A partition or a leaderless shard
+peer lags by that much. Now its component of the cut must have stood still ([for 5 s](borrowing.md), at first 1.5 s). A partition or a leaderless shard
 does that, and a lag does not. `TestLaggingPeerCausesNoRefusal` fails without the change.
 
 **Collapse.** The limits were per queue: 1,024 writes at a proposer, 4,096 requests in an inbox, 131,072 calls in a

@@ -36,6 +36,15 @@ I expected no grants after 5 s of steady demand at 500 debits/s. There were some
 showed the split converging on the true weights, not bouncing: from 7.5 s to 50 s, 3.4% moved, in 9 grants. The test now starts
 counting at 10 s.
 
+A model that did not write that change checked it with seeds 1 to 12, over 50 s each. Bouncing would move a steady amount, and the
+amount decays instead. `on_time_share` was 1 in every run, so the longer warm-up hides no defect. Two seeds would fail the limit of
+5% when counted from 5 s, and none does from 10 s.
+
+| Seconds | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 | 30-35 | 35-40 | 40-45 | 45-50 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Granted, % of the opening balance, worst seed | 84.5 | 5.4 | 3.5 | 1.8 | 1.7 | 0.4 | 1.2 | 0.7 | 0.7 | 0.6 |
+| Grants, worst seed | 14 | 5 | 3 | 2 | 1 | 3 | 3 | 2 | 2 | 4 |
+
 Over a whole `hot` run about 1% of funded debits are late. With 8 s cycles, each top-up made 660 to 830 debits late and each
 depletion 7 to 47. The former were waiting for their barrier when the deposit arrived. Refusing them would raise the figure,
 but would refuse payments that the balance covers, so I did not.
