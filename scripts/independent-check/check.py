@@ -102,8 +102,8 @@ def check_funds(writes, postings):
             least_balance = sum(amount for other, amount in postings[write["account"]]
                                 if (other["end"] < write["start"] if amount > 0 else other["start"] < write["end"]))
             require("no_false_refusal", least_balance < -compute_effects(write, writes)[write["account"]], least_balance, write)
-        if write.get("is_frozen"):
-            require("freeze", reason == "account_frozen", write)
+        if expected_reason := write.get("expected_reason"):
+            require(expected_reason, reason == expected_reason, write)
         elif ".payer" in write["account"] or write["kind"] in ("deposits", "voids", "freezes", "unfreezes"):
             require("always_confirmed", write["status"] == 200, write)
     for region, start, end in find_intervals(["isolate"], "heal"):
@@ -115,7 +115,7 @@ def check_follow_ups(writes):
     captured, refunded = Counter(), Counter()
     for write in writes.values():
         amount = write["body"].get("amount", 0) * (write["status"] == 200)
-        if write["kind"] == "captures":
+        if write["kind"] == "captures" and "expected_reason" not in write:
             captured[write["parts"][3]] += amount
         elif write["kind"] == "refunds":
             refunded[write["body"]["payment_id"]] += amount
@@ -137,7 +137,8 @@ def check_final_state(confirmed, postings):
         region = call["region"]
         require("convergence", call["end"] - faults[-1]["time"] < 5, region)
         feed = Counter((change["account_id"], change["id"]) for change in pages["feed", region, None])
-        require("feed_exactly_once", feed == Counter((write["account"], write["id"]) for write in confirmed), region)
+        expiries = Counter((write["account"], "") for write in confirmed if "timeout" in write["body"])
+        require("feed_exactly_once", feed == expiries + Counter((write["account"], write["id"]) for write in confirmed), region)
         for account in call["response"]["accounts"]:
             changes = postings[account["id"]]
             require("durability", (int(account["balance"]), account["held"]) == (sum(amount for _, amount in changes), "0"), region, account)

@@ -108,7 +108,8 @@ def read_own_write(rng, region, payer, payee, state):
 def debit_while_frozen(rng, region, account):
     freeze = send_write(region, account, "freezes")
     target = rng.choice(freeze["response"]["regions"]["applied"])
-    retry_request(target, f"accounts/{account}/withdrawals", {"id": mint_id(target), "amount": 1}, label="write", is_frozen=True)
+    retry_request(target, f"accounts/{account}/withdrawals", {"id": mint_id(target), "amount": 1},
+                  label="write", expected_reason="account_frozen")
     send_write(region, account, "unfreezes")
 
 
@@ -214,7 +215,12 @@ def run_scenario(pool):
     run_fault("isolate", "ap")
     for index, region in enumerate(REGIONS):
         send_write(region, f"{region}.payer{index}", "deposits", amount=5)
-    time.sleep(2)
+    holds = [send_write(region, f"{region}.payer{index}", "holds", to=CARDS[0], amount=5, timeout="1s")
+             for index, region in enumerate(REGIONS)]
+    time.sleep(2.5)
+    for hold in holds:
+        retry_request(hold["region"], f"{hold['path']}/{hold['body']['id']}/captures", {"id": mint_id(hold["region"]), "amount": 5},
+                      label="write", expected_reason="hold_expired")
     run_fault("heal")
     time.sleep(4.5)
     list(pool.map(lambda region: retry_request(region, "accounts:batchGet", {"ids": accounts}, label="final_balances"), REGIONS))
