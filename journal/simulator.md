@@ -80,3 +80,12 @@ seed 1, 10 s:
 | `retail` | 20,000 | 2,000 | 0.985 | 12.7 | 293 |
 | `hot` | 20,000 | 2,000 | 0.992 | 12.6 | 14 |
 | `circular` | 100 | 500 | 0.288 | 12.7 | 1,136 |
+
+## Ten thousand seeds
+
+At `ecc6e5c`, seeds 1 to 10,000 with all faults made 141 million grants. 9,999 passed. **Seed 9134 fails:** the regions
+converge 5.06 s after the heal, against a limit of 5 s. It heals after two disk errors, three power losses and two kills
+within 1.7 s. The cause is not known yet.
+
+Counters of the first 8,688 seeds include 39,060 snapshots installed, 1,506 stale disks detected, 3,695 disks discarded,
+231,882 net changes applied, 45,611 discarded, 23,479 with an overlap, and 147,935 relayed batches.
