@@ -18,7 +18,9 @@ const (
 
 func (t *Transport) acceptConnections() {
 	tlsConfig := t.options.Identity.NewPeerServerConfig()
-	tlsConfig.NextProtos = []string{t.classes[liveClass].protocol, t.classes[bulkClass].protocol}
+	for index := range t.classes {
+		tlsConfig.NextProtos = append(tlsConfig.NextProtos, t.classes[index].getProtocol(false), t.classes[index].getProtocol(true))
+	}
 	semaphore := make(chan struct{}, maxInboundHandshakeCount)
 	for {
 		plain, err := t.listener.Accept()
@@ -47,16 +49,27 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) acceptConnection(plain net.Conn, tlsConfig *tls.Config) error {
-	socket, err := newSocket(plain)
+	stream, err := newTCPStream(plain)
 	if err != nil {
 		return err
 	}
 	// After a pause of this process the backlog holds thousands of abandoned attempts. Skip their cryptography.
-	if !socket.isConnected() {
+	if !stream.isConnected() {
 		return io.EOF
 	}
 	ctx, cancel := context.WithTimeout(t.context, 2*handshakeTimeout)
 	defer cancel()
+	socket, err := t.assembler.assembleSocket(ctx, stream)
+	if socket == nil {
+		return err
+	}
+	if err = t.authenticateSocket(ctx, socket, tlsConfig); err != nil {
+		_ = socket.Close()
+	}
+	return err
+}
+
+func (t *Transport) authenticateSocket(ctx context.Context, socket *socket, tlsConfig *tls.Config) error {
 	secure := tls.Server(socket, tlsConfig)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return err
@@ -67,9 +80,11 @@ func (t *Transport) acceptConnection(plain net.Conn, tlsConfig *tls.Config) erro
 		return err
 	}
 	for index := range t.classes {
-		if t.classes[index].protocol == state.NegotiatedProtocol {
-			t.registerConnection(t.getLink(peer, index), socket, secure)
-			return nil
+		for _, isStandby := range []bool{false, true} {
+			if t.classes[index].getProtocol(isStandby) == state.NegotiatedProtocol {
+				t.registerConnection(t.getLink(peer, index), socket, secure, isStandby)
+				return nil
+			}
 		}
 	}
 	return fmt.Errorf("protocol is %q, expected one of %q", state.NegotiatedProtocol, tlsConfig.NextProtos)

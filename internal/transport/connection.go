@@ -31,7 +31,8 @@ type connection struct {
 	// sent and carriedPayload record activity since the last maintenance tick.
 	sent, carriedPayload atomic.Bool
 	// The maintenance goroutine counts ticks, not time, so a pause of this process does not count against its peers.
-	ticksSinceReceive, ticksSinceSend, ticksSincePayload int
+	ticksInUse, ticksSinceReceive, ticksSinceSend, ticksSincePayload atomic.Int64
+	isClosed                                                         atomic.Bool
 }
 
 func (c *connection) readFrames() {
@@ -73,30 +74,37 @@ func (c *connection) writeBlocking(batch batch) {
 
 // checkLiveness closes a silent or idle connection, and sends a keepalive on an unused current one.
 func (c *connection) checkLiveness() {
+	if c.isStandby() {
+		return
+	}
 	countTick(&c.ticksSinceReceive, &c.socket.received)
 	countTick(&c.ticksSinceSend, &c.sent)
 	countTick(&c.ticksSincePayload, &c.carriedPayload)
+	if c.ticksInUse.Add(1)%standbyDialTickCount == 0 && c.isResponsive() {
+		c.link.ensureStandby()
+	}
 	switch {
-	case c.ticksSinceReceive >= silenceTickCount:
+	case c.ticksSinceReceive.Load() >= silenceTickCount:
 		c.close(errSilent)
-	case c.ticksSincePayload >= idleTickCount:
+	case c.ticksSincePayload.Load() >= idleTickCount:
 		c.close(errIdle)
-	case c.ticksSinceSend >= keepaliveTickCount && c.link.current.Load() == c:
+	case c.ticksSinceSend.Load() >= keepaliveTickCount && c.link.current.Load() == c:
 		c.link.enqueuePayload(nil)
 		c.link.flush()
 	}
 }
 
-func countTick(tickCount *int, active *atomic.Bool) {
+func countTick(tickCount *atomic.Int64, active *atomic.Bool) {
 	if active.Swap(false) {
-		*tickCount = 0
+		tickCount.Store(0)
 	} else {
-		*tickCount++
+		tickCount.Add(1)
 	}
 }
 
 // close is idempotent. It bypasses TLS, whose closing alert could block.
 func (c *connection) close(cause error) {
+	c.isClosed.Store(true)
 	c.link.detachConnection(c, cause)
 	c.link.transport.unregisterConnection(c)
 	_ = c.socket.Close()

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"crypto/tls"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/config"
@@ -77,6 +79,25 @@ func TestEveryClassRejectsInvalidDialers(t *testing.T) {
 	}
 }
 
+// acceptSocket accepts the streams of one socket. It returns nil after an error.
+func acceptSocket(t *testing.T, listener net.Listener) *socket {
+	streams := make([]*tcpStream, stripeCount)
+	for range streams {
+		plain, err := listener.Accept()
+		if !assert.NoError(t, err) {
+			return nil
+		}
+		stream, _ := newTCPStream(plain)
+		preamble, _ := stream.reader.Peek(preambleSize)
+		if preamble[0] != stripeMarker {
+			return newSocket([]*tcpStream{stream})
+		}
+		streams[preamble[1]] = stream
+		_, _ = stream.reader.Discard(preambleSize)
+	}
+	return newSocket(streams)
+}
+
 func TestEveryClassRejectsInvalidListeners(t *testing.T) {
 	t.Parallel()
 	fixture := newFixture(t)
@@ -89,14 +110,14 @@ func TestEveryClassRejectsInvalidListeners(t *testing.T) {
 			finished := make(chan struct{})
 			go func() {
 				defer close(finished)
-				if plain, err := fixture.listeners[usNode].Accept(); err == nil {
+				if plain := acceptSocket(t, fixture.listeners[usNode]); plain != nil {
 					defer plain.Close()
 					_ = tls.Server(plain, &tls.Config{
 						Certificates: certificates, NextProtos: []string{eu.classes[index].protocol},
 					}).Handshake()
 				}
 			}()
-			require.ErrorContains(t, eu.getLink(usNode, index).dialPeer(t.Context()), "handshake", "%s: %s", eu.classes[index].name, name)
+			require.ErrorContains(t, eu.getLink(usNode, index).dialPeer(t.Context(), false), "handshake", "%s: %s", eu.classes[index].name, name)
 			<-finished
 		}
 	}

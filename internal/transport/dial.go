@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"time"
 )
 
@@ -59,36 +58,45 @@ func (l *link) dialRepeatedly(ctx context.Context, initialDelay time.Duration) {
 }
 
 func (l *link) attemptDial(ctx context.Context) {
-	if err := l.dialPeer(ctx); err != nil {
+	if err := l.dialPeer(ctx, false); err != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if ctx.Err() == nil {
-			l.handleFailureLocked(err)
+		if ctx.Err() != nil || l.current.Load() != nil {
+			return
 		}
+		if l.standby.Load() == nil {
+			l.dropQueueLocked()
+		} else {
+			// The standby may be activated before the next message is queued.
+			l.dropStalePayloadsLocked()
+		}
+		l.handleFailureLocked(err)
 	}
 }
 
-func (l *link) dialPeer(ctx context.Context) error {
+func (l *link) getDialAddress() string {
+	cluster := l.transport.getCluster()
+	return cluster.GetNode(l.peer).GetDialAddress(cluster.Regions[l.transport.options.Node.Region()].Name)
+}
+
+func (l *link) dialPeer(ctx context.Context, isStandby bool) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	options, cluster := &l.transport.options, l.transport.getCluster()
-	address := cluster.GetNode(l.peer).GetDialAddress(cluster.Regions[options.Node.Region()].Name)
-	dialer := net.Dialer{KeepAlive: -1}
-	plain, err := dialer.DialContext(ctx, "tcp", address)
+	address, protocol, streamCount := l.getDialAddress(), l.class.getProtocol(isStandby), 1
+	if l.isBulk() && l.isRemote() {
+		streamCount = stripeCount
+	}
+	socket, err := dialSocket(ctx, address, streamCount)
 	if err != nil {
 		return err
 	}
-	socket, err := newSocket(plain)
-	if err != nil {
-		return err
-	}
-	tlsConfig := options.Identity.NewPeerClientConfig(l.peer)
-	tlsConfig.NextProtos = []string{l.class.protocol}
+	tlsConfig := l.transport.options.Identity.NewPeerClientConfig(l.peer)
+	tlsConfig.NextProtos = []string{protocol}
 	secure := tls.Client(socket, tlsConfig)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
-		return fmt.Errorf("handshake with %s for protocol %q: %w", address, l.class.protocol, err)
+		return fmt.Errorf("handshake with %s for protocol %q: %w", address, protocol, err)
 	}
-	l.transport.registerConnection(l, socket, secure)
+	l.transport.registerConnection(l, socket, secure, isStandby)
 	return nil
 }

@@ -34,6 +34,9 @@ type link struct {
 	peer      config.NodeID
 	class     *class
 	current   atomic.Pointer[connection] // written under mutex
+	// standby is nil on a link within the region (standby.go).
+	standby          atomic.Pointer[connection]
+	isDialingStandby atomic.Bool
 
 	mutex sync.Mutex
 	queue batch
@@ -48,6 +51,10 @@ type link struct {
 	failureTime   time.Time
 	failureLogged bool
 }
+
+func (l *link) isRemote() bool { return l.peer.Region() != l.transport.options.Node.Region() }
+
+func (l *link) isBulk() bool { return l.class == &l.transport.classes[bulkClass] }
 
 // enqueuePayload adds payload to the queue, or drops it if the queue is full. An empty queue accepts a payload of any size.
 func (l *link) enqueuePayload(payload []byte) {
@@ -78,9 +85,22 @@ func (l *link) dropQueueLocked() {
 	l.transport.droppedCount.Add(uint64(len(l.takeQueueLocked().payloads)))
 }
 
+// dropStalePayloadsLocked drops all of the queue but the newest payload.
+func (l *link) dropStalePayloadsLocked() {
+	if staleCount := len(l.queue.payloads) - 1; staleCount > 0 {
+		newest := l.takeQueueLocked().payloads[staleCount]
+		l.queue = batch{[][]byte{newest}, frameHeaderSize + len(newest)}
+		l.class.queuedSize.Add(int64(l.queue.size))
+		l.transport.droppedCount.Add(uint64(staleCount))
+	}
+}
+
 // flush starts sending the queue, or dialing, and never blocks. A small batch takes one non-blocking write on the
 // calling goroutine. A large batch or a full socket buffer starts a goroutine that writes until the queue is empty.
 func (l *link) flush() {
+	if l.current.Load() == nil && l.isBulk() && l.transport.getLink(l.peer, liveClass).current.Load().isResponsive() {
+		l.activateStandby(l.standby.Load())
+	}
 	connection, batch := l.acquireWriter()
 	if connection == nil {
 		return
@@ -137,6 +157,9 @@ func (l *link) attachConnection(connection *connection) {
 
 // observeReceive is called by the goroutine that reads connection, which later detaches it.
 func (l *link) observeReceive(connection *connection) {
+	if connection.isStandby() {
+		l.activateStandby(connection)
+	}
 	current := l.current.Load()
 	if current != connection && (current == nil || l.transport.options.Node > l.peer) {
 		l.attachConnection(connection)
@@ -145,6 +168,7 @@ func (l *link) observeReceive(connection *connection) {
 		connection.hasReceived = true
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
+		l.stopDialingLocked()
 		if l.failureTime = (time.Time{}); l.failureLogged {
 			l.failureLogged = false
 			l.logEvent(slog.LevelInfo, "peer is reachable again")
@@ -156,15 +180,15 @@ func (l *link) observeReceive(connection *connection) {
 func (l *link) detachConnection(connection *connection, cause error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.standby.CompareAndSwap(connection, nil)
 	if l.current.CompareAndSwap(connection, nil) {
+		l.dropQueueLocked()
 		l.handleFailureLocked(cause)
 	}
 }
 
-// handleFailureLocked drops the queue of an unreachable peer and logs an outage once it has lasted for
-// outageLogDelay.
+// handleFailureLocked logs an outage once it has lasted for outageLogDelay.
 func (l *link) handleFailureLocked(cause error) {
-	l.dropQueueLocked()
 	if l.failureLogged || errors.Is(cause, errIdle) || l.transport.context.Err() != nil {
 		return
 	}

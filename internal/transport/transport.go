@@ -20,12 +20,12 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	maintenanceInterval = 250 * time.Millisecond
 	keepaliveTickCount  = 1 // one full interval without output, so a keepalive every 500 ms
 	silenceTickCount    = 8
-	idleTickCount       = int(2 * time.Minute / maintenanceInterval)
+	idleTickCount       = int64(2 * time.Minute / maintenanceInterval)
 
 	liveQueueLimit = 16 << 20
 	bulkQueueLimit = 64 << 20
@@ -46,6 +46,13 @@ type class struct {
 	protocol       string
 	linkQueueLimit int
 	queuedSize     atomic.Int64
+}
+
+func (c *class) getProtocol(isStandby bool) string {
+	if isStandby {
+		return c.protocol + "/standby"
+	}
+	return c.protocol
 }
 
 // Options configures a Transport. All fields are required.
@@ -71,12 +78,14 @@ type Statistics struct {
 // Send only queues, and Flush writes each queue with one non-blocking system call on the caller's goroutine. An event
 // loop that flushes once per iteration thus pays one write per peer and no goroutine wake-up (journal/transport.md).
 type Transport struct {
-	options  Options
-	listener net.Listener
-	context  context.Context
-	cancel   context.CancelFunc
-	classes  [classCount]class
-	peers    atomic.Pointer[peerTable]
+	options   Options
+	listener  net.Listener
+	context   context.Context
+	cancel    context.CancelFunc
+	classes   [classCount]class
+	peers     atomic.Pointer[peerTable]
+	assembler socketAssembler
+	prober    prober
 	// receivers tracks the goroutines that call options.Receive.
 	receivers sync.WaitGroup
 
@@ -88,7 +97,8 @@ type Transport struct {
 	lastRejectionLogTime time.Time
 }
 
-// Start accepts peers on a TCP listener, which the Transport then owns. Peers are dialed on first use.
+// Start accepts peers on a TCP listener, which the Transport then owns, and UDP probes on the same address.
+// Peers are dialed on first use.
 func Start(options Options, listener net.Listener) *Transport {
 	t := &Transport{options: options, listener: listener, connections: map[*connection]struct{}{}}
 	t.context, t.cancel = context.WithCancel(context.Background())
@@ -100,7 +110,9 @@ func Start(options Options, listener net.Listener) *Transport {
 		class := &t.classes[index]
 		class.protocol = fmt.Sprintf("escrowdb/%d/%s/%s", formatVersion, options.Cluster.ID, class.name)
 	}
+	t.assembler.partial = map[socketID]*partialSocket{}
 	t.SetCluster(options.Cluster)
+	t.startProber()
 	go t.acceptConnections()
 	go t.maintainConnections()
 	return t
@@ -155,6 +167,9 @@ func (t *Transport) GetStatistics() Statistics {
 func (t *Transport) Close() {
 	t.cancel()
 	_ = t.listener.Close()
+	if t.prober.socket != nil {
+		_ = t.prober.socket.Close()
+	}
 	for _, connection := range t.listConnections() {
 		connection.close(errClosed)
 	}
@@ -162,11 +177,11 @@ func (t *Transport) Close() {
 }
 
 // registerConnection starts using a connection whose handshake is complete.
-func (t *Transport) registerConnection(link *link, socket *socket, secure *tls.Conn) {
-	if link.peer.Region() == t.options.Node.Region() {
-		socket.startBuffering(&t.lanBytesSent)
-	} else {
+func (t *Transport) registerConnection(link *link, socket *socket, secure *tls.Conn, isStandby bool) {
+	if link.isRemote() {
 		socket.startBuffering(&t.wanBytesSent)
+	} else {
+		socket.startBuffering(&t.lanBytesSent)
 	}
 	connection := &connection{link: link, socket: socket, secure: secure, writer: bufio.NewWriterSize(secure, tlsRecordSize)}
 	connection.peerState = secure.ConnectionState()
@@ -179,7 +194,11 @@ func (t *Transport) registerConnection(link *link, socket *socket, secure *tls.C
 	}
 	t.connections[connection] = struct{}{}
 	t.receivers.Go(func() {
-		link.attachConnection(connection)
+		if isStandby {
+			link.setStandby(connection)
+		} else {
+			link.attachConnection(connection)
+		}
 		connection.readFrames()
 	})
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -16,6 +17,10 @@ import (
 func sendNow(transport *Transport, to config.NodeID, text string) {
 	transport.Send(to, false, []byte(text))
 	transport.Flush()
+}
+
+func countConnectionsInUse(transport *Transport) int {
+	return len(slices.DeleteFunc(transport.listConnections(), (*connection).isStandby))
 }
 
 func TestMessagesOfAnySizeArriveIntact(t *testing.T) {
@@ -52,7 +57,7 @@ func TestSimultaneousDialsConvergeOnOneConnection(t *testing.T) {
 		eu.Send(usNode, false, []byte("to us"))
 		us.Flush()
 		eu.Flush()
-		return len(usInbox) > 10 && len(euInbox) > 10 && len(us.listConnections()) == 1 && len(eu.listConnections()) == 1
+		return len(usInbox) > 10 && len(euInbox) > 10 && countConnectionsInUse(us) == 1 && countConnectionsInUse(eu) == 1
 	}, testTimeout, pollInterval)
 	require.Equal(t, message{euNode, []byte("to us")}, <-usInbox)
 }
@@ -127,7 +132,7 @@ func TestPartialWritesPreserveConcurrentSendersMessages(t *testing.T) {
 	_, inbox := fixture.startNode(euNode)
 	sendNow(us, euNode, "connect")
 	receiveMessage(t, inbox)
-	require.NoError(t, us.getLink(euNode, liveClass).current.Load().socket.raw.Control(func(descriptor uintptr) {
+	require.NoError(t, us.getLink(euNode, liveClass).current.Load().socket.streams[0].raw.Control(func(descriptor uintptr) {
 		require.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 32<<10))
 	}))
 	const senderCount, messageCount, size = 4, 10, 100 << 10
@@ -156,7 +161,7 @@ func TestAnotherClusterIDIsRejected(t *testing.T) {
 	options, other := fixture.newOptions(usNode, func(config.NodeID, []byte) {}), *fixture.cluster
 	other.ID, options.Cluster = "other-cluster", &other
 	us := fixture.startWithOptions(options)
-	require.ErrorContains(t, us.getLink(euNode, liveClass).dialPeer(t.Context()), "no application protocol")
+	require.ErrorContains(t, us.getLink(euNode, liveClass).dialPeer(t.Context(), false), "no application protocol")
 	require.Empty(t, inbox)
 }
 

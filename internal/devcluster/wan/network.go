@@ -1,4 +1,4 @@
-// Package wan emulates the links between regions with TCP proxies on loopback.
+// Package wan emulates the links between regions with TCP and UDP proxies on loopback.
 package wan
 
 import (
@@ -36,11 +36,12 @@ func NewNetwork(layout *topology.Topology) *Network {
 
 // AddProxy returns the address that region from must dial to reach target, an address in region to.
 func (n *Network) AddProxy(from, to int, target string) (address string, err error) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listener, datagramSocket, err := listenOnLoopback()
 	if err != nil {
 		return "", fmt.Errorf("listen for a proxy to %s: %w", target, err)
 	}
-	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	context.AfterFunc(n.ctx, func() { _, _ = listener.Close(), datagramSocket.Close() })
+	n.goroutines.Go(func() { n.proxyDatagrams(datagramSocket, target, n.links[from][to], n.links[to][from]) })
 	n.goroutines.Go(func() {
 		for {
 			client, err := listener.AcceptTCP()
