@@ -22,6 +22,9 @@ const (
 	// cutStallTimeout applies to a peer whose link is up. It covers the second between an idle region's cuts, plus a
 	// replication connection that stalls until the transport replaces it.
 	cutStallTimeout = 5 * time.Second
+	// catchUpTimeout replaces cutStallTimeout after a heal or a net change. Cuts then wait for the slowest shard, whose
+	// progress this one cannot see. That holds for all peers, since their cuts depend on the one that was cut off.
+	catchUpTimeout = 15 * time.Second
 )
 
 // barrier brings a shard up to everything that was confirmed anywhere before a request arrived, which it needs before
@@ -41,8 +44,10 @@ type barrier struct {
 	sendTime              time.Duration
 	// ticketCount counts the tickets for the next barrier.
 	ticketCount int
-	peers       []barrierPeer
-	waiters     []ownerWaiter
+	// No peer counts as stalled before catchUpEndTime.
+	catchUpEndTime time.Duration
+	peers          []barrierPeer
+	waiters        []ownerWaiter
 }
 
 type barrierPeer struct {
@@ -167,8 +172,10 @@ func (b *barrier) getPeerState(ticket barrierTicket, peer int) peerState {
 // retried, and not a refusal, which is final.
 func (b *barrier) isStalled(ticket barrierTicket, peer int) bool {
 	return b.host.now-ticket.time >= unreachableTimeout && b.host.now-b.peers[peer].advanceTime >= cutStallTimeout &&
-		!b.replication.isCatchingUp()
+		b.host.now >= b.catchUpEndTime
 }
+
+func (b *barrier) expectCatchUp() { b.catchUpEndTime = b.host.now + catchUpTimeout }
 
 // isPending reports whether a peer that may still answer has not passed the barrier of ticket.
 func (b *barrier) isPending(ticket barrierTicket) bool {
@@ -195,6 +202,9 @@ func (b *barrier) awaitOwner(operation *operation, accountID string, resume func
 
 // pollAnswers takes note of covered answers, and resumes the operations that have passed.
 func (b *barrier) pollAnswers() {
+	if b.replication.isCatchingUp() {
+		b.expectCatchUp()
+	}
 	for peer := range b.peers {
 		b.recordCoveredAnswers(&b.peers[peer], b.ledger.GetCut().Vector[peer])
 	}

@@ -207,7 +207,10 @@ func (h *Host) receiveRegionMessage(from config.NodeID, message *wire.RegionMess
 	}
 	if leader := h.findShardLeader(message.Shard); leader != nil {
 		leader.receiveRegionMessage(message)
-	} else if envelope := h.getLeaderEnvelope(int(message.Shard)); envelope != nil && from.Region() != h.region {
+		return
+	}
+	h.sendFollowerAck(from, message)
+	if envelope := h.getLeaderEnvelope(int(message.Shard)); envelope != nil && from.Region() != h.region {
 		envelope.RegionMessages = append(envelope.RegionMessages, message)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	directTimeout = 600 * time.Millisecond
 	// unreachableTimeout is how long a peer may give no answer before debits that need it are refused.
 	unreachableTimeout = 1500 * time.Millisecond
+	// leaderChangeTimeout replaces unreachableTimeout while a follower of the peer's shard answers.
+	leaderChangeTimeout = 5 * time.Second
 )
 
 type linkState int
@@ -46,7 +48,9 @@ type link struct {
 	// heardTime is when status arrived, and routeTime when there last was a route. Both start at the beginning of the
 	// term, since a link is not known to be down until it has been silent.
 	heardTime, routeTime time.Duration
-	nextStatusTime       time.Duration
+	// The peer is reachable until graceEndTime even without a route, because there is evidence that one is coming.
+	graceEndTime   time.Duration
+	nextStatusTime time.Duration
 	// message gathers this turn's requests and answers for the peer.
 	message *wire.RegionMessage
 }
@@ -85,7 +89,7 @@ func (t *linkTable) findRoute(region int) (int, bool) {
 func (t *linkTable) getState(region int) linkState {
 	hop, found := t.findRoute(region)
 	switch {
-	case !found && t.host.now-t.peers[region].routeTime >= unreachableTimeout-directTimeout:
+	case !found && t.host.now-t.peers[region].routeTime >= unreachableTimeout-directTimeout && t.host.now >= t.peers[region].graceEndTime:
 		return linkUnreachable
 	case hop != region:
 		return linkRelayed
@@ -134,6 +138,9 @@ func (t *linkTable) flush() {
 func (t *linkTable) handleTick() {
 	for region := range t.peers {
 		if _, found := t.findRoute(region); found {
+			if t.host.now-t.peers[region].routeTime >= unreachableTimeout-directTimeout {
+				t.barrier.expectCatchUp()
+			}
 			t.peers[region].routeTime = t.host.now
 		}
 		if region != t.host.region && t.host.now >= t.peers[region].nextStatusTime {
@@ -166,6 +173,21 @@ func (t *linkTable) sendStatus(region int) {
 	}
 }
 
+// sendFollowerAck answers message if it is a status from another region. This node does not lead the shard.
+func (h *Host) sendFollowerAck(from config.NodeID, message *wire.RegionMessage) {
+	if message.Status != nil && from.Region() != h.region {
+		envelope := h.getEnvelope(from, false)
+		envelope.RegionMessages = append(envelope.RegionMessages, &wire.RegionMessage{
+			Shard: message.Shard, FromRegion: uint32(h.region), ToRegion: uint32(from.Region()), IsFollowerAck: true,
+		})
+	}
+}
+
+func (t *linkTable) receiveFollowerAck(region int) {
+	peer := &t.peers[region]
+	peer.graceEndTime = max(peer.graceEndTime, min(t.host.now+unreachableTimeout, peer.routeTime-directTimeout+leaderChangeTimeout))
+}
+
 func (t *linkTable) receiveStatus(region int, status *wire.LinkStatus) {
 	peer, leader := &t.peers[region], config.NodeID(status.Leader)
 	previous := peer.status
@@ -174,6 +196,10 @@ func (t *linkTable) receiveStatus(region int, status *wire.LinkStatus) {
 		return
 	}
 	wasHeard, wasDirect := t.isHeard(region), t.isDirect(region)
+	if !wasHeard || status.Term != previous.GetTerm() {
+		// The peer confirms the other direction one round trip from now.
+		peer.graceEndTime = t.host.now + unreachableTimeout
+	}
 	peer.status, peer.heardTime = status, t.host.now
 	isNewLink := status.Term != previous.GetTerm() || wasDirect != t.isDirect(region)
 	if isNewLink || !wasHeard {

@@ -176,6 +176,9 @@ func (l *shardLeader) receiveRegionMessage(message *wire.RegionMessage) {
 	if message.Status != nil {
 		l.links.receiveStatus(peer, message.Status)
 	}
+	if message.IsFollowerAck {
+		l.links.receiveFollowerAck(peer)
+	}
 	for _, batch := range message.Batches {
 		l.replication.receiveBatch(peer, batch)
 	}

@@ -1038,7 +1038,9 @@ type RegionMessage struct {
 	SeenTimestamp uint64   `protobuf:"fixed64,9,opt,name=seen_timestamp,json=seenTimestamp,proto3" json:"seen_timestamp,omitempty"`
 	Calls         []*Call  `protobuf:"bytes,10,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies       []*Reply `protobuf:"bytes,11,rep,name=replies,proto3" json:"replies,omitempty"`
-	Hints         []*Hint  `protobuf:"bytes,15,rep,name=hints,proto3" json:"hints,omitempty"`
+	// Answers a status that reached a replica other than the leader. It proves the link during an election.
+	IsFollowerAck bool    `protobuf:"varint,14,opt,name=is_follower_ack,json=isFollowerAck,proto3" json:"is_follower_ack,omitempty"`
+	Hints         []*Hint `protobuf:"bytes,15,rep,name=hints,proto3" json:"hints,omitempty"`
 	// The configuration version of the sending region's last restore.
 	RestoreVersion uint64 `protobuf:"varint,20,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1150,6 +1152,13 @@ func (x *RegionMessage) GetReplies() []*Reply {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *RegionMessage) GetIsFollowerAck() bool {
+	if x != nil {
+		return x.IsFollowerAck
+	}
+	return false
 }
 
 func (x *RegionMessage) GetHints() []*Hint {
@@ -1794,7 +1803,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xd3\x04\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xfb\x04\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +
@@ -1808,7 +1817,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eseen_timestamp\x18\t \x01(\x06R\rseenTimestamp\x12)\n" +
 	"\x05calls\x18\n" +
 	" \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
-	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12)\n" +
+	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12&\n" +
+	"\x0fis_follower_ack\x18\x0e \x01(\bR\risFollowerAck\x12)\n" +
 	"\x05hints\x18\x0f \x03(\v2\x13.escrowdb.wire.HintR\x05hints\x12'\n" +
 	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersion\"\xc8\x02\n" +
 	"\n" +
