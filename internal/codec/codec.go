@@ -4,6 +4,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrMalformed means that the input ended inside a field or held a value out of range.
@@ -58,9 +59,23 @@ func (r *Reader) ReadUint64() uint64 {
 	return binary.LittleEndian.Uint64(r.data[r.offset-8:])
 }
 
+const continuationBits = 0x8080808080808080
+
 // ReadUvarint reads a varint of at most limit.
 func (r *Reader) ReadUvarint(limit uint64) uint64 {
-	value, size := binary.Uvarint(r.data[r.offset:])
+	var value uint64
+	var size int
+	if data := r.data[r.offset:]; len(data) >= 8 && ^binary.LittleEndian.Uint64(data)&continuationBits != 0 {
+		// The size of a varint is unpredictable, so one of up to 8 bytes is decoded without a branch on it.
+		value = binary.LittleEndian.Uint64(data)
+		ends := ^value & continuationBits
+		size, value = bits.TrailingZeros64(ends)/8+1, value&(ends^(ends-1))
+		value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
+		value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
+		value = value&0x000000000fffffff | value&0x0fffffff00000000>>4
+	} else {
+		value, size = binary.Uvarint(data)
+	}
 	if size <= 0 || value > limit {
 		r.Fail()
 		return 0

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -126,7 +127,12 @@ func (t *accountTable) getNextKey(owner int) AccountKey { return newAccountKey(o
 
 // add creates an account with no postings.
 func (t *accountTable) add(owner int, accountID []byte, currency money.Currency) {
-	key := t.getNextKey(owner)
+	t.keys.insert(t.addRow(owner, accountID, currency))
+}
+
+// addRow is add without making the account findable by ID.
+func (t *accountTable) addRow(owner int, accountID []byte, currency money.Currency) (hash uint32, key AccountKey) {
+	key = t.getNextKey(owner)
 	if key.getCounter()%rowsPerChunk == 0 {
 		t.rowChunks[owner] = append(t.rowChunks[owner], makeChunk[uint64](len(t.rowChunks[owner]), rowsPerChunk*t.rowWords))
 	}
@@ -138,13 +144,38 @@ func (t *accountTable) add(owner int, accountID []byte, currency money.Currency)
 		t.idChunks = append(t.idChunks, makeChunk[byte](len(t.idChunks), idChunkSize))
 	}
 	idChunk := &t.idChunks[len(t.idChunks)-1]
-	hash := hashAccountID(accountID)
+	hash = hashAccountID(accountID)
 	account := t.getRow(key)
 	account[0] = uint64(currency) << 48
 	account[1] = uint64(shortenIDHash(hash)) << 40
 	account[2] = uint64((len(t.idChunks)-1)*idChunkSize + len(*idChunk))
 	*idChunk = append(append(*idChunk, byte(len(accountID))), accountID...)
-	t.keys.insert(hash, key)
+	return hash, key
+}
+
+// rebuildKeys makes all accounts findable by ID. It sizes the index once, and overlaps the cache misses of the inserts.
+func (t *accountTable) rebuildKeys() {
+	accountCount := 0
+	for _, count := range t.counts {
+		accountCount += count
+	}
+	t.keys.resetSlots(accountCount)
+	var buffer [PrefetchBatchSize]uint32
+	for owner, count := range t.counts {
+		for first := 0; first < count; first += len(buffer) {
+			hashes, touched := buffer[:min(len(buffer), count-first)], uint64(0)
+			for index := range hashes {
+				hashes[index] = hashAccountID(t.getID(t.getRow(newAccountKey(owner, first+index))))
+			}
+			for _, hash := range hashes {
+				touched |= t.keys.loadHomeSlot(hash)
+			}
+			runtime.KeepAlive(touched)
+			for index, hash := range hashes {
+				t.keys.insert(hash, newAccountKey(owner, first+index))
+			}
+		}
+	}
 }
 
 // makeChunk preallocates every chunk but the first, so that a small shard stays small.
@@ -196,6 +227,11 @@ func (t *accountTable) setHeld(key AccountKey, account row, region int, held mon
 
 // addChange adds to a region's share and held amount, and reports whether both are still non-negative.
 func (t *accountTable) addChange(key AccountKey, account row, region int, shareChange, heldChange int64) bool {
+	// A wide share, a negative one and an overflow all have the sign bit set.
+	if word := &account[rowHeaderWords+region]; heldChange == 0 && int64(*word|(*word+uint64(shareChange))) >= 0 {
+		*word += uint64(shareChange)
+		return true
+	}
 	share := t.getShare(key, account, region).AddAmount(shareChange)
 	t.setShare(key, account, region, share)
 	if heldChange == 0 {

@@ -123,18 +123,11 @@ func (l *Ledger) RunBackgroundWork() error {
 }
 
 func (l *Ledger) replayArrivals(limit int) error {
-	var record Record
-	for ; limit > 0 && !l.IsCurrent(); limit-- {
-		if err := l.readRecord(link(l.replayed+1), &record); err != nil {
-			return err
-		}
-		account, err := l.resolveAccount(&record)
+	return l.scanArrivals(l.replayed, min(uint64(limit), l.GetArrivalCount()-l.replayed), func(record *Record) error {
+		account, err := l.resolveAccount(record)
 		if err != nil {
 			return err
 		}
-		if err := l.deriveState(&record, account); err != nil {
-			return err
-		}
-	}
-	return nil
+		return l.deriveState(record, account)
+	})
 }

@@ -116,6 +116,7 @@ func FuzzLoadImageBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, block []byte) {
 		loaded := openFuzzLedger(t)
 		if loaded.loadImageBlock(block) == nil {
+			loaded.accounts.rebuildKeys()
 			require.Equal(t, len(block) > 0, loaded.CountAccounts()+loaded.openHolds.Len() > 1)
 		}
 	})

@@ -49,14 +49,19 @@ func (a arrival) encode(buffer *[arrivalSize + 2]byte) []byte {
 	return buffer[:arrivalSize]
 }
 
-func decodeArrival(data []byte) arrival {
+// decodeArrival decodes the arrival target from the start of data.
+func (l *Ledger) decodeArrival(target link, data []byte) (arrival, error) {
 	location := binary.LittleEndian.Uint64(data[10:]) >> 16
-	return arrival{
+	decoded := arrival{
 		previous: link(binary.LittleEndian.Uint64(data[0:]) << 16 >> 16),
 		ordinal:  binary.LittleEndian.Uint64(data[6:]) << 16 >> 16,
 		origin:   int(location & (1<<ownerBits - 1)),
 		offset:   location >> ownerBits,
 	}
+	if decoded.origin >= len(l.origins) || decoded.previous >= target {
+		return arrival{}, fmt.Errorf("arrival %d is %+v: %w", target-1, decoded, storage.ErrCorrupt)
+	}
+	return decoded, nil
 }
 
 // Record is a posting with its position in the history.
@@ -78,11 +83,7 @@ func (l *Ledger) readArrival(target link) (arrival, error) {
 	if err != nil {
 		return arrival{}, err
 	}
-	decoded := decodeArrival(data)
-	if decoded.origin >= len(l.origins) || decoded.previous >= target {
-		return arrival{}, fmt.Errorf("arrival %d is %+v: %w", target-1, decoded, storage.ErrCorrupt)
-	}
-	return decoded, nil
+	return l.decodeArrival(target, data)
 }
 
 // typicalRecordSize is enough to read most postings at the first attempt.
@@ -98,20 +99,25 @@ func (l *Ledger) readRecord(target link, record *Record) error {
 
 // readPosting reads the posting at record.offset in the stream of record.origin.
 func (l *Ledger) readPosting(record *Record) error {
-	log, offset := &l.origins[record.origin], record.offset&^netLogFlag
-	var source stream.Source = &log.nets
-	if offset == record.offset {
-		l.span = log.getSpan(offset)
-		source = &l.span
-	}
-	if offset >= source.GetEnd().Offset {
-		return fmt.Errorf("origin %d has no posting at offset %d: %w", record.origin, record.offset, storage.ErrCorrupt)
-	}
-	records, err := stream.ReadRecords(source, offset, typicalRecordSize)
+	records, err := l.readStreamRecords(record.arrival, typicalRecordSize)
 	if err != nil {
 		return err
 	}
 	return record.decodeStreamRecord(records)
+}
+
+// readStreamRecords returns the stream record of first, and those after it that fit in sizeLimit bytes.
+func (l *Ledger) readStreamRecords(first arrival, sizeLimit int) ([]byte, error) {
+	log, offset := &l.origins[first.origin], first.offset&^netLogFlag
+	var source stream.Source = &log.nets
+	if offset == first.offset {
+		l.span = log.getSpan(offset)
+		source = &l.span
+	}
+	if offset >= source.GetEnd().Offset {
+		return nil, fmt.Errorf("origin %d has no posting at offset %d: %w", first.origin, first.offset, storage.ErrCorrupt)
+	}
+	return stream.ReadRecords(source, offset, sizeLimit)
 }
 
 // decodeStreamRecord decodes the first of records.

@@ -165,15 +165,13 @@ func (l *Ledger) loadImageBlock(block []byte) error {
 		if len(accountID) > math.MaxUint8 {
 			return codec.ErrMalformed
 		}
-		l.accounts.add(owner, accountID, money.Currency(reader.ReadUvarint(math.MaxUint16)))
+		l.accounts.addRow(owner, accountID, money.Currency(reader.ReadUvarint(math.MaxUint16)))
 		account := l.accounts.getRow(key)
 		account.setNewest(link(reader.ReadUvarint(l.GetArrivalCount())), reader.ReadUvarint(l.GetArrivalCount()))
 		for region := range l.origins {
-			share := money.Sum{Low: reader.ReadUvarint(wideShare)}
-			if share.Low == wideShare {
-				share = readSum(&reader)
+			if account[rowHeaderWords+region] = reader.ReadUvarint(wideShare); account[rowHeaderWords+region] == wideShare {
+				l.accounts.setShare(key, account, region, readSum(&reader))
 			}
-			l.accounts.setShare(key, account, region, share)
 		}
 		account[2] |= reader.ReadUvarint(math.MaxUint64/rowAnnotated) * rowAnnotated
 		for region := range l.origins {
@@ -223,5 +221,6 @@ func (l *Ledger) loadImage(image *wire.AccountImage) error {
 		}
 		offset += imageBlockHeaderSize + uint64(len(block))
 	}
+	l.accounts.rebuildKeys()
 	return nil
 }

@@ -65,11 +65,25 @@ func (x *keyIndex) loadHomeSlot(hash uint32) uint64 {
 	return 0
 }
 
+// resetSlots empties x, and sizes it to be two thirds full with keyCount keys.
+func (x *keyIndex) resetSlots(keyCount int) {
+	*x = keyIndex{}
+	for index := range x.partitions {
+		x.partitions[index].slots = makeKeySlots(keyCount / len(x.partitions) * 3 / 2)
+	}
+}
+
+func makeKeySlots(count int) []uint64 {
+	slots := make([]uint64, max(minKeySlotCount, count))
+	clear(slots) // A new page that is read before it is written faults twice.
+	return slots
+}
+
 func (x *keyIndex) insert(hash uint32, key AccountKey) {
 	tag := getKeyTag(hash)
 	partition := x.getPartition(tag)
 	if previous := partition.slots; 5*(partition.count+1) > 4*len(previous) {
-		partition.slots = make([]uint64, max(minKeySlotCount, len(previous)*3/2))
+		partition.slots = makeKeySlots(len(previous) * 3 / 2)
 		for _, slot := range previous {
 			if slot != 0 {
 				partition.storeSlot(slot)

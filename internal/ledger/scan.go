@@ -1,5 +1,10 @@
 package ledger
 
+import (
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
 // GetPostingCount returns the number of postings that the shard has applied to an account.
 func (l *Ledger) GetPostingCount(key AccountKey) uint64 {
 	return l.accounts.getRow(key).getPostingCount()
@@ -12,4 +17,58 @@ func (l *Ledger) GetAccountID(key AccountKey) []byte { return l.accounts.getID(l
 // order of arrival is the same on all replicas of the shard in this region.
 func (l *Ledger) ReadArrival(index uint64, record *Record) error {
 	return l.readRecord(link(index+1), record)
+}
+
+// scanWindowSize is how much of a stream a scan reads at a time.
+const scanWindowSize = 4 << 10
+
+// streamWindow holds records of one origin, from offset on.
+type streamWindow struct {
+	offset  uint64
+	records []byte
+}
+
+// hasRecord reports whether w holds the whole record at offset.
+func (w *streamWindow) hasRecord(offset uint64) bool {
+	if offset-w.offset >= uint64(len(w.records)) {
+		return false
+	}
+	_, size := stream.SplitRecord(w.records[offset-w.offset:])
+	return size > 0
+}
+
+// scanArrivals calls visit with count postings in order of arrival, from the index first. Their accounts' rows are
+// prefetched. It overwrites l.recordBatch.
+func (l *Ledger) scanArrivals(first, count uint64, visit func(record *Record) error) error {
+	var windows [config.MaxRegions]streamWindow
+	for end := first + count; first < end; first += applyBatchSize {
+		batch := l.recordBatch[:min(applyBatchSize, end-first)]
+		encoded, err := l.arrivals.file.Read(first*arrivalSize, len(batch)*arrivalSize)
+		if err != nil {
+			return err
+		}
+		for index := range batch {
+			record := &batch[index]
+			if record.arrival, err = l.decodeArrival(link(first+uint64(index)+1), encoded[index*arrivalSize:]); err != nil {
+				return err
+			}
+			window := &windows[record.origin]
+			if !window.hasRecord(record.offset) {
+				window.offset = record.offset
+				if window.records, err = l.readStreamRecords(record.arrival, scanWindowSize); err != nil {
+					return err
+				}
+			}
+			if err := record.decodeStreamRecord(window.records[record.offset-window.offset:]); err != nil {
+				return err
+			}
+		}
+		l.prefetchAccounts(batch)
+		for index := range batch {
+			if err := visit(&batch[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

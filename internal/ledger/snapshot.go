@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -21,63 +23,48 @@ type Snapshot struct {
 
 func (s *Snapshot) covers(record *Record) bool { return record.Timestamp <= s.Cut[record.origin] }
 
-// rewinder derives an account's state in a snapshot, by undoing the uncovered postings at the end of its chain.
-type rewinder struct {
-	account Account
-	// exists is false if the snapshot does not cover the opening.
-	exists bool
-	next   link
-}
-
-func (l *Ledger) startRewind(key AccountKey) rewinder {
-	return rewinder{account: l.GetAccount(key), exists: true, next: l.accounts.getRow(key).getNewest()}
-}
-
-// continueRewind reads postings while *budget is positive, and reports whether it has finished.
-func (l *Ledger) continueRewind(r *rewinder, snapshot *Snapshot, budget *int) (bool, error) {
-	for ; uint64(r.next) > snapshot.Floor; *budget -= recordReadCost {
-		if *budget <= 0 {
-			return false, nil
-		}
-		var record Record
-		if err := l.readRecord(r.next, &record); err != nil {
-			return false, err
+// GetAccountAt returns an account's state in snapshot, or false if it did not exist. It undoes the uncovered postings at
+// the end of the account's chain.
+func (l *Ledger) GetAccountAt(key AccountKey, snapshot *Snapshot) (Account, bool, error) {
+	account, exists := l.GetAccount(key), true
+	var record Record
+	for next := l.accounts.getRow(key).getNewest(); uint64(next) > snapshot.Floor; next = record.previous {
+		if err := l.readRecord(next, &record); err != nil {
+			return Account{}, false, err
 		}
 		if !snapshot.covers(&record) {
-			r.exists = r.exists && record.Kind != KindOpening
+			exists = exists && record.Kind != KindOpening
 			record.visitChanges(record.origin, func(region int, share, held int64) {
-				r.account.Shares[region] = r.account.Shares[region].AddAmount(-share)
-				r.account.Held = r.account.Held.AddAmount(-held)
+				account.Shares[region] = account.Shares[region].AddAmount(-share)
+				account.Held = account.Held.AddAmount(-held)
 			})
 		}
-		r.next = record.previous
 	}
-	return true, nil
+	return account, exists, nil
 }
 
-// GetAccountAt returns an account's state in snapshot, or false if it did not exist.
-func (l *Ledger) GetAccountAt(key AccountKey, snapshot *Snapshot) (Account, bool, error) {
-	rewind, budget := l.startRewind(key), math.MaxInt
-	_, err := l.continueRewind(&rewind, snapshot, &budget)
-	return rewind.account, rewind.exists, err
-}
-
-// recordReadCost is the cost of reading one posting, in units of visiting one account.
-const recordReadCost = 4
+// recordReadCost is the cost of examining one posting, in units of visiting one account.
+const recordReadCost = 8
 
 // Audit sums a shard's accounts in a snapshot. It runs in steps, between which the ledger may change.
+//
+// Each step first scans the new arrivals, which are still in memory, for postings that the snapshot does not cover.
+// Following each account's chain instead would take two scattered file reads per posting.
 type Audit struct {
 	ledger   *Ledger
 	snapshot Snapshot
 
-	// totals started as the live totals. The arrivals from the floor to unexamined are still to be checked.
+	// totals started as the live totals of startCount arrivals.
 	totals     totals
-	unexamined link
-
-	iterator  accountIterator
-	rewinding bool
-	key       AccountKey
-	rewind    rewinder
+	startCount uint64
+	// examinedCount arrivals have been scanned, and the ledger had knownCount at the last step, or 0 before the first.
+	examinedCount, knownCount uint64
+	// corrections undoes the uncovered postings of accounts that are not yet visited.
+	corrections map[AccountKey]money.Sum
+	// accountCounts is, by owner, the number of accounts in the snapshot, as far as the scan can tell.
+	accountCounts [config.MaxRegions]int
+	// next is the first account that is not yet visited.
+	next accountIterator
 
 	balanceSums map[money.Currency]money.Sum
 	// runSum is the sum of the latest consecutive accounts in runCurrency, which balanceSums does not include yet.
@@ -90,53 +77,60 @@ type Audit struct {
 // StartAudit starts an audit of snapshot.
 func (l *Ledger) StartAudit(snapshot Snapshot) *Audit {
 	audit := &Audit{
-		ledger: l, snapshot: snapshot, totals: l.totals, unexamined: link(l.GetArrivalCount()),
-		balanceSums: map[money.Currency]money.Sum{},
+		ledger: l, snapshot: snapshot, totals: l.totals, startCount: l.GetArrivalCount(), accountCounts: l.accounts.counts,
+		examinedCount: min(snapshot.Floor, l.GetArrivalCount()),
+		corrections:   map[AccountKey]money.Sum{}, balanceSums: map[money.Currency]money.Sum{},
 	}
 	audit.totals.inflows = maps.Clone(l.totals.inflows)
 	return audit
 }
 
-// RunStep visits about budget accounts. It returns the result once the audit has finished.
+// RunStep visits about budget accounts, and the postings since the last step. It returns the result once the audit has
+// finished.
 func (a *Audit) RunStep(budget int) (*wire.ShardAudit, error) {
-	for ; uint64(a.unexamined) > a.snapshot.Floor; a.unexamined-- {
-		if budget -= recordReadCost; budget < 0 {
-			return nil, nil
-		}
-		var record Record
-		if err := a.ledger.readRecord(a.unexamined, &record); err != nil {
-			return nil, err
-		}
-		if !record.IsRefused() && !a.snapshot.covers(&record) {
-			a.totals.add(&record, a.ledger.GetCurrency(record.Account), -1)
+	arrivalCount := a.ledger.GetArrivalCount()
+	knownCount := cmp.Or(a.knownCount, arrivalCount)
+	backlogCount := min(knownCount-a.examinedCount, uint64(budget/recordReadCost+1))
+	a.knownCount, budget = arrivalCount, budget-int(backlogCount)*recordReadCost
+	err := a.ledger.scanArrivals(a.examinedCount, backlogCount+arrivalCount-knownCount, a.examineRecord)
+	if err != nil || a.examinedCount < arrivalCount {
+		return nil, err
+	}
+	for ; a.next.owner < len(a.accountCounts); a.next = (accountIterator{owner: a.next.owner + 1}) {
+		for ; a.next.counter < a.accountCounts[a.next.owner]; a.next.counter++ {
+			if budget--; budget < 0 {
+				return nil, nil
+			}
+			a.addAccount(newAccountKey(a.next.owner, a.next.counter))
 		}
 	}
-	for ; budget > 0; budget-- {
-		if !a.rewinding {
-			if a.key, a.rewinding = a.iterator.takeNextKey(&a.ledger.accounts); !a.rewinding {
-				return a.getResult(), nil
-			}
-			if account := a.ledger.accounts.getRow(a.key); uint64(account.getNewest()) <= a.snapshot.Floor {
-				a.addAccount(a.ledger.getBalance(a.key, account))
-				a.rewinding = false
-				continue
-			}
-			a.rewind = a.ledger.startRewind(a.key)
-		}
-		if finished, err := a.ledger.continueRewind(&a.rewind, &a.snapshot, &budget); !finished {
-			return nil, err
-		}
-		a.rewinding = false
-		if a.rewind.exists {
-			a.addAccount(a.rewind.account.GetBalance())
-		}
+	return a.getResult(), nil
+}
+
+func (a *Audit) examineRecord(record *Record) error {
+	if a.examinedCount++; record.IsRefused() || a.snapshot.covers(record) {
+		return nil
 	}
-	return nil, nil
+	if a.examinedCount <= a.startCount {
+		a.totals.add(record, a.ledger.GetCurrency(record.Account), -1)
+	}
+	switch owner, counter := record.Account.GetOwner(), record.Account.getCounter(); {
+	case record.Kind == KindOpening:
+		// An owner assigns counters in timestamp order.
+		a.accountCounts[owner] = min(a.accountCounts[owner], counter)
+	case owner > a.next.owner || (owner == a.next.owner && counter >= a.next.counter):
+		a.corrections[record.Account] = a.corrections[record.Account].AddAmount(-record.GetBalanceChange())
+	}
+	return nil
 }
 
 // addAccount leaves the shares out of the digest, since rights may move while balances agree.
-func (a *Audit) addAccount(balance money.Sum) {
-	account := a.ledger.accounts.getRow(a.key)
+func (a *Audit) addAccount(key AccountKey) {
+	account := a.ledger.accounts.getRow(key)
+	balance := a.ledger.getBalance(key, account)
+	if uint64(account.getNewest()) > a.snapshot.Floor {
+		balance = balance.Add(a.corrections[key])
+	}
 	if currency := account.getCurrency(); currency != a.runCurrency {
 		a.finishRun()
 		a.runCurrency = currency
@@ -157,6 +151,13 @@ func (a *Audit) finishRun() {
 // getBalance is GetAccount(key).GetBalance() without the copy.
 func (l *Ledger) getBalance(key AccountKey, account row) (balance money.Sum) {
 	l.foldAccount(key)
+	var sum, union uint64
+	for _, word := range account[rowHeaderWords:] {
+		sum, union = sum+word, union|word
+	}
+	if union <= math.MaxInt64/config.MaxRegions && account.getHeldMask() == 0 {
+		return money.Sum{Low: sum}
+	}
 	for region := range l.origins {
 		balance = balance.Add(l.accounts.getShare(key, account, region)).Add(l.accounts.getHeld(key, account, region))
 	}

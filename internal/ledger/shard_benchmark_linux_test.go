@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+var benchmarkAccountCount = flag.Int("accounts", 1_000_000, "number of accounts in BenchmarkShard")
+
+const (
+	benchmarkRegionCount = 5
+	postingsPerEntry     = 1000
+)
+
+// benchmarkShard is a replica in region 0, on a real disk, that receives postings from all other regions.
+type benchmarkShard struct {
+	*Ledger
+	b             *testing.B
+	scheduler     storage.InlineScheduler
+	now           cut.Timestamp
+	applyDuration time.Duration
+}
+
+// applyPostings commits one entry with postingsPerEntry postings, and a cut that covers them.
+func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) Posting) {
+	next := cut.Cut{Number: s.cut.Number + 1}
+	for origin := range benchmarkRegionCount {
+		next.Vector[origin] = s.now + postingsPerEntry
+	}
+	var entry []byte
+	for origin := 1; origin < benchmarkRegionCount; origin++ {
+		backlog := stream.Backlog{Batch: stream.Batch{Start: s.GetReceiveCursor(origin)}}
+		for index := range postingsPerEntry / (benchmarkRegionCount - 1) {
+			posting := newPosting(origin, index)
+			posting.Timestamp = s.now + 1 + uint64(index)
+			backlog.Append(posting.AppendTo(nil))
+		}
+		backlog.Append(appendMarker(nil, &next, origin, benchmarkRegionCount))
+		entry = AppendReplicate(entry, origin, backlog.Batch)
+	}
+	entry, s.now = AppendCut(entry, &next, benchmarkRegionCount), s.now+postingsPerEntry
+	startTime := time.Now()
+	require.NoError(s.b, s.Apply(entry))
+	s.applyDuration += time.Since(startTime)
+	require.NoError(s.b, s.scheduler.RunAll())
+}
+
+func (s *benchmarkShard) newOpening(origin, index int) Posting {
+	key := newAccountKey(origin, s.accounts.counts[origin]+index)
+	shares := []int64{15_000, 15_000, 15_000, 15_000, 15_000}
+	shares[origin] = 90_000
+	return Posting{
+		Kind: KindOpening, Account: key, Amount: 150_000, AccountID: fmt.Appendf(nil, "eu.%010d", key),
+		Detail: AppendOpeningDetail(nil, money.PackCurrency("USD"), shares),
+	}
+}
+
+// newPayment returns a debit or a credit of a uniformly chosen account.
+func (s *benchmarkShard) newPayment(origin, index int) Posting {
+	_, name := ids.Split(ids.MintOrdered("eu", time.Unix(0, int64(s.now)), rand.Uint64))
+	posting := newTransfer("", name, "eu.0123456789", 200).Posting
+	if posting.Account = newAccountKey(origin, rand.IntN(s.accounts.counts[origin])); index%2 == 0 {
+		posting.Kind = KindCredit
+	}
+	return posting
+}
+
+// BenchmarkShard times remote postings, an audit while more arrive, and a restart just before the next image is due.
+func BenchmarkShard(b *testing.B) {
+	directory := b.TempDir()
+	disk, err := storage.NewOSFS(directory)
+	require.NoError(b, err)
+	defer func() { require.NoError(b, disk.Close()) }()
+	s := &benchmarkShard{b: b, now: uint64(time.Now().UnixNano())}
+	options := Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: &s.scheduler}
+	s.Ledger, err = Open(options, nil, nil)
+	require.NoError(b, err)
+	for s.CountAccounts() < *benchmarkAccountCount {
+		s.applyPostings(s.newOpening)
+	}
+	for s.images.current == nil {
+		require.NoError(b, s.RunBackgroundWork())
+		require.NoError(b, s.scheduler.RunAll())
+	}
+
+	var auditDuration time.Duration
+	audit := s.StartAudit(Snapshot{Cut: s.cut.Vector, Floor: s.GetArrivalCount()})
+	for result := (*wire.ShardAudit)(nil); result == nil; {
+		s.applyPostings(s.newPayment)
+		startTime := time.Now()
+		result, err = audit.RunStep(32 * postingsPerEntry)
+		auditDuration += time.Since(startTime)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(auditDuration.Seconds(), "audit-s")
+
+	firstArrival := s.GetArrivalCount()
+	for s.applyDuration = 0; s.GetArrivalCount() < 2*uint64(s.CountAccounts()); {
+		s.applyPostings(s.newPayment)
+	}
+	b.ReportMetric(float64(s.applyDuration)/float64(s.GetArrivalCount()-firstArrival), "ns/posting")
+
+	var files []byte
+	state := s.EncodeState()
+	s.SyncFiles(func(synced []byte, _ func()) { files = synced })
+	require.NoError(b, s.scheduler.RunAll())
+	s.Ledger = nil
+	debug.FreeOSMemory()
+	evictFiles(b, directory)
+	startTime := time.Now()
+	_, err = Open(options, state, files)
+	require.NoError(b, err)
+	b.ReportMetric(time.Since(startTime).Seconds(), "restart-s")
+}
+
+// evictFiles drops the synced files of directory from the page cache.
+func evictFiles(b *testing.B, directory string) {
+	entries, err := os.ReadDir(directory)
+	require.NoError(b, err)
+	for _, entry := range entries {
+		file, err := os.Open(filepath.Join(directory, entry.Name()))
+		require.NoError(b, err)
+		require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		require.NoError(b, file.Close())
+	}
+}
