@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	manifestName  = "manifest.json"
 	chunkSize     = 1 << 20
 )

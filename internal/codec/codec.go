@@ -49,6 +49,16 @@ func (r *Reader) ReadUint8() uint8 {
 	return r.data[r.offset-1]
 }
 
+// ReadUint32 reads four little-endian bytes.
+func (r *Reader) ReadUint32() uint32 {
+	if len(r.data)-r.offset < 4 {
+		r.Fail()
+		return 0
+	}
+	r.offset += 4
+	return binary.LittleEndian.Uint32(r.data[r.offset-4:])
+}
+
 // ReadUint64 reads eight little-endian bytes.
 func (r *Reader) ReadUint64() uint64 {
 	if len(r.data)-r.offset < 8 {

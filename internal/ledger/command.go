@@ -58,7 +58,7 @@ func AppendClock(entry []byte, wallTime cut.Timestamp) []byte {
 
 // AppendWrite appends a write command. Applying it adds one Result.
 func AppendWrite(entry []byte, write *Write) []byte {
-	entry = write.AppendTo(append(entry, commandWrite))
+	entry = write.appendFields(append(entry, commandWrite), false)
 	entry = binary.AppendUvarint(binary.AppendUvarint(entry, uint64(write.Reserve)), uint64(len(write.Payees)))
 	for _, payee := range write.Payees {
 		entry = binary.AppendUvarint(entry, uint64(payee.Shard))
@@ -118,13 +118,8 @@ func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.
 // Apply executes the commands of one committed entry. After an error the Ledger must not be used.
 func (l *Ledger) Apply(entry []byte) error {
 	l.results, l.grants = l.results[:0], l.grants[:0]
-	var write Write
-	prefetchedCount := 0
-	for reader := codec.NewReader(entry); reader.HasMore(); prefetchedCount-- {
-		if prefetchedCount <= 0 {
-			prefetchedCount = l.prefetchWrites(reader, &write)
-		}
-		if err := l.applyCommand(&reader, &write); err != nil {
+	for reader := codec.NewReader(entry); reader.HasMore(); {
+		if err := l.applyCommand(&reader); err != nil {
 			return fmt.Errorf("shard %d: %w", l.options.Shard, err)
 		}
 	}
@@ -132,7 +127,7 @@ func (l *Ledger) Apply(entry []byte) error {
 }
 
 func (l *Ledger) readWrite(reader *codec.Reader, write *Write) {
-	write.readFrom(reader)
+	write.readFields(reader, false)
 	write.Reserve, write.Payees = int64(reader.ReadUvarint(math.MaxInt64)), write.Payees[:0]
 	for range reader.ReadUvarint(math.MaxUint8) {
 		write.Payees = append(write.Payees, Payee{
@@ -146,16 +141,29 @@ func (l *Ledger) readWrite(reader *codec.Reader, write *Write) {
 	}
 }
 
-func (l *Ledger) applyCommand(reader *codec.Reader, write *Write) error {
+// applyWrites executes the write command whose type was just read, together with some that follow it directly.
+func (l *Ledger) applyWrites(reader *codec.Reader) error {
+	l.readWrite(reader, &l.writeBatch[0])
+	count := 1
+	for next := *reader; count < len(l.writeBatch) && next.ReadUint8() == commandWrite; count++ {
+		l.readWrite(&next, &l.writeBatch[count])
+		*reader = next
+	}
+	err := reader.Err()
+	l.prefetchWrites(l.writeBatch[:count])
+	for index := 0; index < count && err == nil; index++ {
+		err = l.applyWrite(&l.writeBatch[index])
+	}
+	return err
+}
+
+func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	lastShard := uint64(l.options.ShardCount - 1)
 	switch reader.ReadUint8() {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
 	case commandWrite:
-		l.readWrite(reader, write)
-		if reader.Err() == nil {
-			return l.applyWrite(write)
-		}
+		return l.applyWrites(reader)
 	case commandExpire:
 		if offset := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
 			return l.applyExpire(offset)

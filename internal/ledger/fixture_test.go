@@ -246,7 +246,7 @@ func (c *testCluster) auditRegion(region int, vector cut.Vector) string {
 }
 
 func newWrite(kind Kind, accountID, name string, amount int64, detail []byte) Write {
-	return Write{Posting: Posting{Kind: kind, AccountID: []byte(accountID), PaymentName: []byte(name), Amount: amount, Detail: detail}}
+	return Write{Posting: Posting{Kind: kind, AccountID: []byte(accountID), PaymentName: NewName([]byte(name)), Amount: amount, Detail: detail}}
 }
 
 // newOpening opens an account in USD, with a share for each region.

@@ -41,11 +41,11 @@ func listSeedEntries() [][]byte {
 	return [][]byte{
 		appendFuzzOpening(AppendClock(nil, 1000), "us.b"),
 		AppendWrite(nil, &Write{
-			Posting: Posting{Kind: KindDebit, AccountID: []byte("us.a"), PaymentName: []byte("p"), Amount: 5, Detail: payees},
+			Posting: Posting{Kind: KindDebit, AccountID: []byte("us.a"), PaymentName: NewName([]byte("p")), Amount: 5, Detail: payees},
 			Payees:  []Payee{{Shard: 1, Currency: fuzzCurrency}},
 		}),
 		AppendWrite(nil, &Write{
-			Posting: Posting{Kind: KindWithdrawal, AccountID: []byte("us.a"), PaymentName: []byte("q"), Amount: 500, LocalOnly: true},
+			Posting: Posting{Kind: KindWithdrawal, AccountID: []byte("us.a"), PaymentName: NewName([]byte("q")), Amount: 500, LocalOnly: true},
 		}),
 		AppendGrant(nil, 0, []int64{0, 10}, 0),
 		AppendCut(nil, &cut.Cut{Number: 1, Vector: cut.Vector{2000}}, fuzzRegionCount),

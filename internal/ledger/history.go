@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"math/bits"
 
-	"github.com/cespare/xxhash/v2"
-
-	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -139,10 +136,10 @@ func mixHash(a, b uint64) uint64 {
 	return high ^ low
 }
 
-func newPaymentKey(shortIDHash uint32, origin int, paymentName []byte) storage.IndexKey {
+func newPaymentKey(shortIDHash uint32, origin int, name *Name) storage.IndexKey {
 	return storage.IndexKey{
-		Hash:  mixHash(xxhash.Sum64(paymentName), uint64(shortIDHash)<<8|uint64(origin)),
-		Order: ids.GetOrder(paymentName),
+		Hash:  mixHash(name.computeHash(), uint64(shortIDHash)<<8|uint64(origin)),
+		Order: name.packed.GetOrder(),
 	}
 }
 
@@ -154,10 +151,10 @@ func newAnchorKey(account AccountKey, ordinal uint64) storage.IndexKey {
 func (l *Ledger) indexRecord(record *Record, account row, self link) {
 	switch {
 	case record.IsRefused():
-		l.index.Insert(newPaymentKey(shortenIDHash(hashAccountID(record.AccountID)), record.origin, record.PaymentName), uint64(self))
+		l.index.Insert(newPaymentKey(shortenIDHash(hashAccountID(record.AccountID)), record.origin, &record.PaymentName), uint64(self))
 		return
 	case record.isRequested():
-		l.index.Insert(newPaymentKey(account.getIDHash(), record.origin, record.PaymentName), uint64(self))
+		l.index.Insert(newPaymentKey(account.getIDHash(), record.origin, &record.PaymentName), uint64(self))
 	}
 	if record.Kind.followsHold() || record.Kind == KindRefund {
 		l.index.Insert(newFollowUpKey(&record.Posting, record.origin, record.GetProgress().Sequence), uint64(self))
@@ -187,14 +184,19 @@ func (l *Ledger) findRecord(key storage.IndexKey, record *Record, matches func()
 // FindPayment reads into record the outcome of the payment that origin decided under the given name on an account.
 // An empty name finds the account's opening.
 func (l *Ledger) FindPayment(accountID []byte, origin int, paymentName []byte, record *Record) (bool, error) {
-	key := newPaymentKey(shortenIDHash(hashAccountID(accountID)), origin, paymentName)
+	name := NewName(paymentName)
+	return l.findNamedPayment(accountID, origin, &name, record)
+}
+
+func (l *Ledger) findNamedPayment(accountID []byte, origin int, name *Name, record *Record) (bool, error) {
+	key := newPaymentKey(shortenIDHash(hashAccountID(accountID)), origin, name)
 	found, err := l.findRecord(key, record, func() bool {
 		recordAccountID := record.AccountID
 		if !record.IsRefused() {
 			recordAccountID = l.accounts.getID(l.accounts.getRow(record.Account))
 		}
 		return record.isRequested() && record.origin == origin &&
-			string(record.PaymentName) == string(paymentName) && string(recordAccountID) == string(accountID)
+			record.PaymentName.isEqual(name) && string(recordAccountID) == string(accountID)
 	})
 	return found != 0, err
 }

@@ -97,7 +97,7 @@ func (l *Ledger) FindHold(accountID []byte, origin int, holdName []byte, hold *H
 
 func (l *Ledger) loadLastChange(hold *Hold) error {
 	var detail [1 + ids.MaxNameLength]byte
-	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName)}
+	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName.String())}
 	hold.Last = hold.Record
 	_, err := l.findLastFollowUp(&sibling, hold.origin, &hold.Last)
 	return err
@@ -177,7 +177,8 @@ func (l *Ledger) expireIfDue(hold *Hold) (bool, error) {
 	}
 	l.clock++
 	var detail [1 + ids.MaxNameLength]byte
-	expiry := Posting{Kind: KindExpiry, Timestamp: l.clock, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName)}
+	expiry := Posting{Kind: KindExpiry, Timestamp: l.clock, Account: hold.Account}
+	expiry.Detail = codec.AppendBytes(detail[:0], hold.PaymentName.String())
 	next := progress.getNext(0, false)
 	l.setProgress(&expiry, &next)
 	return true, l.appendPosting(&expiry)

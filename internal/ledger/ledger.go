@@ -73,6 +73,7 @@ type Ledger struct {
 	covered       []stagedPosting
 	stagedChunks  [][]byte
 	recordBatch   [applyBatchSize]Record
+	writeBatch    [applyBatchSize]Write
 	payloadBuffer []byte
 	recordBuffer  []byte
 	derivedBuffer []byte

@@ -172,7 +172,7 @@ func (o *testOrigin) newWrite(kind Kind, amount int64) Write {
 	o.paymentCount++
 	write := Write{Posting: Posting{
 		Kind: kind, AccountID: getTestAccountID(o.random.IntN(o.CountAccounts())), Amount: amount, LocalOnly: true,
-		PaymentName: fmt.Appendf(nil, "%022d", o.paymentCount),
+		PaymentName: NewName(fmt.Appendf(nil, "%022d", o.paymentCount)),
 	}}
 	if payee := o.random.IntN(o.CountAccounts()); kind.namesPayees() {
 		payees := []*pb.Payee{{To: string(getTestAccountID(payee)), Amount: amount}}
@@ -203,7 +203,7 @@ func (o *testOrigin) postRandomly(count int) cut.Timestamp {
 			o.mustApply(AppendWrite(nil, &o.lastHold))
 		case draw == 6 && o.lastHold.Kind == KindHold:
 			capture := o.newWrite(KindCapture, 20)
-			capture.AccountID, capture.Detail = o.lastHold.AccountID, AppendCaptureDetail(nil, string(o.lastHold.PaymentName),
+			capture.AccountID, capture.Detail = o.lastHold.AccountID, AppendCaptureDetail(nil, o.lastHold.PaymentName.String(),
 				o.random.IntN(2) == 0)
 			o.mustApply(AppendWrite(nil, &capture))
 		default:

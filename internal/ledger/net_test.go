@@ -67,13 +67,13 @@ func TestNettedPaymentIsFoundOnlyAfterBackfill(t *testing.T) {
 		return found
 	}
 	require.True(t, hasPayment(nil), "an opening is carried verbatim")
-	require.False(t, hasPayment(deposit.PaymentName))
+	require.False(t, hasPayment([]byte(deposit.PaymentName.String())))
 	require.NotEqual(t, origin.getAudit().HistoryDigest, receiver.getAudit().HistoryDigest)
 	require.False(t, receiver.CanRewind(&Snapshot{}))
 	require.True(t, receiver.CanRewind(&Snapshot{Cut: receiver.cut.Vector}))
 
 	receiver.receiveBackfillBatch(origin.testShard, math.MaxInt32)
-	require.True(t, hasPayment(deposit.PaymentName))
+	require.True(t, hasPayment([]byte(deposit.PaymentName.String())))
 	require.Equal(t, origin.getAudit().HistoryDigest, receiver.getAudit().HistoryDigest)
 }
 

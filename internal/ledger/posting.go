@@ -35,6 +35,13 @@ const (
 	kindLimit      Kind = 15
 )
 
+// The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Detail.
+const (
+	kindMask          = 0x0f
+	hasFlagsBit       = 0x10
+	nameEncodingShift = 5
+)
+
 // Flags of an encoded posting. Each but the first announces an optional field.
 const (
 	flagLocalOnly = 1 << iota
@@ -61,7 +68,7 @@ type Posting struct {
 	Account   AccountKey
 	Amount    int64
 	// PaymentName is the payment's ID without its prefix, which is the origin. Openings and grants have none.
-	PaymentName []byte
+	PaymentName Name
 	Detail      []byte
 	// AccountID is stored in openings and refusals only.
 	AccountID []byte
@@ -73,12 +80,24 @@ type Posting struct {
 }
 
 // AppendTo appends the encoded posting to buffer.
-func (p *Posting) AppendTo(buffer []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(p.Kind)), p.Timestamp)
+func (p *Posting) AppendTo(buffer []byte) []byte { return p.appendFields(buffer, true) }
+
+// appendFields is AppendTo, but omits the timestamp of a Write, which has none yet.
+func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
+	kindIndex, timestamp := len(buffer), cut.Timestamp(0)
+	if buffer = append(buffer, byte(p.Kind)); hasTimestamp {
+		buffer, timestamp = binary.LittleEndian.AppendUint64(buffer, p.Timestamp), p.Timestamp
+	}
+	buffer, encoding := p.PaymentName.appendTo(buffer, timestamp)
+	buffer[kindIndex] |= byte(encoding) << nameEncodingShift
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.Account)), uint64(p.Amount))
+	buffer = codec.AppendBytes(buffer, p.Detail)
+	if !p.LocalOnly && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived) == 0 {
+		return buffer
+	}
+	buffer[kindIndex] |= hasFlagsBit
 	flagsIndex := len(buffer)
-	buffer = binary.AppendUvarint(append(buffer, 0), uint64(p.Account))
-	buffer = binary.AppendUvarint(buffer, uint64(p.Amount))
-	buffer = codec.AppendBytes(codec.AppendBytes(buffer, p.PaymentName), p.Detail)
+	buffer = append(buffer, 0)
 	if p.LocalOnly {
 		buffer[flagsIndex] |= flagLocalOnly
 	}
@@ -101,15 +120,22 @@ func (p *Posting) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// readFrom decodes a posting, and fails the reader if it is malformed.
-func (p *Posting) readFrom(reader *codec.Reader) {
-	*p = Posting{Kind: Kind(reader.ReadUint8()), Timestamp: reader.ReadUint64()}
-	flags := reader.ReadUint8()
-	p.LocalOnly = flags&flagLocalOnly != 0
+// readFields decodes what appendFields wrote, and fails the reader if it is malformed.
+func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
+	*p = Posting{}
+	first := reader.ReadUint8()
+	if p.Kind = Kind(first & kindMask); hasTimestamp {
+		p.Timestamp = reader.ReadUint64()
+	}
+	p.PaymentName.readFrom(reader, nameEncoding(first>>nameEncodingShift), p.Timestamp)
 	p.Account = AccountKey(reader.ReadUvarint(math.MaxUint32))
 	p.Amount = int64(reader.ReadUvarint(math.MaxInt64))
-	p.PaymentName = reader.ReadBytes()
 	p.Detail = reader.ReadBytes()
+	var flags uint8
+	if first&hasFlagsBit != 0 {
+		flags = reader.ReadUint8()
+	}
+	p.LocalOnly = flags&flagLocalOnly != 0
 	if flags&flagRefusal != 0 {
 		p.Refusal = pb.Reason(reader.ReadUint8())
 	}
@@ -131,7 +157,7 @@ func (p *Posting) readFrom(reader *codec.Reader) {
 // Decode replaces p with the posting in payload.
 func (p *Posting) Decode(payload []byte) error {
 	reader := codec.NewReader(payload)
-	p.readFrom(&reader)
+	p.readFields(&reader, true)
 	if reader.Err() != nil || reader.HasMore() {
 		return fmt.Errorf("decode posting of %d bytes: %w", len(payload), codec.ErrMalformed)
 	}

@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"runtime"
-
-	"woodhaven.example/escrowdb/internal/codec"
-)
+import "runtime"
 
 // A cache miss costs more than the rest of a posting. The functions here load what the next few commands will need in
 // loops of independent reads, whose misses overlap. They change no state (journal/single-machine-performance.md).
@@ -68,18 +64,14 @@ func (p *Prefetcher) Load() {
 	p.count = 0
 }
 
-// prefetchWrites loads the accounts and index slots of the write commands at the start of reader, and returns the
-// number of commands that it covered. It overwrites write.
-func (l *Ledger) prefetchWrites(reader codec.Reader, write *Write) int {
+// prefetchWrites loads the accounts and index slots of writes.
+func (l *Ledger) prefetchWrites(writes []Write) {
 	var prefetcher Prefetcher
 	var indexHashes [PrefetchBatchSize]uint64
-	count := 0
-	for ; count < PrefetchBatchSize && reader.ReadUint8() == commandWrite; count++ {
-		l.readWrite(&reader, write)
-		prefetcher.Add(l, write.AccountID)
-		indexHashes[count] = newPaymentKey(shortenIDHash(prefetcher.lookups[count].hash), l.options.Region, write.PaymentName).Hash
+	for index := range writes {
+		prefetcher.Add(l, writes[index].AccountID)
+		indexHashes[index] = newPaymentKey(shortenIDHash(prefetcher.lookups[index].hash), l.options.Region, &writes[index].PaymentName).Hash
 	}
-	l.index.Prefetch(indexHashes[:count])
+	l.index.Prefetch(indexHashes[:len(writes)])
 	prefetcher.Load()
-	return count
 }

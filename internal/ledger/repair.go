@@ -107,12 +107,14 @@ func (r *Rebuilder) getCurrency(accountID string) money.Currency {
 
 func (r *Rebuilder) reportRepair(kind RepairKind, cause *tailPosting, accountID string, amount int64) {
 	r.repairs = append(r.repairs, Repair{
-		Kind: kind, PaymentID: r.RegionName + "." + string(cause.PaymentName), AccountID: accountID, Amount: amount,
+		Kind: kind, PaymentID: r.RegionName + "." + cause.PaymentName.String(), AccountID: accountID, Amount: amount,
 	})
 }
 
 // newName returns a payment name that is unique as long as each is followed by a report.
-func (r *Rebuilder) newName() []byte { return fmt.Appendf(nil, "%s-%d", r.NamePrefix, len(r.repairs)) }
+func (r *Rebuilder) newName() Name {
+	return NewName(fmt.Appendf(nil, "%s-%d", r.NamePrefix, len(r.repairs)))
+}
 
 // resolveAccount returns an account that a payment names or, if its opening is lost, a new suspense account on its shard.
 func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, cause *tailPosting) (string, AccountKey, error) {
@@ -220,13 +222,13 @@ func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
 	}
 	l := r.getShard(posting.payerID)
 	var hold Hold
-	_, err := l.FindHold([]byte(posting.payerID), l.options.Region, posting.PaymentName, &hold)
+	_, err := l.FindHold([]byte(posting.payerID), l.options.Region, []byte(posting.PaymentName.String()), &hold)
 	remaining := hold.Last.GetProgress().Remaining
 	if err != nil || remaining == 0 {
 		return err
 	}
 	void := Posting{Kind: KindVoid, AccountID: []byte(posting.payerID), PaymentName: r.newName(), Detail: AppendVoidDetail(nil,
-		string(posting.PaymentName))}
+		posting.PaymentName.String())}
 	r.reportRepair(RepairVoid, &posting, posting.payerID, remaining)
 	return l.Apply(AppendWrite(nil, &Write{Posting: void}))
 }

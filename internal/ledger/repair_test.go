@@ -44,7 +44,7 @@ func openRepairShards(t *testing.T) (shards []*Ledger) {
 // execute confirms a write on the account of shard, and delivers its credit.
 func (r *repairRegion) execute(shard int, kind Kind, name string, amount int64) {
 	usd, other := money.PackCurrency("USD"), 1-shard
-	write := Write{Posting: Posting{Kind: kind, AccountID: []byte(repairAccountIDs[shard]), PaymentName: []byte(name), Amount: amount}}
+	write := Write{Posting: Posting{Kind: kind, AccountID: []byte(repairAccountIDs[shard]), PaymentName: NewName([]byte(name)), Amount: amount}}
 	payees := []*pb.Payee{{To: repairAccountIDs[other], Amount: amount}}
 	if kind.namesPayees() {
 		key, _ := r.shards[other].FindAccount([]byte(repairAccountIDs[other]))

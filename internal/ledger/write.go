@@ -13,7 +13,7 @@ func (l *Ledger) applyWrite(write *Write) error {
 	key, exists := l.accounts.find(write.AccountID)
 	if exists || write.Kind != KindOpening {
 		var first Record
-		found, err := l.FindPayment(write.AccountID, l.options.Region, write.PaymentName, &first)
+		found, err := l.findNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ func TestEveryKindOfWriteIsIdempotent(t *testing.T) {
 		newWrite(KindFreeze, alice, "freeze", 0, nil),
 		newWrite(KindUnfreeze, alice, "unfreeze", 0, nil),
 	} {
-		annotated, otherKind := write, newWrite(KindDeposit, string(write.AccountID), string(write.PaymentName), 999, nil)
+		annotated, otherKind := write, newWrite(KindDeposit, string(write.AccountID), write.PaymentName.String(), 999, nil)
 		annotated.Annotation = []byte("other")
 		results := c.applyWrites(us, write, write, annotated, otherKind)
 		results = append(results, c.applyWrites(us, write)...)
@@ -76,7 +76,7 @@ func TestDebitAboveTheShareLeavesNoRecordUntilItIsRefused(t *testing.T) {
 	c.replicate()
 	c.requireConfirmed(us, debit)
 
-	debit.PaymentName = []byte("second")
+	debit.PaymentName = NewName([]byte("second"))
 	c.requireOutcome(us, debit, pb.Reason_insufficient_funds)
 	c.requireConfirmed(us, newWrite(KindDeposit, alice, "d", 500, nil))
 	c.requireOutcome(us, debit, pb.Reason_insufficient_funds)

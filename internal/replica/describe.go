@@ -44,7 +44,7 @@ func (l *shardLeader) getPaymentID(record *ledger.Record) string {
 	if record.Kind == ledger.KindOpening {
 		return string(record.AccountID)
 	}
-	return l.formatID(record, record.PaymentName)
+	return l.formatID(record, []byte(record.PaymentName.String()))
 }
 
 func (l *shardLeader) describeAccount(accountID string, account *ledger.Account) *wire.AccountState {

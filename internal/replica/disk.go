@@ -18,7 +18,7 @@ import (
 )
 
 // formatVersion covers the records in the write-ahead log, the Raft entries, and the history logs.
-const formatVersion = 1
+const formatVersion = 2
 
 // The keys of the write-ahead log are the group numbers and these.
 const (

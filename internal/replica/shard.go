@@ -98,6 +98,7 @@ type shardLeader struct {
 	// Buffers that are reused between writes.
 	write        ledger.Write
 	detailBuffer []byte
+	nameBuffer   []byte
 }
 
 func newShardLeader(replica *shardReplica) *shardLeader {

@@ -36,10 +36,11 @@ func (l *shardLeader) serveWrite(operation *operation) {
 func (l *shardLeader) buildWrite(operation *operation) *ledger.Write {
 	_, paymentName := ids.Split(operation.PaymentId)
 	write := &l.write
+	l.nameBuffer = append(l.nameBuffer[:0], paymentName...)
 	*write = ledger.Write{Payees: operation.payees, OriginalAmount: operation.originalAmount, Posting: ledger.Posting{
 		Amount: operation.Amount, LocalOnly: operation.LocalOnly, Annotation: operation.Terms.GetAnnotation(),
 		AccountID:   append(write.AccountID[:0], operation.Account...),
-		PaymentName: append(write.PaymentName[:0], paymentName...),
+		PaymentName: ledger.NewName(l.nameBuffer),
 	}}
 	l.detailBuffer = l.detailBuffer[:0]
 	switch operation.Operation {
