@@ -154,6 +154,7 @@ func (x *Index) Find(key IndexKey, values []uint64) ([]uint64, error) {
 	}
 	for _, r := range x.runs {
 		if r.orders.contains(key.Order) {
+			r.probeCount++
 			var err error
 			if values, err = r.findValues(key.Hash, values, x.lookupBuffer[:]); err != nil {
 				return values[:start], err

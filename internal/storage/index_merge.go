@@ -5,8 +5,11 @@ import (
 )
 
 const (
-	// mergeFanIn runs of one level are merged into one run of the next.
-	mergeFanIn = 4
+	// Runs of one level are merged into one run of the next: probedFanIn of them if the oldest has had a probe per
+	// entriesPerProbe of its entries, and otherwise idleFanIn. A merge only saves probes, and new time-ordered IDs need none.
+	probedFanIn     = 4
+	idleFanIn       = 16
+	entriesPerProbe = 8
 	// mergeBatchSize is the number of entries that a merger produces at a time.
 	mergeBatchSize = 1024
 )
@@ -131,13 +134,18 @@ func (m *merge) runStep(fs FS, entryCount int) (err error) {
 
 // startMerges starts a merge on each level that has enough runs and no merge in progress.
 func (x *Index) startMerges() {
-	for start := 0; start+mergeFanIn <= len(x.runs); start++ {
-		inputs, level := x.runs[start:start+mergeFanIn], x.runs[start].level
-		isMerging := slices.ContainsFunc(x.unfinished, func(output *run) bool { return output.level == level+1 })
-		if isMerging || inputs[mergeFanIn-1].level != level {
+	for start, oldest := range x.runs {
+		end, level := start+idleFanIn, oldest.level
+		if oldest.probeCount*entriesPerProbe >= oldest.entryCount {
+			end = start + probedFanIn
+		}
+		if (start > 0 && x.runs[start-1].level == level) || end > len(x.runs) || x.runs[end-1].level != level {
 			continue
 		}
-		info := runInfo{level: level + 1}
+		if slices.ContainsFunc(x.unfinished, func(output *run) bool { return output.level == level+1 }) {
+			continue
+		}
+		inputs, info := x.runs[start:end], runInfo{level: level + 1}
 		for _, input := range inputs {
 			info.entryCount += input.entryCount
 			info.orders.merge(input.orders)

@@ -39,6 +39,8 @@ type run struct {
 	name string
 	seed uint32
 	file File
+	// probeCount is the number of lookups in the run since it was written or opened.
+	probeCount uint64
 }
 
 func (r *run) getHomeBlockCount() uint64 {

@@ -92,14 +92,16 @@ func fillIndex(t *testing.T, fs storage.FS, isOrdered bool) (state []byte) {
 	index, err := storage.OpenIndex(fs, scheduler, "index", nil, storage.IndexOptions{MemtableEntries: filledMemtableEntries})
 	require.NoError(t, err)
 	for number := range uint64(filledKeyCount) {
+		indexModel{}.requireKey(t, index, getKey(number, isOrdered))
 		index.Insert(getKey(number, isOrdered), number)
+		require.NoError(t, scheduler.RunAll())
 	}
-	require.NoError(t, scheduler.RunAll())
 	state, release := index.Checkpoint()
 	release()
 	index.Close()
 	require.NoError(t, scheduler.RunAll())
-	require.Len(t, listFiles(t, fs), 9)
+	// The 63 flushes are merged in fours, but in sixteens if no lookup probes them.
+	require.Len(t, listFiles(t, fs), map[bool]int{false: 3 + 3 + 3, true: 3 + 15}[isOrdered])
 	return state
 }
 
