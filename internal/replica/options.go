@@ -104,6 +104,6 @@ func (t Tuning) applyDefaults(shardCount int) Tuning {
 	t.NetAge = cmp.Or(t.NetAge, 3*time.Second)
 	t.NetBatchSize = cmp.Or(t.NetBatchSize, 64<<10)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
-	t.ImageArrivals = cmp.Or(t.ImageArrivals, 1<<20)
+	t.ImageArrivals = cmp.Or(t.ImageArrivals, 4<<20)
 	return t
 }
