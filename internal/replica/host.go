@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -169,7 +170,10 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 			leader.cuts.receiveCuts(batch.Cuts)
 		}
 	}
-	for _, call := range envelope.Calls {
+	for index, call := range envelope.Calls {
+		if index%ledger.PrefetchBatchSize == 0 {
+			h.prefetchPayees(envelope.Calls[index:])
+		}
 		if leader := h.findShardLeader(call.Shard); leader != nil {
 			leader.serveCall(caller{node: from}, call)
 		} else {
