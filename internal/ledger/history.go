@@ -202,40 +202,51 @@ func (l *Ledger) findNamedPayment(accountID []byte, origin int, name *Name, reco
 }
 
 // ListPostings returns the postings of an account with ordinals from first, at most limit of them and oldest first.
-func (l *Ledger) ListPostings(key AccountKey, first uint64, limit int) (records []Record, err error) {
-	account := l.accounts.getRow(key)
-	postingCount := account.getPostingCount()
-	if first > postingCount {
+func (l *Ledger) ListPostings(key AccountKey, first uint64, limit int) ([]Record, error) {
+	last := min(first+uint64(limit)-1, l.GetPostingCount(key))
+	if first > last {
 		return nil, nil
 	}
-	last := min(first+uint64(limit)-1, postingCount)
-	records = make([]Record, last-first+1)
-	next, ordinal := account.getNewest(), postingCount
-	if anchor := (last + anchorInterval - 1) / anchorInterval * anchorInterval; anchor < postingCount {
-		var record Record
+	records := make([]Record, last-first+1)
+	if err := l.visitPostings(key, first, last, func(ordinal uint64, record *Record) { records[ordinal-first] = *record }); err != nil {
+		return nil, err
+	}
+	return records, nil
+}
+
+// visitPostings calls visit with the postings of an account from the ordinal last down to first, which is at least 1.
+func (l *Ledger) visitPostings(key AccountKey, first, last uint64, visit func(ordinal uint64, record *Record)) (err error) {
+	var record Record
+	next, ordinal := l.accounts.getRow(key).getNewest(), l.GetPostingCount(key)
+	if anchor := (last + anchorInterval - 1) / anchorInterval * anchorInterval; anchor < ordinal {
 		next, err = l.findRecord(newAnchorKey(key, anchor), &record, func() bool {
 			return record.Account == key && record.ordinal == anchor
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if next == 0 {
-			return nil, fmt.Errorf("index lacks posting %d of account %d: %w", anchor, key, storage.ErrCorrupt)
+			return fmt.Errorf("index lacks posting %d of account %d: %w", anchor, key, storage.ErrCorrupt)
 		}
 		ordinal = anchor
 	}
-	for ; ordinal > last; ordinal-- {
-		skipped, err := l.readArrival(next)
-		if err != nil {
-			return nil, err
+	for ; ordinal >= first; ordinal, next = ordinal-1, record.previous {
+		if record.arrival, err = l.readArrival(next); err != nil {
+			return err
 		}
-		next = skipped.previous
-	}
-	for index := len(records) - 1; index >= 0; index-- {
-		if err := l.readRecord(next, &records[index]); err != nil {
-			return nil, err
+		if ordinal <= last {
+			if err := l.readPosting(&record); err != nil {
+				return err
+			}
+			visit(ordinal, &record)
 		}
-		next = records[index].previous
 	}
-	return records, nil
+	return nil
+}
+
+func (l *Ledger) countFileReads() (count int) {
+	for index := range l.countLogs() {
+		count += l.getLog(index).file.CountFileReads()
+	}
+	return count
 }

@@ -103,9 +103,13 @@ func (l *Ledger) StartStatement(query StatementQuery, cache *SummaryCache) *Stat
 	return &Statement{ledger: l, query: query, cache: cache, summaries: cache.getSummaries(query.Account, int(query.PostingCount/blockSize))}
 }
 
-// RunStep reads about budget postings, and reports whether the page is complete.
+// fileReadCost is the cost of a read from the page cache, in units of decoding one posting.
+const fileReadCost = 32
+
+// RunStep decodes about budget postings, or fewer if they take file reads, and reports whether the page is complete.
 func (s *Statement) RunStep(budget int) (done bool, err error) {
-	for ; budget > 0 && err == nil; budget -= blockSize {
+	firstReadCount := s.ledger.countFileReads()
+	for ; budget > fileReadCost*(s.ledger.countFileReads()-firstReadCount) && err == nil; budget -= blockSize {
 		switch {
 		case len(*s.summaries) < int(s.query.PostingCount/blockSize):
 			err = s.summarizeNextBlock()
@@ -124,22 +128,16 @@ func (s *Statement) RunStep(budget int) (done bool, err error) {
 	return false, err
 }
 
-func (s *Statement) listBlock(block int) ([]Record, error) {
-	skipped := uint64(block) * blockSize
-	return s.ledger.ListPostings(s.query.Account, skipped+1, int(min(blockSize, s.query.PostingCount-skipped)))
-}
-
 func (s *Statement) summarizeNextBlock() error {
-	records, err := s.listBlock(len(*s.summaries))
-	if err != nil {
-		return err
-	}
-	summary := blockSummary{earliest: math.MaxUint64}
-	for index := range records {
-		if record := &records[index]; record.IsEntry() {
+	summary, skipped := blockSummary{earliest: math.MaxUint64}, uint64(len(*s.summaries))*blockSize
+	err := s.ledger.visitPostings(s.query.Account, skipped+1, skipped+blockSize, func(_ uint64, record *Record) {
+		if record.IsEntry() {
 			summary.earliest, summary.latest = min(summary.earliest, record.Timestamp), max(summary.latest, record.Timestamp)
 			summary.change = summary.change.AddAmount(record.GetBalanceChange())
 		}
+	})
+	if err != nil {
+		return err
 	}
 	*s.summaries = append(*s.summaries, summary)
 	s.cache.summaryCount++
@@ -185,7 +183,8 @@ func (s *Statement) canPageInclude(timestamp cut.Timestamp) bool {
 
 // readBlock merges a block's entries into the page. Those of a boundary block are not in the balances yet.
 func (s *Statement) readBlock(block int, isBoundary bool) error {
-	records, err := s.listBlock(block)
+	skipped := uint64(block) * blockSize
+	records, err := s.ledger.ListPostings(s.query.Account, skipped+1, int(min(blockSize, s.query.PostingCount-skipped)))
 	for index := range records {
 		record := &records[index]
 		if record.IsEntry() && (!isBoundary || s.addChange(record.GetSortKey(), money.NewSum(record.GetBalanceChange()))) {

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// statementStepSize is the number of postings that statements read per step, which takes a few milliseconds.
-	statementStepSize    = 2560
+	// statementStepSize is the budget of a statement's step, which takes a few milliseconds.
+	statementStepSize    = 20_000
 	maxRunningStatements = 64
 )
 

@@ -38,6 +38,8 @@ type Log struct {
 	active extent   // the chunk that Append fills
 	sealed []extent // full chunks before active, oldest first
 	cache  readCache
+	// fileReadCount is the number of reads that missed the cache.
+	fileReadCount int
 
 	scheduledLength   uint64 // bytes handed to the scheduler
 	writtenLength     uint64 // bytes in the file

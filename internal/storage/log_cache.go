@@ -10,6 +10,9 @@ func (c *readCache) moveToFront(index int, entry extent) {
 	c[0] = entry
 }
 
+// CountFileReads returns the number of reads from the file so far. It lets a caller pace its work without a clock.
+func (l *Log) CountFileReads() int { return l.fileReadCount }
+
 // readFromFile returns a range that lies below writtenLength.
 func (l *Log) readFromFile(start, end uint64) ([]byte, error) {
 	if start == end {
@@ -32,6 +35,7 @@ func (l *Log) readFromFile(start, end uint64) ([]byte, error) {
 	firstBlock := start / logBlockPayloadSize
 	endBlock := divideRoundingUp(min(max(end, start+readAhead), l.writtenLength), logBlockPayloadSize)
 	blockCount := int(endBlock - firstBlock)
+	l.fileReadCount++
 	buffer := make([]byte, blockCount*blockSize)
 	if err := readBlocks(l.file, l.name, l.seed, buffer, firstBlock, blockSize); err != nil {
 		return nil, err
