@@ -64,6 +64,11 @@ func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatc
 		return stream.ErrFork
 	}
 	r.host.counters["net_bytes_received"] += uint64(len(records))
+	if len(records) > 0 && net.received.IsComplete {
+		r.logNetPhase("received", peer, origin, &net.received)
+	} else if len(records) == len(net.received.Records) {
+		r.logNetPhase("receiving", peer, origin, &net.received)
+	}
 	return nil
 }
 
@@ -93,6 +98,7 @@ func (r *replication) stageNet(origin int) (bool, error) {
 		return false, nil
 	}
 	if net.received.RangeEnd.Offset <= r.ledger.GetReceiveCursor(origin).Offset {
+		r.logNetPhase("staged", net.source, origin, &net.received)
 		for _, batch := range net.tail {
 			r.receiveLiveBatch(net.source, origin, batch)
 		}

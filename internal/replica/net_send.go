@@ -166,11 +166,16 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 			return err
 		}
 		net.encoder, net.id = net.builder.NewEncoder(), r.host.Random.Uint64()|1
+		r.logNetPhase("sending", peer, origin, &net.encoder.Net)
 		if r.host.counters["nets_sent"]++; origin != r.host.region {
 			r.host.counters["nets_relayed"]++
 		}
 	}
-	net.encoder.RunStep(budget)
+	if !net.encoder.IsComplete {
+		if net.encoder.RunStep(budget); net.encoder.IsComplete {
+			r.logNetPhase("encoded", peer, origin, &net.encoder.Net)
+		}
+	}
 
 	template, cursor := batchTemplate{origin: origin, netID: net.id}, stream.Cursor{}
 	if status := r.getPeerCatchUp(peer, origin); status.GetNetId() == net.id {

@@ -312,8 +312,15 @@ func (r *replication) handleApplied() {
 	}
 	if count := r.ledger.CountAppliedNets(); count != r.appliedNetCount {
 		r.host.counters["nets_applied"] += uint64(count - r.appliedNetCount)
+		r.host.Logger.Info("net changes applied", "shard", r.shard, "count", count-r.appliedNetCount)
 		r.appliedNetCount = count
 	}
+}
+
+func (r *replication) logNetPhase(phase string, peer, origin int, net *ledger.Net) {
+	regions := r.host.Cluster.Regions
+	r.host.Logger.Info("net change", "phase", phase, "shard", r.shard, "peer", regions[peer].Name, "origin", regions[origin].Name,
+		"bytes", len(net.Records))
 }
 
 // netBatchesPerEntry is the number of batches of net changes that a shard proposes while one entry commits. Staging
