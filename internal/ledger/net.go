@@ -15,10 +15,11 @@ import (
 
 // The types of a net change's records, in their order. The values are stored.
 const (
-	netHeader  = 1 // the start and end cursors in the origin's stream
+	netHeader  = 1 // the start and end cursors in the origin's stream, and the estimated size
 	netPosting = 2 // the offset and the stream record of a posting that is not a sum
 	netBlock   = 3 // a cell, then pairs of the distance to the next cell and the addition to it
-	netTrailer = 4 // a netTotals
+	netRunEnd  = 4 // no fields; the blocks since the previous one are in the order of their cells
+	netTrailer = 5 // a netTotals
 )
 
 // isSummable reports whether all effects of p on its account are additions. A net change carries the others verbatim.
@@ -37,27 +38,6 @@ func getFirstCell(key AccountKey, columnCount int) cell {
 func splitCell(target cell, columnCount int) (AccountKey, int) {
 	position := int(target / cell(columnCount))
 	return newAccountKey(position/MaxAccountsPerOwner, position%MaxAccountsPerOwner), int(target % cell(columnCount))
-}
-
-// appendAddition appends one pair of a block. The low bit of the distance marks an addition that exceeds int64.
-func appendAddition(block []byte, distance uint64, addition money.Sum) []byte {
-	if addition.FitsInt64() {
-		return binary.AppendVarint(binary.AppendUvarint(block, distance<<1), addition.Clamp())
-	}
-	return appendSum(binary.AppendUvarint(block, distance<<1|1), addition)
-}
-
-func visitBlock(payload []byte, visit func(target cell, addition money.Sum)) error {
-	reader := codec.NewReader(payload[1:])
-	for target := reader.ReadUvarint(math.MaxUint64); reader.HasMore(); {
-		distance := reader.ReadUvarint(math.MaxUint64)
-		if target += distance >> 1; distance&1 == 0 {
-			visit(target, money.NewSum(reader.ReadVarint()))
-		} else {
-			visit(target, readSum(&reader))
-		}
-	}
-	return reader.Err()
 }
 
 // splitNetPosting returns the fields of a netPosting record.
@@ -103,13 +83,15 @@ func readCursor(reader *codec.Reader) stream.Cursor {
 	return stream.Cursor{Offset: reader.ReadUvarint(math.MaxUint64), Hash: uint32(reader.ReadUvarint(math.MaxUint32))}
 }
 
-// Net is a net change: the effect of a range of one origin's stream on one shard, as one addition per cell.
+// Net is a net change: the effect of a range of one origin's stream on one shard, as a few runs of additions to cells.
 //
 // It is itself a stream of records, so it travels in batches and resumes from a cursor. The zero value is empty.
 type Net struct {
 	stream.Backlog
 	// RangeStart and RangeEnd delimit the range of the origin's stream. They are set by the first record.
 	RangeStart, RangeEnd stream.Cursor
+	// EstimatedSize is a little above the size of all records. It is set by the first record too.
+	EstimatedSize uint64
 	// IsComplete means that the last record has been added.
 	IsComplete bool
 
@@ -117,7 +99,28 @@ type Net struct {
 	// postings holds the positions in Records of the stream records that are carried verbatim.
 	postings []int
 	blocks   []blockPosition
+	// runs divides blocks into runs.
+	runs []blockRange
 }
+
+type blockRange struct{ start, end int }
+
+// countRunBlocks returns the number of blocks whose run has ended.
+func (n *Net) countRunBlocks() int {
+	if len(n.runs) == 0 {
+		return 0
+	}
+	return n.runs[len(n.runs)-1].end
+}
+
+// getBlockRecords returns the records of one or more blocks of a run.
+func (n *Net) getBlockRecords(blocks blockRange) netRun {
+	lastStart := n.blocks[blocks.end-1].start
+	return n.Records[n.blocks[blocks.start].start : lastStart+stream.GetRecordSize(n.Records[lastStart:])]
+}
+
+// maxReservedSize bounds the memory that a header reserves for the records that follow it.
+const maxReservedSize = 64 << 20
 
 type blockPosition struct {
 	firstCell cell
@@ -147,7 +150,12 @@ func (n *Net) indexRecord(payload []byte, start, size int) bool {
 		if n.RangeStart, n.RangeEnd = readCursor(&reader), readCursor(&reader); n.RangeEnd.Offset <= n.RangeStart.Offset {
 			return false
 		}
+		n.EstimatedSize = reader.ReadUvarint(math.MaxUint64)
+		n.Records = append(make([]byte, 0, min(n.EstimatedSize, maxReservedSize)), n.Records...)
 	case netPosting:
+		if len(n.blocks) > 0 {
+			return false
+		}
 		_, record := splitNetPosting(payload)
 		if posting, postingSize := stream.SplitRecord(record); postingSize != len(record) || new(Posting).Decode(posting) != nil {
 			return false
@@ -155,7 +163,15 @@ func (n *Net) indexRecord(payload []byte, start, size int) bool {
 		n.postings = append(n.postings, start+size-stream.HashSize-len(record))
 	case netBlock:
 		n.blocks = append(n.blocks, blockPosition{reader.ReadUvarint(math.MaxUint64), start})
+	case netRunEnd:
+		if n.countRunBlocks() == len(n.blocks) {
+			return false
+		}
+		n.runs = append(n.runs, blockRange{n.countRunBlocks(), len(n.blocks)})
 	case netTrailer:
+		if n.countRunBlocks() != len(n.blocks) {
+			return false
+		}
 		n.totals, n.IsComplete = readNetTotals(&reader), true
 	default:
 		return false

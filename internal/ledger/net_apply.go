@@ -187,10 +187,12 @@ func (l *Ledger) queueFold(log *originLog, net *Net) {
 func (l *Ledger) foldAccount(key AccountKey) {
 	for index := range l.folds {
 		pending, firstCell := &l.folds[index], getFirstCell(key, l.countColumns())
-		blocks := pending.net.blocks
-		block := max(0, sort.Search(len(blocks), func(block int) bool { return blocks[block].firstCell >= firstCell })-1)
-		for ; block < len(blocks) && blocks[block].firstCell < firstCell+cell(l.countColumns()); block++ {
-			l.foldBlock(pending, block)
+		for _, run := range pending.net.runs {
+			blocks := pending.net.blocks[run.start:run.end]
+			block := max(0, sort.Search(len(blocks), func(block int) bool { return blocks[block].firstCell >= firstCell })-1)
+			for ; block < len(blocks) && blocks[block].firstCell < firstCell+cell(l.countColumns()); block++ {
+				l.foldBlock(pending, run.start+block)
+			}
 		}
 	}
 }
@@ -213,19 +215,19 @@ func (l *Ledger) foldBlock(pending *fold, block int) {
 		return
 	}
 	pending.isFolded[block] = true
-	payload, _ := stream.SplitRecord(pending.net.Records[pending.net.blocks[block].start:])
 	table, regionCount := &l.accounts, len(l.origins)
-	err := visitBlock(payload, func(target cell, addition money.Sum) {
-		key, column := splitCell(target, l.countColumns())
-		if !table.contains(key) {
+	reader := runReader{rest: pending.net.getBlockRecords(blockRange{block, block + 1})}
+	for reader.readAddition() {
+		key, column := splitCell(reader.target, l.countColumns())
+		if addition := reader.addition; !table.contains(key) {
 			l.foldErr = fmt.Errorf("%w: a net change is for unknown account %d", ErrInvariant, key)
 		} else if account := table.getRow(key); column < regionCount {
 			table.setShare(key, account, column, table.getShare(key, account, column).Add(addition))
 		} else {
 			table.setHeld(key, account, column-regionCount, table.getHeld(key, account, column-regionCount).Add(addition))
 		}
-	})
-	if err != nil {
+	}
+	if err := reader.block.Err(); err != nil {
 		l.foldErr = fmt.Errorf("%w: block %d of a net change: %w", ErrInvariant, block, err)
 	}
 }

@@ -7,13 +7,12 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/codec"
-	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
 // NetBuilder sums a range of one origin's stream. Both ends of the range can move forward, in steps between which the
-// ledger may change. It is a leader's volatile state, and its memory is proportional to the accounts, not to the range.
+// ledger may change. It is a leader's volatile state, and its memory is proportional to the changed cells.
 type NetBuilder struct {
 	ledger *Ledger
 	origin int
@@ -21,8 +20,7 @@ type NetBuilder struct {
 	start, end stream.Cursor
 	scans      []scan
 
-	// pages is indexed by owner, then by the accounts' counter divided by accountsPerPage.
-	pages [config.MaxRegions][]*netPage
+	sums netSums
 	// postings holds the payloads of the netPosting records in stream order. Some may precede start.
 	postings [][]byte
 	totals   netTotals
@@ -40,30 +38,32 @@ type scan struct {
 	extendsFrom uint64
 }
 
-const accountsPerPage = 1 << 12
-
-// netPage holds the additions to consecutive accounts. Nearly all are to the origin's own share.
-type netPage struct {
-	ownShares [accountsPerPage]int64
-	// others holds the remaining cells, and whatever would overflow ownShares.
-	others map[cell]money.Sum
-}
-
-// NewNetBuilder returns a builder of the empty range at offset. GetSpan must reach offset.
-func (l *Ledger) NewNetBuilder(origin int, offset uint64) (*NetBuilder, error) {
+// NewNetBuilder returns a builder of the empty range at offset, which GetSpan must reach. It sorts bufferLength
+// additions at a time.
+func (l *Ledger) NewNetBuilder(origin int, offset uint64, bufferLength int) (*NetBuilder, error) {
 	start, err := l.ReadCursor(origin, offset)
-	return &NetBuilder{ledger: l, origin: origin, start: start, end: start, totals: netTotals{inflows: map[inflowKey]money.Sum{}}}, err
+	return &NetBuilder{
+		ledger: l, origin: origin, start: start, end: start, totals: netTotals{inflows: map[inflowKey]money.Sum{}},
+		sums: netSums{buffer: make([]cellAddition, 0, bufferLength)},
+	}, err
 }
 
 // NewNetBuilderFrom returns a builder of the range of a complete net change, whose start GetSpan must reach. It returns
-// stream.ErrFork if that start is not a cursor of this shard's stream.
-func (l *Ledger) NewNetBuilderFrom(origin int, net *Net) (*NetBuilder, error) {
-	builder, err := l.NewNetBuilder(origin, net.RangeStart.Offset)
+// stream.ErrFork if that start is not a cursor of this shard's stream. The net change must have been built by Extend.
+func (l *Ledger) NewNetBuilderFrom(origin int, net *Net, bufferLength int) (*NetBuilder, error) {
+	builder, err := l.NewNetBuilder(origin, net.RangeStart.Offset, bufferLength)
 	if err == nil && builder.start != net.RangeStart {
 		err = stream.ErrFork
 	}
-	builder.end = net.RangeEnd
-	builder.scans = []scan{{source: net, end: net.GetEnd().Offset, isNet: true, sign: 1, extends: true}}
+	builder.end, builder.totals = net.RangeEnd, net.totals
+	builder.totals.inflows = maps.Clone(net.totals.inflows)
+	for _, blocks := range net.runs {
+		builder.sums.runs = append(builder.sums.runs, net.getBlockRecords(blocks))
+	}
+	if count := len(net.postings); count > 0 {
+		end := net.postings[count-1] + stream.GetRecordSize(net.Records[net.postings[count-1]:]) + stream.HashSize
+		builder.scans = []scan{{source: net, end: uint64(end), isNet: true, sign: 1, extends: true}}
+	}
 	return builder, err
 }
 
@@ -132,25 +132,29 @@ func (b *NetBuilder) planScans(start, end uint64, sign int64) {
 const (
 	scanChunkSize = 64 << 10
 	// netByteCost is the cost of summing a byte of a net change, in bytes of postings.
-	netByteCost = 4
+	netByteCost = 8
 )
 
 // RunStep sums about *budget bytes of postings, and subtracts them from *budget.
 func (b *NetBuilder) RunStep(budget *int) error {
 	for len(b.scans) > 0 && *budget > 0 {
+		if len(b.sums.runs) >= maxRunCount {
+			b.sums.continueMerge(budget)
+			continue
+		}
 		current := &b.scans[0]
 		if current.offset == current.end {
 			b.scans = b.scans[1:]
 			continue
 		}
 		records, err := stream.ReadRecords(current.source, current.offset, int(min(scanChunkSize, current.end-current.offset)))
-		for err == nil && len(records) > 0 && *budget > 0 {
+		for err == nil && len(records) > 0 && *budget > 0 && len(b.sums.runs) < maxRunCount {
 			payload, size := stream.SplitRecord(records)
 			switch {
 			case len(payload) == 0 || uint64(size) > current.end-current.offset:
 				err = codec.ErrMalformed
 			case current.isNet:
-				err, *budget = b.addNetRecord(current, payload), *budget-netByteCost*size
+				err, *budget = b.addNetRecord(current, payload, records[:size]), *budget-netByteCost*size
 			default:
 				err, *budget = b.addStreamRecord(current, payload, records[:size]), *budget-size
 			}
@@ -161,6 +165,13 @@ func (b *NetBuilder) RunStep(budget *int) error {
 		}
 	}
 	return nil
+}
+
+// MergeRuns makes the net change smaller at a cost of at most *budget bytes of postings, and subtracts that cost.
+func (b *NetBuilder) MergeRuns(budget *int) {
+	for isDue := true; isDue && *budget > 0; {
+		isDue = b.sums.continueMerge(budget)
+	}
 }
 
 func (b *NetBuilder) addStreamRecord(current *scan, payload, record []byte) error {
@@ -201,7 +212,7 @@ func (b *NetBuilder) addPosting(posting *Posting, sign int64) {
 	}
 }
 
-func (b *NetBuilder) addNetRecord(current *scan, payload []byte) error {
+func (b *NetBuilder) addNetRecord(current *scan, payload, record []byte) error {
 	applySign := func(sum money.Sum) money.Sum {
 		if current.sign < 0 {
 			return money.Sum{High: ^sum.High, Low: ^sum.Low}.AddAmount(1)
@@ -214,10 +225,11 @@ func (b *NetBuilder) addNetRecord(current *scan, payload []byte) error {
 			b.postings = append(b.postings, slices.Clone(payload))
 		}
 	case netBlock:
-		return visitBlock(payload, func(target cell, addition money.Sum) {
-			key, column := splitCell(target, b.ledger.countColumns())
-			b.addToCell(key, column, applySign(addition))
-		})
+		reader := runReader{rest: record}
+		for reader.readAddition() {
+			b.sums.addToCell(reader.target, applySign(reader.addition))
+		}
+		return reader.block.Err()
 	case netTrailer:
 		reader := codec.NewReader(payload[1:])
 		totals := readNetTotals(&reader)
@@ -233,114 +245,5 @@ func (b *NetBuilder) addNetRecord(current *scan, payload []byte) error {
 func (l *Ledger) countColumns() int { return 2 * len(l.origins) }
 
 func (b *NetBuilder) addToCell(key AccountKey, column int, addition money.Sum) {
-	pages, index := &b.pages[key.GetOwner()], key.getCounter()/accountsPerPage
-	for index >= len(*pages) {
-		*pages = append(*pages, nil)
-	}
-	page := (*pages)[index]
-	if page == nil {
-		page = &netPage{others: map[cell]money.Sum{}}
-		(*pages)[index] = page
-	}
-	if column == b.origin {
-		share := &page.ownShares[key.getCounter()%accountsPerPage]
-		if sum := addition.AddAmount(*share); sum.FitsInt64() {
-			*share = int64(sum.Low)
-			return
-		}
-	}
-	target := getFirstCell(key, b.ledger.countColumns()) + cell(column)
-	page.others[target] = page.others[target].Add(addition)
-}
-
-// NetEncoder encodes the sums of an idle NetBuilder, whose range must not move until the Net is complete.
-type NetEncoder struct {
-	Net
-	builder *NetBuilder
-	// postingIndex, owner and pageIndex name what to encode next.
-	postingIndex, owner, pageIndex int
-
-	block      []byte
-	blockCount int
-	lastCell   cell
-}
-
-const (
-	// additionsPerBlock bounds the work of folding one account.
-	additionsPerBlock = 64
-	// pageCost is the cost of visiting the accounts of a page, in bytes of postings.
-	pageCost = accountsPerPage
-)
-
-// NewEncoder starts the encoding of a range that is not empty.
-func (b *NetBuilder) NewEncoder() *NetEncoder {
-	encoder := &NetEncoder{builder: b, Net: Net{RangeStart: b.start, RangeEnd: b.end}}
-	encoder.Append(appendCursor(appendCursor([]byte{netHeader}, b.start), b.end))
-	return encoder
-}
-
-// RunStep appends records at a cost of about *budget bytes of postings, and subtracts that from *budget.
-func (e *NetEncoder) RunStep(budget *int) {
-	for builder := e.builder; !e.IsComplete && *budget > 0; {
-		size := len(e.Records)
-		switch {
-		case e.postingIndex < len(builder.postings):
-			if offset, _ := splitNetPosting(builder.postings[e.postingIndex]); offset >= e.RangeStart.Offset {
-				e.Append(builder.postings[e.postingIndex])
-			}
-			e.postingIndex++
-		case e.owner == len(builder.pages):
-			e.finishBlock()
-			e.Append(builder.totals.appendTo([]byte{netTrailer}))
-			e.IsComplete = true
-		case e.pageIndex == len(builder.pages[e.owner]):
-			e.owner, e.pageIndex = e.owner+1, 0
-		default:
-			if page := builder.pages[e.owner][e.pageIndex]; page != nil {
-				e.encodePage(page)
-				*budget -= pageCost
-			}
-			e.pageIndex++
-		}
-		*budget -= netByteCost * (len(e.Records) - size)
-	}
-}
-
-func (e *NetEncoder) encodePage(page *netPage) {
-	columnCount := e.builder.ledger.countColumns()
-	firstCell := getFirstCell(newAccountKey(e.owner, e.pageIndex*accountsPerPage), columnCount) + cell(e.builder.origin)
-	others := slices.Sorted(maps.Keys(page.others))
-	for index, share := range &page.ownShares {
-		if share == 0 {
-			continue
-		}
-		target := firstCell + cell(index*columnCount)
-		for ; len(others) > 0 && others[0] < target; others = others[1:] {
-			e.encodeAddition(others[0], page.others[others[0]])
-		}
-		e.encodeAddition(target, money.NewSum(share))
-	}
-	for _, target := range others {
-		e.encodeAddition(target, page.others[target])
-	}
-}
-
-func (e *NetEncoder) encodeAddition(target cell, addition money.Sum) {
-	if addition == (money.Sum{}) {
-		return
-	}
-	if e.blockCount == 0 {
-		e.block, e.lastCell = binary.AppendUvarint(append(e.block[:0], netBlock), target), target
-	}
-	e.block, e.lastCell = appendAddition(e.block, target-e.lastCell, addition), target
-	if e.blockCount++; e.blockCount == additionsPerBlock {
-		e.finishBlock()
-	}
-}
-
-func (e *NetEncoder) finishBlock() {
-	if e.blockCount > 0 {
-		e.Append(e.block)
-		e.blockCount = 0
-	}
+	b.sums.addToCell(getFirstCell(key, b.ledger.countColumns())+cell(column), addition)
 }

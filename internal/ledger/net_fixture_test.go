@@ -19,6 +19,9 @@ import (
 // netRegionCount regions have one shard each. Region 0 is the only origin.
 const netRegionCount = 4
 
+// testBufferLength makes even a small net change consist of several runs.
+const testBufferLength = 8
+
 type testShard struct {
 	*Ledger
 	t         testing.TB
@@ -110,7 +113,7 @@ func encodeNet(t testing.TB, builder *NetBuilder) *Net {
 
 // buildNet returns the net change of origin 0 from offset start to the shard's limit.
 func (s *testShard) buildNet(start uint64) *Net {
-	builder, err := s.NewNetBuilder(0, start)
+	builder, err := s.NewNetBuilder(0, start, testBufferLength)
 	require.NoError(s.t, err)
 	require.NoError(s.t, builder.MoveEnd(s.GetNetLimit(0)))
 	return encodeNet(s.t, builder)

@@ -55,6 +55,34 @@ func TestNetChangesAndBackfillEqualReplay(t *testing.T) {
 	}
 }
 
+// A heal can interrupt a merge, and the builder goes on while the encoder still copies its runs.
+func TestNetChangeIsExactAtEveryStepOfMerging(t *testing.T) {
+	origin := newTestOrigin(t, 1)
+	builder, err := origin.NewNetBuilder(0, 0, testBufferLength)
+	require.NoError(t, err)
+	interruptedCount := 0
+	for range 60 {
+		origin.postRandomly(10)
+		require.NoError(t, builder.MoveEnd(origin.GetNetLimit(0)))
+		require.NoError(t, builder.RunStep(new(math.MaxInt)))
+		if builder.sums.merge != nil {
+			interruptedCount++
+		}
+		encoder, receiver := builder.NewEncoder(), newTestShard(t, 1)
+		builder.MergeRuns(new(origin.random.IntN(40 * mergeCost)))
+		encoder.RunStep(new(math.MaxInt))
+		require.LessOrEqual(t, uint64(len(encoder.Records)), encoder.EstimatedSize)
+		receiver.stageNet(&encoder.Net, 200)
+		timestamp := origin.postRandomly(0)
+		receiver.receiveRecords(origin.testShard)
+		receiver.applyNextCut(timestamp, 0)
+		receiver.requireSameAccounts(origin)
+	}
+	require.Positive(t, interruptedCount)
+	builder.MergeRuns(new(math.MaxInt))
+	require.LessOrEqual(t, len(builder.sums.runs), 3)
+}
+
 func TestNettedPaymentIsFoundOnlyAfterBackfill(t *testing.T) {
 	origin, receiver := newTestOrigin(t, 1), newTestShard(t, 1)
 	origin.openAccount(10)
@@ -88,8 +116,10 @@ func TestRelayedNetChangeSubtractsItsOverlap(t *testing.T) {
 		relay.receiveBackfillBatch(origin.testShard, 1+origin.random.IntN(5000))
 		receiver.receiveBackfillBatch(origin.testShard, 1+origin.random.IntN(5000))
 
-		builder, err := receiver.NewNetBuilderFrom(0,
-			relay.buildNet(min(relay.GetMissingHistory(0).Start.Offset, receiver.GetMissingHistory(0).Start.Offset)))
+		var received Net
+		start := min(relay.GetMissingHistory(0).Start.Offset, receiver.GetMissingHistory(0).Start.Offset)
+		require.NoError(t, received.Extend(relay.buildNet(start).Records))
+		builder, err := receiver.NewNetBuilderFrom(0, &received, testBufferLength)
 		require.NoError(t, err)
 		require.NoError(t, builder.MoveStart(receiver.GetStreamEnd(0).Offset))
 		receiver.stageNet(encodeNet(t, builder), 200)
@@ -164,11 +194,12 @@ func BenchmarkCatchUp(b *testing.B) {
 				run()
 				b.ReportMetric(time.Since(startTime).Seconds()*1000, unit)
 			}
-			builder, err := origin.NewNetBuilder(0, start)
+			builder, err := origin.NewNetBuilder(0, start, 4096)
 			require.NoError(b, err)
 			require.NoError(b, builder.MoveEnd(origin.GetNetLimit(0)))
 			var net *Net
 			measure("sum-ms", func() { require.NoError(b, builder.RunStep(new(math.MaxInt))) })
+			measure("merge-ms", func() { builder.MergeRuns(new(math.MaxInt)) })
 			measure("encode-ms", func() { net = encodeNet(b, builder) })
 			timestamp := origin.postRandomly(0)
 			measure("stage-ms", func() { netted.stageNet(net, 64<<10) })

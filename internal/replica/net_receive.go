@@ -18,11 +18,9 @@ const (
 
 // incomingNet is a net change between its first batch and its commit. It is a leader's volatile state.
 type incomingNet struct {
-	id       uint64
-	source   int
-	received ledger.Net
-	// size is 0 until the sender knows it.
-	size      uint64
+	id        uint64
+	source    int
+	received  ledger.Net
 	hasGap    bool
 	startTime time.Duration
 	// tail holds the batches that follow the range until the net change is staged, and tailEnd is the cursor after them.
@@ -50,7 +48,6 @@ func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatc
 		incoming.net = &incomingNet{id: encoded.NetId, source: peer, startTime: r.host.now}
 	}
 	net := incoming.net
-	net.size = max(net.size, encoded.NetSize)
 	records, err := net.received.GetEnd().Accept(batch)
 	if errors.Is(err, stream.ErrGap) {
 		net.hasGap = true
@@ -133,7 +130,7 @@ func (r *replication) stageNet(origin int) (bool, error) {
 func (r *replication) subtractOverlap(origin int, net *incomingNet, offset uint64) error {
 	net.encoder, net.proposed = nil, stream.Cursor{}
 	if net.builder == nil {
-		builder, err := r.ledger.NewNetBuilderFrom(origin, &net.received)
+		builder, err := r.ledger.NewNetBuilderFrom(origin, &net.received, r.getNetBufferLength())
 		if err != nil {
 			return err
 		}
@@ -230,10 +227,10 @@ func (r *replication) isCatchingUp() bool {
 	return false
 }
 
-// estimateSecondsLeft extrapolates the progress of the transfer so far. It returns 0 if the size is not known yet.
+// estimateSecondsLeft extrapolates the progress of the transfer so far. It returns 0 if there is none.
 func (n *incomingNet) estimateSecondsLeft(now time.Duration) float64 {
-	if n == nil || n.proposed.Offset == 0 || n.size <= n.proposed.Offset {
+	if n == nil || n.proposed.Offset == 0 || n.received.EstimatedSize <= n.proposed.Offset {
 		return 0
 	}
-	return (now - n.startTime).Seconds() * float64(n.size-n.proposed.Offset) / float64(n.proposed.Offset)
+	return (now - n.startTime).Seconds() * float64(n.received.EstimatedSize-n.proposed.Offset) / float64(n.proposed.Offset)
 }

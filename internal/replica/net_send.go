@@ -100,8 +100,15 @@ func (r *replication) keepNetReady(peer int, budget *int) error {
 	if start > limit || limit-start < threshold || net.isAbandoned {
 		return nil
 	}
-	return r.moveRange(net, origin, start, budget)
+	err := r.moveRange(net, origin, start, budget)
+	if net.builder != nil {
+		net.builder.MergeRuns(budget)
+	}
+	return err
 }
+
+// getNetBufferLength returns the number of additions that are sorted at a time. The default takes under 1 ms.
+func (r *replication) getNetBufferLength() int { return r.host.Tuning.NetBatchSize / 16 }
 
 // moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
 func (r *replication) moveRange(net *outgoingNet, origin int, start uint64, budget *int) (err error) {
@@ -111,7 +118,7 @@ func (r *replication) moveRange(net *outgoingNet, origin int, start uint64, budg
 		isReusable = oldStart <= start && start <= oldEnd && start-oldStart <= limit-start
 	}
 	if !isReusable {
-		net.builder, err = r.ledger.NewNetBuilder(origin, start)
+		net.builder, err = r.ledger.NewNetBuilder(origin, start, r.getNetBufferLength())
 	}
 	if err == nil {
 		err = net.builder.RunStep(budget)
@@ -180,9 +187,6 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 	template, cursor := batchTemplate{origin: origin, netID: net.id}, stream.Cursor{}
 	if status := r.getPeerCatchUp(peer, origin); status.GetNetId() == net.id {
 		cursor = stream.DecodeCursor(status.NetCursor)
-	}
-	if net.encoder.IsComplete {
-		template.netSize = net.encoder.GetEnd().Offset
 	}
 	err := r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, r.getNetLimits(), template)
 	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.Net) || r.host.now < net.tailTime {

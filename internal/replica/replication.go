@@ -215,9 +215,9 @@ func (r *replication) sendBatchesTo(peer int, relayedOnly bool) {
 
 // batchTemplate holds the fields that the batches of one sender have in common.
 type batchTemplate struct {
-	origin         int
-	isBackfill     bool
-	netID, netSize uint64
+	origin     int
+	isBackfill bool
+	netID      uint64
 }
 
 // sendRecords sends the batches of source that are due to a peer whose newest status has cursor.
@@ -241,7 +241,7 @@ func (r *replication) sendRecords(
 		message := r.links.newMessage(peer)
 		message.Batches = []*wire.StreamBatch{{
 			Origin: uint32(template.origin), Start: batch.Start.Encode(), Records: batch.Records,
-			IsBackfill: template.isBackfill, NetId: template.netID, NetSize: template.netSize,
+			IsBackfill: template.isBackfill, NetId: template.netID,
 		}}
 		r.links.sendDirect(peer, message, true)
 		if template.origin != r.host.region {

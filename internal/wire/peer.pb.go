@@ -1408,9 +1408,7 @@ type StreamBatch struct {
 	Records    []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	IsBackfill bool                   `protobuf:"varint,4,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
 	// Nonzero: the batch is part of that net change, not of the stream.
-	NetId uint64 `protobuf:"fixed64,5,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
-	// The size of the net change, once it is known.
-	NetSize       uint64 `protobuf:"varint,6,opt,name=net_size,json=netSize,proto3" json:"net_size,omitempty"`
+	NetId         uint64 `protobuf:"fixed64,5,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1476,13 +1474,6 @@ func (x *StreamBatch) GetIsBackfill() bool {
 func (x *StreamBatch) GetNetId() uint64 {
 	if x != nil {
 		return x.NetId
-	}
-	return 0
-}
-
-func (x *StreamBatch) GetNetSize() uint64 {
-	if x != nil {
-		return x.NetSize
 	}
 	return 0
 }
@@ -1845,15 +1836,14 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06net_id\x18\a \x01(\x06R\x05netId\x124\n" +
 	"\n" +
 	"net_cursor\x18\b \x01(\v2\x15.escrowdb.wire.CursorR\tnetCursor\x12\x1e\n" +
-	"\vhas_net_gap\x18\t \x01(\bR\thasNetGap\"\xbf\x01\n" +
+	"\vhas_net_gap\x18\t \x01(\bR\thasNetGap\"\xa4\x01\n" +
 	"\vStreamBatch\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x1f\n" +
 	"\vis_backfill\x18\x04 \x01(\bR\n" +
 	"isBackfill\x12\x15\n" +
-	"\x06net_id\x18\x05 \x01(\x06R\x05netId\x12\x19\n" +
-	"\bnet_size\x18\x06 \x01(\x04R\anetSize\"C\n" +
+	"\x06net_id\x18\x05 \x01(\x06R\x05netId\"C\n" +
 	"\rBarrierAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"]\n" +

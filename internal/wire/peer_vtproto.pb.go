@@ -1352,11 +1352,6 @@ func (m *StreamBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NetSize != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetSize))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.NetId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NetId))
@@ -2148,9 +2143,6 @@ func (m *StreamBatch) SizeVT() (n int) {
 	}
 	if m.NetId != 0 {
 		n += 9
-	}
-	if m.NetSize != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5666,25 +5658,6 @@ func (m *StreamBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NetId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetSize", wireType)
-			}
-			m.NetSize = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NetSize |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9481,25 +9454,6 @@ func (m *StreamBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NetId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetSize", wireType)
-			}
-			m.NetSize = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NetSize |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
