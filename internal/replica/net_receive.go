@@ -204,6 +204,7 @@ func (r *replication) requestsDiscard(origin int, staged *ledger.StagedNet) bool
 // fillReport adds the staged net changes to a report.
 func (r *replication) fillReport(report *wire.ShardReport) {
 	report.NetEpoch = r.ledger.GetCut().NetEpoch
+	report.Latest[r.host.region] = max(report.Latest[r.host.region], r.markerTimestamp)
 	for origin := range r.incoming {
 		if staged, found := r.ledger.GetStagedNet(origin); found {
 			report.Latest[origin] = staged.Latest

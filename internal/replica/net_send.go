@@ -35,17 +35,21 @@ type outgoingNet struct {
 	tailTime time.Duration
 }
 
-// needsNet decides between a net change and plain records, for a subscriber at cursor. A stream that has started to
+// needsNet decides between a net change and plain records, for a subscriber. A stream that has started to
 // flow stays plain however far it lags, unless this shard lacks the records.
-func (r *replication) needsNet(outgoing *outgoingStream, origin int, cursor stream.Cursor) bool {
-	limit := r.ledger.GetNetLimit(origin)
-	if encoder := outgoing.net.encoder; encoder != nil {
-		if cursor.Offset < encoder.RangeEnd.Offset {
-			return true
-		}
+func (r *replication) needsNet(peer, origin int) bool {
+	outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin)
+	limit, span := r.ledger.GetNetLimit(origin), r.ledger.GetSpan(origin, cursor.Offset)
+	if encoder := outgoing.net.encoder; encoder != nil && cursor.Offset >= encoder.RangeEnd.Offset {
 		outgoing.live, outgoing.net, outgoing.isFlowing = outgoing.net.tail, outgoingNet{}, true
 	}
-	span := r.ledger.GetSpan(origin, cursor.Offset)
+	// Replacing a staged net change makes the peer's region discard and refetch those of every origin and shard.
+	if r.getPeerCatchUp(peer, origin).GetTail() != nil &&
+		limit <= min(span.GetEnd().Offset, cursor.Offset+uint64(replicationLimits.WindowSize)) {
+		outgoing.isFlowing = true
+	} else if outgoing.net.encoder != nil {
+		return true
+	}
 	if cursor.Offset < limit && span.GetEnd().Offset <= cursor.Offset {
 		outgoing.net.isAbandoned = false
 		return true
@@ -72,7 +76,7 @@ func (r *replication) continueNets() {
 	budget := subscriberStepFactor * step
 	for peer := range r.outgoing {
 		for origin := range r.incoming {
-			if r.isSubscribed(peer, origin) && r.needsNet(&r.outgoing[peer][origin], origin, r.getPeerCursor(peer, origin)) {
+			if r.isSubscribed(peer, origin) && r.needsNet(peer, origin) {
 				r.handleStreamError(peer, origin, r.continueNet(peer, origin, &budget))
 			}
 		}
@@ -176,6 +180,8 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 		r.logNetPhase("sending", peer, origin, &net.encoder.Net)
 		if r.host.counters["nets_sent"]++; origin != r.host.region {
 			r.host.counters["nets_relayed"]++
+		} else {
+			r.markerTimestamp, r.cuts.hasNews = r.ledger.GetClock(), true
 		}
 	}
 	if !net.encoder.IsComplete {

@@ -30,6 +30,9 @@ type replication struct {
 	backfillTime time.Duration
 	// hasApplied means that an entry has been applied since the last tick.
 	hasApplied bool
+	// markerTimestamp is the clock at the end of this region's last net change. The receiver can adopt that only with a
+	// marker that follows it, so reports ask for a cut even if no posting waits for one.
+	markerTimestamp uint64
 }
 
 type incomingStream struct {
@@ -205,7 +208,7 @@ func (r *replication) sendBatchesTo(peer int, relayedOnly bool) {
 		if (relayedOnly && origin == r.host.region) || !r.isSubscribed(peer, origin) {
 			continue
 		}
-		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNet(outgoing, origin, cursor) {
+		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNet(peer, origin) {
 			span := r.ledger.GetSpan(origin, cursor.Offset)
 			r.handleStreamError(peer, origin, r.sendRecords(peer, &outgoing.live, &span, cursor, replicationLimits,
 				batchTemplate{origin: origin}))
