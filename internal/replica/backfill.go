@@ -109,7 +109,11 @@ func (r *replication) proposeBackfill(origin int) bool {
 		return false
 	}
 	batch, open := backfill.queued[0], r.proposer.getOpenProposal()
-	interval := time.Duration(len(batch.Records)*len(r.host.replicas)) * time.Second / backfillNodeRate
+	shardCount := len(r.host.replicas)
+	if r.host.coordinator != nil {
+		shardCount--
+	}
+	interval := time.Duration(len(batch.Records)*shardCount) * time.Second / backfillNodeRate
 	r.backfillTime = max(r.backfillTime, r.host.now-maxBackfillCredit) + interval
 	open.entry = ledger.AppendBackfill(open.entry, origin, batch)
 	backfill.queued[0], backfill.queued = stream.Batch{}, backfill.queued[1:]

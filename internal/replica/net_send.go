@@ -9,14 +9,15 @@ import (
 )
 
 const (
-	// relayNetDelay is how long a subscription must last before a relay builds a net change for it. After a heal the
-	// link to the origin, which has one ready, may come up a little later than the link to the relay.
-	relayNetDelay = 400 * time.Millisecond
 	// scanStepFactor times Tuning.NetBatchSize is the volume of postings that a leader sums per tick. With the
 	// default that takes 1 to 3 ms.
 	scanStepFactor = 8
-	// subscriberStepFactor enlarges that step, and the window, while a peer waits for the result.
+	// subscriberStepFactor enlarges that step while a peer waits for the result.
 	subscriberStepFactor = 4
+	// netWindowSize lets the net change of a full shard leave without waiting for an acknowledgement.
+	netWindowSize = 32 << 20
+	// minNetRate is the lowest rate, in bytes per second, at which a net change and its tail travel without a resend.
+	minNetRate = 2 << 20
 )
 
 // outgoingNet is the net change of one origin for one peer. It is summed while the peer lags, and encoded and sent
@@ -163,12 +164,8 @@ func (r *replication) chooseNetStart(peer, origin int) (uint64, error) {
 }
 
 func (r *replication) continueNet(peer, origin int, budget *int) error {
-	outgoing := &r.outgoing[peer][origin]
-	net := &outgoing.net
+	net := &r.outgoing[peer][origin].net
 	if net.encoder == nil {
-		if origin != r.host.region && r.host.now-outgoing.subscribeTime < relayNetDelay {
-			return nil
-		}
 		start, err := r.chooseNetStart(peer, origin)
 		if err == nil {
 			err = r.moveRange(net, origin, start, budget)
@@ -194,19 +191,16 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 	if status := r.getPeerCatchUp(peer, origin); status.GetNetId() == net.id {
 		cursor = stream.DecodeCursor(status.NetCursor)
 	}
-	err := r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, r.getNetLimits(), template)
+	tailLimits := replicationLimits
+	tailLimits.ResendTimeout += time.Duration(net.encoder.EstimatedSize) * time.Second / minNetRate
+	limits := stream.Limits{BatchSize: r.host.Tuning.NetBatchSize, WindowSize: netWindowSize, ResendTimeout: tailLimits.ResendTimeout}
+	err := r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, limits, template)
 	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.Net) || r.host.now < net.tailTime {
 		return err
 	}
 	span := r.ledger.GetSpan(origin, net.encoder.RangeEnd.Offset)
 	net.tailTime = r.host.now + r.host.Tuning.CutInterval
-	return r.sendRecords(peer, &net.tail, &span, net.encoder.RangeEnd, replicationLimits, batchTemplate{origin: origin})
-}
-
-func (r *replication) getNetLimits() stream.Limits {
-	limits := replicationLimits
-	limits.BatchSize, limits.WindowSize = r.host.Tuning.NetBatchSize, subscriberStepFactor*limits.WindowSize
-	return limits
+	return r.sendRecords(peer, &net.tail, &span, net.encoder.RangeEnd, tailLimits, batchTemplate{origin: origin})
 }
 
 // recordPeerOffset keeps the replicated offset of a peer within the threshold of its status, so that a later leader can

@@ -38,6 +38,8 @@ type replication struct {
 type incomingStream struct {
 	// source is the region that this leader subscribes to.
 	source int
+	// silentTime is when the origin was last not heard.
+	silentTime time.Duration
 	// proposed is the cursor after all proposed batches, and acknowledged the last offset reported to source.
 	proposed     stream.Cursor
 	acknowledged uint64
@@ -52,10 +54,9 @@ type incomingStream struct {
 
 type outgoingStream struct {
 	live, backfill stream.Sender
-	// isFlowing means that the peer has been sent plain records since subscribeTime.
-	isFlowing     bool
-	subscribeTime time.Duration
-	net           outgoingNet
+	// isFlowing means that the peer has been sent plain records since it subscribed.
+	isFlowing bool
+	net       outgoingNet
 	// notedOffset is the peer's offset that this leader last proposed to store.
 	notedOffset uint64
 }
@@ -74,18 +75,28 @@ func newReplication(leader *shardLeader) replication {
 	return r
 }
 
+// healSpread is how much later than one link another may come up after a heal. Meanwhile a shard prefers the origin, which
+// has a net change ready, to a relay, which would have to build one.
+const healSpread = 600 * time.Millisecond
+
+func (r *replication) isHealing(peer int) bool {
+	return r.links.isHeard(peer) && r.host.now-r.incoming[peer].silentTime < healSpread
+}
+
 func (r *replication) chooseSource(origin int) int {
-	if r.links.isDirect(origin) {
+	if r.links.isDirect(origin) || r.isHealing(origin) {
 		return origin
 	}
 	// The current source stays while it has more to send.
 	incoming := &r.incoming[origin]
 	source, end := incoming.source, incoming.proposed.Offset
-	if r.links.isDirect(source) && r.getPeerEnd(source, origin).Offset > end {
+	if !r.links.isDirect(source) {
+		source = origin
+	} else if r.getPeerEnd(source, origin).Offset > end {
 		return source
 	}
 	for peer := range r.incoming {
-		if offset := r.getPeerEnd(peer, origin).Offset; r.links.isDirect(peer) && offset > end {
+		if offset := r.getPeerEnd(peer, origin).Offset; r.links.isDirect(peer) && !r.isHealing(peer) && offset > end {
 			source, end = peer, offset
 		}
 	}
@@ -175,7 +186,7 @@ func (r *replication) receiveStatus(peer int, previous *wire.LinkStatus, isNewLi
 		switch {
 		case isNewLink || isDiscarded || !hasRegion(previous.GetSubscriptionMask(), origin):
 			outgoing.live, outgoing.net.sender, outgoing.net.tail = stream.Sender{}, stream.Sender{}, stream.Sender{}
-			outgoing.isFlowing, outgoing.subscribeTime = false, r.host.now
+			outgoing.isFlowing = false
 		case hasRegion(status.GapMask, origin):
 			outgoing.live.ReportGap(replicationLimits, r.host.now)
 		case r.getPeerCatchUp(peer, origin).GetHasNetGap():
@@ -333,6 +344,11 @@ const netBatchesPerEntry = 8
 // handleTick works on the outgoing net changes, and proposes batches of net changes or else of backfill. The origins take
 // turns. Backfill pauses while the proposer has a queue, and until the balances have caught up.
 func (r *replication) handleTick() {
+	for origin := range r.incoming {
+		if !r.links.isHeard(origin) {
+			r.incoming[origin].silentTime = r.host.now
+		}
+	}
 	r.continueNets()
 	hasRoom := r.proposer.hasRoom()
 	if !hasRoom && (!r.hasApplied || len(r.proposer.queued) > maxEntriesInFlight) {
