@@ -3,12 +3,20 @@ package cut
 import (
 	"math"
 	"slices"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // maxCandidates bounds the received cuts kept per origin while their dependencies are missing.
 const maxCandidates = 64
+
+const (
+	// tailDuration is the time over which the tails of net changes are applied.
+	tailDuration = 400 * time.Millisecond
+	// minTailStep is the least range of timestamps that a cut takes from them.
+	minTailStep = Timestamp(80 * time.Millisecond)
+)
 
 // progress is the maximum of everything that one shard has reported. Each field is a fact about committed state,
 // so it stays true whichever leader reported it, and however late the report arrives.
@@ -36,11 +44,17 @@ type Planner struct {
 	candidates [][]Cut
 	// netEpoch is the epoch in which the candidates were received.
 	netEpoch uint64
+	// The tails of net changes take tailCutCount cuts. The last one reached tailLimit, and tailCutsLeft remain.
+	tailCutCount, tailCutsLeft uint64
+	tailLimit                  Timestamp
 }
 
 // NewPlanner returns a Planner for region that has seen no report.
-func NewPlanner(region, regionCount, shardCount int) *Planner {
-	planner := &Planner{region: region, shards: make([]progress, shardCount), candidates: make([][]Cut, regionCount)}
+func NewPlanner(region, regionCount, shardCount int, cutInterval time.Duration) *Planner {
+	planner := &Planner{
+		region: region, shards: make([]progress, shardCount), candidates: make([][]Cut, regionCount),
+		tailCutCount: uint64(tailDuration / cutInterval),
+	}
 	for shard := range planner.shards {
 		planner.shards[shard].stagedNets = make([]*wire.StagedNetReport, regionCount)
 		planner.shards[shard].markers = make([]*wire.Cut, regionCount)
@@ -114,6 +128,7 @@ func (p *Planner) PlanCut(previous Cut, force bool) (Cut, bool) {
 		force = true
 		next.NetEpoch++
 	}
+	p.paceTails(&previous.Vector, &next.Vector)
 	next.Vector[p.region] = max(previous.Vector[p.region], closed)
 
 	for origin := range p.candidates {
@@ -155,6 +170,34 @@ func (p *Planner) adoptReceivedCuts(previous *Vector) Vector {
 			}
 			return adopted
 		}
+	}
+}
+
+// paceTails lowers adopted, so that the postings made during the transfer of a net change do not stall the shards in
+// one cut. Timestamps respect causality, so a cut stays causally closed when all its components get the same limit.
+func (p *Planner) paceTails(previous, adopted *Vector) {
+	var newest Timestamp
+	for origin := range p.candidates {
+		if origin != p.region {
+			newest = max(newest, min(adopted[origin], p.latest[origin]))
+		}
+	}
+	if p.tailCutsLeft > 0 && newest > p.tailLimit {
+		p.tailLimit += max(minTailStep, (newest-p.tailLimit)/p.tailCutsLeft)
+		p.tailCutsLeft--
+	}
+	for index := range p.shards {
+		for origin, net := range p.shards[index].stagedNets {
+			if floor := net.GetFloor(); previous[origin] < floor && floor <= adopted[origin] {
+				p.tailLimit, p.tailCutsLeft = max(p.tailLimit, floor), p.tailCutCount
+			}
+		}
+	}
+	if newest <= p.tailLimit {
+		p.tailCutsLeft = 0
+	}
+	for origin := 0; origin < len(p.candidates) && p.tailCutsLeft > 0; origin++ {
+		adopted[origin] = max(previous[origin], min(adopted[origin], p.tailLimit))
 	}
 }
 

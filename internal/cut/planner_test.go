@@ -2,6 +2,7 @@ package cut
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,8 @@ import (
 
 // The tests plan the cuts of region 0 of three, which has two shards.
 const testRegionCount, testShardCount = 3, 2
+
+func newTestPlanner() *Planner { return NewPlanner(0, testRegionCount, testShardCount, tailDuration/4) }
 
 func newMarker(number uint64, components ...Timestamp) *wire.Cut {
 	return &wire.Cut{Number: number, Components: components}
@@ -31,7 +34,7 @@ func requirePlan(t *testing.T, planner *Planner, previous Cut, expected ...Times
 }
 
 func TestOwnComponentIsTheLowestClosedTimestamp(t *testing.T) {
-	planner := NewPlanner(0, testRegionCount, testShardCount)
+	planner := newTestPlanner()
 	planner.Observe(&wire.ShardReport{Shard: 0, Closed: 30, Clock: 35})
 	_, isDue := planner.PlanCut(Cut{}, true)
 	require.False(t, isDue, "shard 1 has not reported")
@@ -45,7 +48,7 @@ func TestOwnComponentIsTheLowestClosedTimestamp(t *testing.T) {
 }
 
 func TestCutIsDueOnlyWhileAPostingWaits(t *testing.T) {
-	planner := NewPlanner(0, testRegionCount, testShardCount)
+	planner := newTestPlanner()
 	observeMarkers(planner, newMarker(1, 0, 10, 0), nil)
 	_, isDue := planner.PlanCut(Cut{}, false)
 	require.False(t, isDue)
@@ -56,7 +59,7 @@ func TestCutIsDueOnlyWhileAPostingWaits(t *testing.T) {
 }
 
 func TestAdoptionWaitsForEveryShardAndDependency(t *testing.T) {
-	planner, dependent := NewPlanner(0, testRegionCount, testShardCount), newMarker(1, 0, 10, 5)
+	planner, dependent := newTestPlanner(), newMarker(1, 0, 10, 5)
 	observeMarkers(planner, dependent, nil)
 	requirePlan(t, planner, Cut{}, 0, 0, 0)
 
@@ -76,7 +79,7 @@ func stageNet(planner *Planner, marker *wire.Cut, requestsDiscard bool) {
 }
 
 func TestCutNeverSplitsANetChange(t *testing.T) {
-	planner := NewPlanner(0, testRegionCount, testShardCount)
+	planner := newTestPlanner()
 	observeMarkers(planner, newMarker(1, 0, 10, 0), newMarker(1, 0, 0, 5))
 	previous := requirePlan(t, planner, Cut{}, 0, 10, 5)
 
@@ -90,7 +93,7 @@ func TestCutNeverSplitsANetChange(t *testing.T) {
 }
 
 func TestLateReportOfADiscardedNetChangeIsIgnored(t *testing.T) {
-	planner := NewPlanner(0, testRegionCount, testShardCount)
+	planner := newTestPlanner()
 	observeMarkers(planner, newMarker(1, 0, 10, 0), nil)
 	stageNet(planner, newMarker(6, 0, 60, 0), true)
 	discarding, isDue := planner.PlanCut(Cut{}, false)
@@ -104,7 +107,7 @@ func TestLateReportOfADiscardedNetChangeIsIgnored(t *testing.T) {
 
 func TestLaggingDependencyDoesNotStarveANetChange(t *testing.T) {
 	const floor, dependencyLag = 2 * maxCandidates, 10
-	planner := NewPlanner(0, testRegionCount, testShardCount)
+	planner := newTestPlanner()
 	planner.Observe(&wire.ShardReport{StagedNets: []*wire.StagedNetReport{{Origin: 1, Floor: floor, Marker: newMarker(999, 0, 999, 999)}}})
 	var next Cut
 	for number := uint64(dependencyLag + 1); number < floor+4*dependencyLag; number++ {
@@ -126,4 +129,16 @@ func TestLogKeepsTheNewestConsecutiveCuts(t *testing.T) {
 	require.Len(t, restored.GetCutsAfter(8), 2)
 	require.Empty(t, restored.GetCutsAfter(10))
 	require.Error(t, log.Apply([]byte{0xff}))
+}
+
+func TestTailOfANetChangeIsSpreadOverSeveralCuts(t *testing.T) {
+	const floor, second = 50, Timestamp(time.Second)
+	planner, marker := newTestPlanner(), newMarker(6, 0, floor+4*second, floor+2*second)
+	observeMarkers(planner, newMarker(1, 0, 10, 0), newMarker(1, 0, 0, floor+2*second))
+	stageNet(planner, marker, false)
+	planner.Observe(&wire.ShardReport{Shard: 1, Markers: []*wire.Cut{nil, marker}, Latest: marker.Components})
+	previous := requirePlan(t, planner, Cut{}, 0, floor, floor)
+	for step := Timestamp(1); step <= 4; step++ {
+		previous = requirePlan(t, planner, previous, 0, floor+step*second, floor+min(step, 2)*second)
+	}
 }

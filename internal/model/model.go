@@ -20,6 +20,8 @@ const (
 	stepCount    = 1500
 	// settleRoundCount bounds the rounds of fair scheduling that convergence may take.
 	settleRoundCount = 16
+	// unlimitedStep exceeds every timestamp.
+	unlimitedStep = 1 << 30
 )
 
 // Mutation names a rule that a run omits. The zero value is the real protocol.
@@ -44,13 +46,14 @@ const (
 	NetStagedPostings     Mutation = "net postings that the relay has not applied"
 	BackfillChangesShares Mutation = "apply a backfilled posting to the shares"
 	SnapshotAcrossNet     Mutation = "undo a snapshot across a net change"
+	LimitOneOrigin        Mutation = "limit the advance of only one of a cut's components"
 )
 
 // Mutations lists every Mutation.
 var Mutations = []Mutation{
 	NoDependencyCheck, ReceiptByOneShard, NoCreditWait, NoRelay, NoClockCatchUp, NoSnapshotWait, NoSnapshotUndo,
 	NoBarrierWait, NoForwarding, NoFloor, NoDiscard, NoEpochCheck, NoNetRelay, NoOverlapSubtraction, NetStagedPostings,
-	BackfillChangesShares, SnapshotAcrossNet,
+	BackfillChangesShares, SnapshotAcrossNet, LimitOneOrigin,
 }
 
 // vector holds one timestamp per origin.
@@ -90,6 +93,8 @@ type record struct {
 	// inflow is the money that enters from outside.
 	inflow int
 	marker *cut
+	// dependencies is the cut that the origin's shard had applied. A credit has none of its own.
+	dependencies vector
 }
 
 // world is the state of one run.
@@ -163,7 +168,7 @@ func (w *world) runStep() {
 	case draw < 48:
 		home.receiveReport(w.random.IntN(len(home.inbox) + 1))
 	case draw < 56:
-		home.planCut(w.random.IntN(4) == 0)
+		home.planCut(w.random.IntN(4) == 0, []int{w.random.IntN(8), unlimitedStep, unlimitedStep}[w.random.IntN(3)])
 	case draw < 70:
 		target.applyCut()
 	case draw < 85:
@@ -210,7 +215,7 @@ func (w *world) requireConvergence(isolated int) {
 				home.receiveReport(0)
 			}
 			// An idle region cuts once a second.
-			home.planCut(round%4 == 3)
+			home.planCut(round%4 == 3, unlimitedStep)
 		}
 	}
 	for _, home := range w.regions {

@@ -72,10 +72,11 @@ func (r *region) receiveReport(index int) {
 	}
 }
 
-// planCut commits the next cut if a posting waits for one, or if force is set.
-func (r *region) planCut(force bool) {
+// planCut commits the next cut if a posting waits for one, or if force is set. limitVector explains step.
+func (r *region) planCut(force bool, step int) {
 	previous := r.getLatestCut()
 	next := cut{number: previous.number + 1, clock: previous.clock, epoch: previous.epoch, vector: r.adoptCuts(previous.vector)}
+	next.vector = r.limitVector(previous.vector, next.vector, step)
 	closed, latest := math.MaxInt, vector{}
 	for _, known := range r.planner.shards {
 		closed, latest, next.clock = min(closed, known.closed), latest.merge(known.latest), max(next.clock, known.clock)
@@ -129,6 +130,25 @@ func (r *region) adoptCuts(previous vector) vector {
 			return adopted
 		}
 	}
+}
+
+// limitVector lowers all components of adopted to one limit, which is step above the lowest remote component of previous,
+// or above the floors of the net changes that adopted covers.
+func (r *region) limitVector(previous, adopted vector, step int) vector {
+	limit := slices.Min(slices.Delete(slices.Clone(previous[:]), r.index, r.index+1))
+	for _, known := range r.planner.shards {
+		for origin, net := range known.nets {
+			if net.floor <= adopted[origin] {
+				limit = max(limit, net.floor)
+			}
+		}
+	}
+	for origin := range regionCount {
+		if r.mutation != LimitOneOrigin || origin == (r.index+1)%regionCount {
+			adopted[origin] = max(previous[origin], min(adopted[origin], limit+step))
+		}
+	}
+	return adopted
 }
 
 func compareCuts(a, b cut) int { return a.number - b.number }

@@ -39,7 +39,7 @@ func (s *shard) nextTimestamp() int {
 
 func (s *shard) post(posting *record) {
 	log := &s.logs[s.region.index]
-	posting.origin = s.region.index
+	posting.origin, posting.dependencies = s.region.index, s.cut.vector
 	log.records, log.latest = append(log.records, posting), max(log.latest, posting.timestamp)
 	s.applyPosting(posting)
 }
@@ -57,6 +57,7 @@ func (s *shard) deliverCredit() bool {
 	payee, credit := s.region.shards[1-s.index], s.credits[0]
 	s.credits, payee.clock = s.credits[1:], max(payee.clock, credit.timestamp)
 	payee.post(credit)
+	credit.dependencies = vector{}
 	return true
 }
 
@@ -111,6 +112,9 @@ func (s *shard) applyCut() bool {
 		for offset, posting := range log.records {
 			if posting != nil && posting.marker == nil && !log.isNetted(offset) &&
 				posting.timestamp > s.cut.vector[origin] && posting.timestamp <= next.vector[origin] {
+				required := posting.dependencies
+				required[s.region.index] = 0
+				require(next.vector.covers(required), "cut %v of region %d lacks the dependencies %v", next.vector, s.region.index, required)
 				s.applyPosting(posting)
 			}
 		}

@@ -42,7 +42,7 @@ func (c *coordinatorReplica) start() (err error) {
 	c.group, err = host.startGroup(host.getCoordinatorGroup(), c, func(leading bool) {
 		if c.leader = nil; leading {
 			c.leader = &coordinatorLeader{
-				planner:   cut.NewPlanner(host.region, host.regionCount, len(host.shards)),
+				planner:   cut.NewPlanner(host.region, host.regionCount, len(host.shards), host.Tuning.CutInterval),
 				sendTimes: make([]time.Duration, len(host.shards)),
 			}
 		}
