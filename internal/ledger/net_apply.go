@@ -188,6 +188,9 @@ func (l *Ledger) foldAccount(key AccountKey) {
 	for index := range l.folds {
 		pending, firstCell := &l.folds[index], getFirstCell(key, l.countColumns())
 		for _, run := range pending.net.runs {
+			if run.end <= pending.nextBlock {
+				continue
+			}
 			blocks := pending.net.blocks[run.start:run.end]
 			block := max(0, sort.Search(len(blocks), func(block int) bool { return blocks[block].firstCell >= firstCell })-1)
 			for ; block < len(blocks) && blocks[block].firstCell < firstCell+cell(l.countColumns()); block++ {
@@ -236,6 +239,11 @@ func (l *Ledger) foldBlock(pending *fold, block int) {
 func (l *Ledger) getLocalShare(key AccountKey, account row) money.Sum {
 	l.foldAccount(key)
 	return l.accounts.getShare(key, account, l.options.Region)
+}
+
+// EstimateShare is GetShare without the cost of folding, so it may lack a net change that was applied seconds ago.
+func (l *Ledger) EstimateShare(key AccountKey, region int) int64 {
+	return max(0, l.accounts.getShare(key, l.accounts.getRow(key), region).Clamp())
 }
 
 // CanRewind reports whether the state in snapshot can still be derived. A net change cannot be undone.

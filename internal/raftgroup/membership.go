@@ -151,3 +151,6 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 		g.raft.TransferLeader(successor)
 	}
 }
+
+// PostponeHandback restarts the wait after which a leader yields to the preferred one.
+func (g *Group) PostponeHandback() { g.membership.preferredFor = 0 }

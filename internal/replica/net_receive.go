@@ -14,6 +14,10 @@ const (
 	discardDelay = 500 * time.Millisecond
 	// restageTimeout is how long a fully proposed net change may stay unstaged before it is proposed again.
 	restageTimeout = time.Second
+	// A shard stages Tuning.NetBatchSize per stageInterval, by default 32 MiB/s. Up to maxStageCredit of unused time
+	// counts, so that a saturated leader, whose ticks are late, keeps that rate. The 5 s convergence depends on it.
+	stageInterval  = 2 * time.Millisecond
+	maxStageCredit = 50 * time.Millisecond
 )
 
 // incomingNet is a net change between its first batch and its commit. It is a leader's volatile state.
@@ -61,6 +65,9 @@ func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatc
 		return stream.ErrFork
 	}
 	r.host.counters["net_bytes_received"] += uint64(len(records))
+	if size := len(net.received.Records); size/earlyAckBytes > (size-len(records))/earlyAckBytes {
+		r.links.peers[peer].nextStatusTime = 0
+	}
 	if len(records) > 0 && net.received.IsComplete {
 		r.logNetPhase("received", peer, origin, &net.received)
 	} else if len(records) == len(net.received.Records) {
@@ -82,6 +89,26 @@ func (n *incomingNet) holdTail(batch stream.Batch) bool {
 		n.tail, n.tailEnd = append(n.tail, stream.Batch{Start: n.tailEnd, Records: records}), n.tailEnd.Advance(records)
 	}
 	return true
+}
+
+// getStageAllowance returns the volume of net changes that the shard may propose now.
+func (r *replication) getStageAllowance() int {
+	r.stageTime = max(r.stageTime, r.host.now-maxStageCredit)
+	return int((r.host.now-r.stageTime)/stageInterval) * r.host.Tuning.NetBatchSize
+}
+
+// stageNets does one tick's work on the incoming net changes. The origins take turns.
+func (r *replication) stageNets() {
+	for idleCount := 0; idleCount < len(r.incoming) && r.getStageAllowance() > 0; idleCount++ {
+		r.turn = (r.turn + 1) % len(r.incoming)
+		net := r.incoming[r.turn].net
+		worked, err := r.stageNet(r.turn)
+		if r.handleStreamError(r.incoming[r.turn].source, r.turn, err); worked && net.builder != nil && net.proposed.Offset == 0 {
+			return // A step of subtracting an overlap is a whole tick's work.
+		} else if worked {
+			idleCount = -1
+		}
+	}
 }
 
 // stageNet does one step toward committing the incoming net change of origin, and reports whether it did any work.
@@ -156,13 +183,14 @@ func (r *replication) proposeNetBatch(origin int, net *incomingNet, exact *ledge
 		}
 		return false, nil
 	}
-	records, err := stream.ReadRecords(exact, net.proposed.Offset, r.host.Tuning.NetBatchSize)
+	records, err := stream.ReadRecords(exact, net.proposed.Offset, r.getStageAllowance())
 	if err != nil {
 		return false, err
 	}
 	open := r.proposer.getOpenProposal()
 	open.entry = ledger.AppendNet(open.entry, origin, net.source, stream.Batch{Start: net.proposed, Records: records})
 	net.proposed, net.proposeTime = net.proposed.Advance(records), r.host.now
+	r.stageTime += time.Duration(len(records)) * stageInterval / time.Duration(r.host.Tuning.NetBatchSize)
 	return true, nil
 }
 

@@ -14,8 +14,10 @@ const (
 	scanStepFactor = 8
 	// subscriberStepFactor enlarges that step while a peer waits for the result.
 	subscriberStepFactor = 4
-	// netWindowSize lets the net change of a full shard leave without waiting for an acknowledgement.
-	netWindowSize = 32 << 20
+	// The window of a net change is at least minNetWindowSize, and lets it arrive within netRoundTripCount round trips.
+	// A larger one floods a small receiver, whose Raft messages then wait long enough for an election.
+	minNetWindowSize  = 2 << 20
+	netRoundTripCount = 5
 	// minNetRate is the lowest rate, in bytes per second, at which a net change and its tail travel without a resend.
 	minNetRate = 2 << 20
 )
@@ -193,7 +195,8 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 	}
 	tailLimits := replicationLimits
 	tailLimits.ResendTimeout += time.Duration(net.encoder.EstimatedSize) * time.Second / minNetRate
-	limits := stream.Limits{BatchSize: r.host.Tuning.NetBatchSize, WindowSize: netWindowSize, ResendTimeout: tailLimits.ResendTimeout}
+	limits := tailLimits
+	limits.BatchSize, limits.WindowSize = r.host.Tuning.NetBatchSize, max(minNetWindowSize, int(net.encoder.EstimatedSize/netRoundTripCount))
 	err := r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, limits, template)
 	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.Net) || r.host.now < net.tailTime {
 		return err

@@ -55,7 +55,7 @@ func (p *placer) GetView(key ledger.AccountKey) rights.View {
 
 // GetShare implements rights.Shard.
 func (p *placer) GetShare(key ledger.AccountKey, region int) int64 {
-	return p.ledger.GetShare(key, region)
+	return p.ledger.EstimateShare(key, region)
 }
 
 // GetCurrency implements rights.Shard.

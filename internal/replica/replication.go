@@ -26,8 +26,8 @@ type replication struct {
 	// turn is the origin whose net change or backfill was last proposed.
 	turn            int
 	appliedNetCount int
-	// backfillTime is the earliest time for the next batch of backfill.
-	backfillTime time.Duration
+	// stageTime and backfillTime are the earliest times for the next batch of a net change, and of backfill.
+	stageTime, backfillTime time.Duration
 	// hasApplied means that an entry has been applied since the last tick.
 	hasApplied bool
 	// markerTimestamp is the clock at the end of this region's last net change. The receiver can adopt that only with a
@@ -337,10 +337,6 @@ func (r *replication) logNetPhase(phase string, peer, origin int, net *ledger.Ne
 		"bytes", len(net.Records))
 }
 
-// netBatchesPerEntry is the number of batches of net changes that a shard proposes while one entry commits. Staging
-// them is only a copy, and the 5 s convergence depends on it.
-const netBatchesPerEntry = 8
-
 // handleTick works on the outgoing net changes, and proposes batches of net changes or else of backfill. The origins take
 // turns. Backfill pauses while the proposer has a queue, and until the balances have caught up.
 func (r *replication) handleTick() {
@@ -349,22 +345,16 @@ func (r *replication) handleTick() {
 			r.incoming[origin].silentTime = r.host.now
 		}
 	}
+	if r.isCatchingUp() {
+		r.group.PostponeHandback() // The next leader would receive the net changes again.
+	}
 	r.continueNets()
 	hasRoom := r.proposer.hasRoom()
 	if !hasRoom && (!r.hasApplied || len(r.proposer.queued) > maxEntriesInFlight) {
 		return
 	}
 	r.hasApplied = false
-	for idleCount, batchCount := 0, 0; idleCount < len(r.incoming) && batchCount < netBatchesPerEntry; idleCount++ {
-		r.turn = (r.turn + 1) % len(r.incoming)
-		net := r.incoming[r.turn].net
-		worked, err := r.stageNet(r.turn)
-		if r.handleStreamError(r.incoming[r.turn].source, r.turn, err); worked && net.builder != nil && net.proposed.Offset == 0 {
-			return // A step of subtracting an overlap is a whole tick's work.
-		} else if worked {
-			idleCount, batchCount = -1, batchCount+1
-		}
-	}
+	r.stageNets()
 	for idleCount := 0; idleCount < len(r.incoming) && r.proposer.hasRoom() && !r.isCatchingUp(); idleCount++ {
 		if r.turn = (r.turn + 1) % len(r.incoming); r.proposeBackfill(r.turn) {
 			idleCount = -1
