@@ -144,6 +144,14 @@ func Run(seed uint64, mutation Mutation, counters map[string]int) (err error) {
 	return nil
 }
 
+// drawStep returns a step for limitVector.
+func (w *world) drawStep(mayLimit bool) int {
+	if mayLimit && w.random.IntN(2) == 0 {
+		return w.random.IntN(30)
+	}
+	return unlimitedStep
+}
+
 func (w *world) isolateRegion(isolated int) {
 	for from := range regionCount {
 		for to := range regionCount {
@@ -168,7 +176,7 @@ func (w *world) runStep() {
 	case draw < 48:
 		home.receiveReport(w.random.IntN(len(home.inbox) + 1))
 	case draw < 56:
-		home.planCut(w.random.IntN(4) == 0, []int{w.random.IntN(8), unlimitedStep, unlimitedStep}[w.random.IntN(3)])
+		home.planCut(w.random.IntN(4) == 0, w.drawStep(true))
 	case draw < 70:
 		target.applyCut()
 	case draw < 85:
@@ -215,7 +223,7 @@ func (w *world) requireConvergence(isolated int) {
 				home.receiveReport(0)
 			}
 			// An idle region cuts once a second.
-			home.planCut(round%4 == 3, unlimitedStep)
+			home.planCut(round%4 == 3, w.drawStep(round < settleRoundCount/2))
 		}
 	}
 	for _, home := range w.regions {
