@@ -29,10 +29,14 @@ func (b *expiryBound) addOperation(pending *operation) {
 }
 
 func (b *expiryBound) isReached(now time.Time) bool {
+	return !b.earliest.IsZero() && !now.Before(b.earliest)
+}
+
+func (b *expiryBound) mayBeCanceled() bool {
 	select {
 	case <-b.cancellation:
 		return true
 	default:
-		return b.hasSeveralCancellations || !b.earliest.IsZero() && !now.Before(b.earliest)
+		return b.hasSeveralCancellations
 	}
 }

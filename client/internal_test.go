@@ -67,7 +67,7 @@ func TestBackoff(t *testing.T) {
 
 func TestLateResultDoesNotMatchAReusedSlot(t *testing.T) {
 	var table attemptTable
-	first, second := &operation{}, &operation{}
+	first, second := &operation{call: new(call)}, &operation{call: new(call)}
 	abandoned := table.add(first)
 	require.Same(t, first, table.remove(abandoned.tag))
 	current := table.add(second)

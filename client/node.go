@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,7 @@ const (
 	resetTimeout = 3 * time.Second
 	// maxRoundTrip bounds the measured round trip, which is too high if the node stalled during the measurement.
 	maxRoundTrip = 500 * time.Millisecond
-	// Once an unsent operation has waited for the attempt timeout over backlogDivisor, the newest go first.
+	// An unsent operation joins the backlog once its call is older than the attempt timeout over backlogDivisor.
 	backlogDivisor = 4
 )
 
@@ -49,7 +48,7 @@ type node struct {
 	attempts attemptTable
 	expiry   expiryBound
 	// unsent is the subset of attempts that the sender has yet to take.
-	unsent []attempt
+	unsent sendQueue
 	// unansweredCount is the number of operations sent on the stream without a result, abandoned ones included.
 	unansweredCount int
 	window          sendWindow
@@ -81,41 +80,37 @@ func (n *node) getDueTime(enqueueTime time.Time) time.Time {
 	return enqueueTime.Add(n.client.options.BatchInterval + n.client.options.AttemptTimeout + resultGracePeriod)
 }
 
+// getBacklogTime returns the start time before which a call's unsent operations belong to the backlog.
+func (n *node) getBacklogTime(now time.Time) time.Time {
+	return now.Add(-n.client.options.AttemptTimeout / backlogDivisor)
+}
+
 // enqueueOperations takes ownership of operations, unless the node is not responsive.
 func (n *node) enqueueOperations(operations []*operation, now time.Time) bool {
-	dueTime := n.getDueTime(now)
+	dueTime, backlogTime := n.getDueTime(now), n.getBacklogTime(now)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if !n.isResponsive() {
 		return false
 	}
-	if len(n.unsent) == 0 {
+	if len(n.unsent.recent) == 0 {
 		n.hasWork.notify()
 	}
 	for _, pending := range operations {
 		pending.dueTime = dueTime
 		n.expiry.addOperation(pending)
-		n.unsent = append(n.unsent, n.attempts.add(pending))
+		n.unsent.addAttempt(n.attempts.add(pending), backlogTime)
 	}
 	return true
 }
 
-// takeUnsent moves as many unsent attempts to buffer as the window has room for. Of a backlog it takes the newest:
-// in order of arrival, every operation of a long overload would reach the node just before its deadline.
+// takeUnsent moves as many unsent attempts to buffer as the window has room for.
 func (n *node) takeUnsent(buffer []attempt, now time.Time) (attempts []attempt, needsProbe bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	count := min(len(n.unsent), max(0, n.window.getSize(now)-n.unansweredCount))
-	n.unansweredCount += count
-	var taken []attempt
-	restCount := len(n.unsent) - count
-	if restCount == 0 || n.unsent[0].operation.dueTime.Before(n.getDueTime(now.Add(-n.client.options.AttemptTimeout/backlogDivisor))) {
-		n.unsent, taken = n.unsent[:restCount], n.unsent[restCount:]
-	} else {
-		taken, n.unsent = n.unsent[:count], n.unsent[count:]
-	}
-	buffer = append(buffer, taken...)
-	clear(taken)
+	n.unsent.moveToBacklog(n.getBacklogTime(now))
+	buffer = n.unsent.takeAttempts(buffer, n.window.getSize(now)-n.unansweredCount, n.window.getBacklogSize(now)-n.unansweredCount)
+	n.unansweredCount += len(buffer)
 	needsProbe, n.isProbeUnsent = n.isProbeUnsent, false
 	return buffer, needsProbe
 }
@@ -133,7 +128,7 @@ func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operat
 		n.client.retries.nodeRecovered.notify()
 		n.client.staleLeaders.notify()
 	}
-	if len(n.unsent) > 0 {
+	if !n.unsent.isEmpty() {
 		n.hasWork.notify()
 	}
 	rejectedCount := 0
@@ -212,28 +207,17 @@ func (n *node) abandonWork(failure *attemptError) {
 	for _, cancel := range n.unaryCalls {
 		cancel()
 	}
+	abandoned := n.attempts.removeFunc(func(*operation) bool { return true })
+	n.unsent = sendQueue{}
 	n.mutex.Unlock()
-	if abandoned := n.removeOperations(func(*operation) bool { return true }); len(abandoned) > 0 {
+	if len(abandoned) > 0 {
 		n.client.retryOperations(abandoned, n, failure)
 	}
 }
 
 // expireOperations ends the attempts that are overdue, or whose call has expired.
 func (n *node) expireOperations(now time.Time) {
-	n.mutex.Lock()
-	if !n.expiry.isReached(now) {
-		n.mutex.Unlock()
-		return
-	}
-	n.expiry = expiryBound{}
-	n.mutex.Unlock()
-	expired := n.removeOperations(func(pending *operation) bool {
-		isExpired := now.After(pending.dueTime) || pending.call.checkExpiry(now) != nil
-		if !isExpired {
-			n.expiry.addOperation(pending)
-		}
-		return isExpired
-	})
+	expired := n.removeExpired(now)
 	for index, pending := range expired {
 		if cause := pending.call.checkExpiry(now); cause != nil {
 			n.client.abandonOperation(pending, cause)
@@ -243,15 +227,27 @@ func (n *node) expireOperations(now time.Time) {
 	}
 }
 
-// removeOperations calls matches under the mutex.
-func (n *node) removeOperations(matches func(*operation) bool) []*operation {
+func (n *node) removeExpired(now time.Time) (expired []*operation) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	removed := n.attempts.removeFunc(matches)
-	if len(removed) > 0 {
-		n.unsent = slices.DeleteFunc(n.unsent, func(next attempt) bool { return !n.attempts.contains(next.tag) })
+	if n.expiry.isReached(now) {
+		expired, n.expiry.earliest = n.attempts.removeExpired(now)
+		n.expiry.lastCall = nil
 	}
-	return removed
+	if n.expiry.mayBeCanceled() {
+		n.expiry = expiryBound{}
+		expired = append(expired, n.attempts.removeFunc(func(pending *operation) bool {
+			isCanceled := pending.call.ctx.Err() != nil
+			if !isCanceled {
+				n.expiry.addOperation(pending)
+			}
+			return isCanceled
+		})...)
+	}
+	if len(expired) > 0 {
+		n.unsent.removeFunc(func(next attempt) bool { return !n.attempts.contains(next.tag) })
+	}
+	return expired
 }
 
 // watchUnaryCall makes the node's silence cancel an attempt of a unary call, until stop is called.

@@ -78,6 +78,9 @@ func (c *Client) retryOperations(operations []*operation, source *node, failure 
 	for _, pending := range operations {
 		pending.failureCount++
 		pending.lastError, pending.lastNode = failure, source
+		if failure.code == codes.ResourceExhausted && c.leaders.Load() != nil {
+			pending.lastNode = nil // Another node would only forward the operation to the same leader.
+		}
 		pending.dueTime = now.Add(computeBackoff(pending.failureCount, failure.code))
 	}
 	if failure.code != codes.ResourceExhausted {

@@ -24,10 +24,10 @@ type SubmitOptions struct {
 
 // call is what the operations of one Submit, or the attempts of one unary call, share. It is immutable.
 type call struct {
-	ctx      context.Context
-	deadline time.Time
-	token    tokenChoice
-	done     func(index int, result *pb.Result, err error)
+	ctx                 context.Context
+	startTime, deadline time.Time
+	token               tokenChoice
+	done                func(index int, result *pb.Result, err error)
 }
 
 func (c *Client) newCall(ctx context.Context, options SubmitOptions, now time.Time) (*call, error) {
@@ -40,7 +40,7 @@ func (c *Client) newCall(ctx context.Context, options SubmitOptions, now time.Ti
 	}
 	_, err := parseToken(options.ConsistencyToken)
 	choice := tokenChoice{isFixed: options.OmitClientToken || options.ConsistencyToken != "", text: options.ConsistencyToken}
-	return &call{ctx: ctx, deadline: deadline, token: choice}, err
+	return &call{ctx: ctx, startTime: now, deadline: deadline, token: choice}, err
 }
 
 // checkExpiry returns the reason to stop working on the call, or nil.

@@ -1,5 +1,7 @@
 package client
 
+import "time"
+
 // attempt is an operation on one node. The node echoes tag in its result.
 type attempt struct {
 	tag       uint64
@@ -11,8 +13,11 @@ const slotBits = 32
 // attemptTable maps tags to operations without hashing. A tag is a slot's index and its generation, which rises when
 // the slot is freed, so the late result of an abandoned attempt matches nothing.
 type attemptTable struct {
-	slots     []attempt
-	freeSlots []uint32
+	slots []attempt
+	// expiryTimes has, by slot, the earlier of the attempt's due time and its call's deadline. Reading those from the
+	// operations would cost two cache misses each.
+	expiryTimes []time.Time
+	freeSlots   []uint32
 }
 
 func (t *attemptTable) isEmpty() bool { return len(t.freeSlots) == len(t.slots) }
@@ -20,12 +25,15 @@ func (t *attemptTable) isEmpty() bool { return len(t.freeSlots) == len(t.slots) 
 func (t *attemptTable) add(pending *operation) attempt {
 	if len(t.freeSlots) == 0 {
 		t.freeSlots = append(t.freeSlots, uint32(len(t.slots)))
-		t.slots = append(t.slots, attempt{tag: uint64(len(t.slots))})
+		t.slots, t.expiryTimes = append(t.slots, attempt{tag: uint64(len(t.slots))}), append(t.expiryTimes, time.Time{})
 	}
 	last := len(t.freeSlots) - 1
 	slot := &t.slots[t.freeSlots[last]]
 	t.freeSlots = t.freeSlots[:last]
-	slot.operation = pending
+	slot.operation, t.expiryTimes[uint32(slot.tag)] = pending, pending.dueTime
+	if pending.call.deadline.Before(pending.dueTime) {
+		t.expiryTimes[uint32(slot.tag)] = pending.call.deadline
+	}
 	return *slot
 }
 
@@ -44,6 +52,20 @@ func (t *attemptTable) remove(tag uint64) *operation {
 	*slot = attempt{tag: tag + 1<<slotBits}
 	t.freeSlots = append(t.freeSlots, uint32(tag))
 	return pending
+}
+
+// removeExpired removes and returns the operations whose expiry time has come. earliest is that of the others, or zero.
+func (t *attemptTable) removeExpired(now time.Time) (removed []*operation, earliest time.Time) {
+	for index, slot := range t.slots {
+		switch expiryTime := t.expiryTimes[index]; {
+		case slot.operation == nil:
+		case !now.Before(expiryTime):
+			removed = append(removed, t.remove(slot.tag))
+		case earliest.IsZero() || expiryTime.Before(earliest):
+			earliest = expiryTime
+		}
+	}
+	return removed, earliest
 }
 
 // removeFunc removes and returns the operations that match.

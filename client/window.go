@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// maxUnansweredOperations is the number of operations at which a server stops reading a stream. Staying within it
@@ -9,29 +12,40 @@ const (
 	minWindowSize           = 32
 	// acceptedPerIncrease is how many operations an overloaded node accepts for each that it has to reject.
 	acceptedPerIncrease = 8
-	// windowLifetime is how long the window applies after the last rejection.
-	windowLifetime = time.Second
+	// windowDoublingTime is how fast the window opens after the last rejection.
+	windowDoublingTime = time.Second
+	// The backlog fills the window only up to its size at the last rejection over backlogWindowDivisor. That limit opens
+	// at the same rate.
+	backlogWindowDivisor = 4
 )
 
 // sendWindow limits the unanswered operations on the stream to an overloaded node. Back-off alone leaves the node to
 // reject every new operation several times, which takes the CPU that it lacks. The zero value is a fully open window.
 type sendWindow struct {
-	size       float64
-	expiryTime time.Time
+	// rejectionSize is the size after the last rejection, and acceptedCount the number of other results since.
+	rejectionSize, acceptedCount int
+	rejectionTime                time.Time
 }
 
 func (w *sendWindow) getSize(now time.Time) int {
-	if !now.Before(w.expiryTime) {
+	return w.growSize(w.rejectionSize+w.acceptedCount/acceptedPerIncrease, now)
+}
+
+func (w *sendWindow) getBacklogSize(now time.Time) int {
+	return w.growSize(w.rejectionSize/backlogWindowDivisor, now)
+}
+
+func (w *sendWindow) growSize(size int, now time.Time) int {
+	if w.rejectionSize == 0 {
 		return maxUnansweredOperations
 	}
-	return min(int(w.size), maxUnansweredOperations)
+	return int(min(float64(size)*math.Exp2(float64(now.Sub(w.rejectionTime))/float64(windowDoublingTime)), maxUnansweredOperations))
 }
 
 // observeResults takes the results of one message. unansweredCount includes them.
 func (w *sendWindow) observeResults(now time.Time, unansweredCount, acceptedCount, rejectedCount int) {
 	if rejectedCount > 0 {
-		w.size = float64(max(minWindowSize, min(w.getSize(now), unansweredCount)-rejectedCount))
-		w.expiryTime = now.Add(windowLifetime)
+		*w = sendWindow{rejectionSize: max(minWindowSize, min(w.getSize(now), unansweredCount)-rejectedCount), rejectionTime: now}
 	}
-	w.size += float64(acceptedCount) / acceptedPerIncrease
+	w.acceptedCount = min(w.acceptedCount+acceptedCount, acceptedPerIncrease*maxUnansweredOperations)
 }
