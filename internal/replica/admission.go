@@ -11,6 +11,9 @@ const (
 	admissionPeriod  = 200 * time.Millisecond
 	targetLatency    = 200 * time.Millisecond
 	fastShareDivisor = 10
+	// A call older than blockedCallAge most likely waits for another region or for an election, which takes no CPU. It
+	// does not count toward the limit, or such calls would fill it.
+	blockedCallAge = 3 * targetLatency
 )
 
 // admission limits a node's calls in flight, so that an overload waits at the clients and not in the cluster.
@@ -19,24 +22,28 @@ const (
 // Latency sums them all. A burst, a partition or a shard without a leader delays some writes, but only a standing queue
 // delays even the fastest. The limit falls while they are slow, and rises otherwise (journal/overload.md).
 type admission struct {
-	limit                 int
-	periodEnd             time.Duration
-	writeCount, fastCount int
-	leastLatency          time.Duration
+	limit                    int
+	periodEnd                time.Duration
+	writeCount, fastCount    int
+	leastLatency, latencySum time.Duration
 	// peakCount is the most calls in flight during the period. Their number drops with every commit.
 	peakCount int
+	// blockedCount is the number of calls in flight that have reached blockedCallAge.
+	blockedCount int
 }
 
 // admitRequest reports whether a request may join pendingCount calls in flight.
 func (a *admission) admitRequest(pendingCount int) bool {
-	a.peakCount = max(a.peakCount, pendingCount)
-	return pendingCount < a.limit
+	activeCount := pendingCount - a.blockedCount
+	a.peakCount = max(a.peakCount, activeCount)
+	return activeCount < a.limit && pendingCount < maxPendingCalls
 }
 
 func (a *admission) observeWrite(latency time.Duration) {
 	if a.writeCount == 0 || latency < a.leastLatency {
 		a.leastLatency = latency
 	}
+	a.latencySum += latency
 	if a.writeCount++; latency < targetLatency {
 		a.fastCount++
 	}
@@ -54,7 +61,8 @@ func (a *admission) updateLimit(now time.Duration) {
 	case a.writeCount == a.fastCount && (a.peakCount < a.limit/2 || a.writeCount > 0 && a.leastLatency < targetLatency/8):
 		a.limit = min(maxPendingCalls, 2*a.limit)
 	case a.writeCount > 0:
-		a.limit = min(maxPendingCalls, a.limit+a.limit/10)
+		factor := min(max(float64(targetLatency)*float64(a.writeCount)/float64(a.latencySum+1), 1.1), 2)
+		a.limit = min(maxPendingCalls, int(factor*float64(a.limit)))
 	}
-	a.periodEnd, a.writeCount, a.fastCount, a.peakCount = now+admissionPeriod, 0, 0, 0
+	a.periodEnd, a.writeCount, a.fastCount, a.peakCount, a.latencySum = now+admissionPeriod, 0, 0, 0, 0
 }

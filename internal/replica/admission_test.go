@@ -53,6 +53,14 @@ func TestAdmissionFollowsCapacity(t *testing.T) {
 	require.Equal(t, maxPendingCalls, a.limit)
 }
 
+func TestAdmissionIgnoresBlockedCalls(t *testing.T) {
+	a := admission{limit: minPendingCalls, blockedCount: 1000}
+	require.True(t, a.admitRequest(1000+minPendingCalls-1))
+	require.False(t, a.admitRequest(1000+minPendingCalls))
+	a.blockedCount = maxPendingCalls
+	require.False(t, a.admitRequest(maxPendingCalls))
+}
+
 func TestAdmissionLetsLightLoadThroughSlowDisk(t *testing.T) {
 	a := admission{limit: maxPendingCalls}
 	for range 50 {

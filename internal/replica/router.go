@@ -33,6 +33,7 @@ type pendingCall struct {
 	shard                int
 	startTime            time.Duration
 	deadline, resendTime time.Duration
+	isBlocked            bool
 	index                int
 	done                 responseHandler
 }
@@ -109,6 +110,9 @@ func (r *router) receiveReply(reply *wire.Reply) {
 
 func (r *router) finishCall(slot int, response *wire.Response) {
 	index, done := r.slots[slot].index, r.slots[slot].done
+	if r.slots[slot].isBlocked {
+		r.admission.blockedCount--
+	}
 	r.slots[slot], r.freeSlots = pendingCall{}, append(r.freeSlots, slot)
 	done(index, response)
 }
@@ -128,6 +132,9 @@ func (r *router) handleTick() {
 			r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
 		case call.resendTime <= now:
 			r.sendCall(call)
+		case !call.isBlocked && now-call.startTime >= blockedCallAge:
+			call.isBlocked = true
+			r.admission.blockedCount++
 		}
 	}
 }
