@@ -15,8 +15,9 @@ import (
 const (
 	// snapshotResendInterval is how often a leader repeats a snapshot that has not been acknowledged.
 	snapshotResendInterval = time.Second
-	// slowDiskTimeout is how long a leader's disk may trail both followers before it hands over.
-	slowDiskTimeout = 120 * time.Millisecond
+	// slowDiskTimeout is how long a leader's disk may trail both followers before it hands over. Meanwhile the
+	// followers commit without it, so a short lag costs less than a handover. A node stops serving after 1 s in one sync.
+	slowDiskTimeout = 600 * time.Millisecond
 	// preferredLeaderDelay is how long the preferred leader must have been fit to lead before it gets leadership back.
 	preferredLeaderDelay = 2 * time.Second
 )
@@ -146,6 +147,7 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 	}
 	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
 	if successor != raft.None && (mustYield || state.preferredFor > preferredLeaderDelay) {
+		g.Logger.Info("handing over leadership", "to_preferred_leader", !mustYield, "disk_lag", state.slowFor.String())
 		state.preferredFor, state.slowFor = 0, 0
 		g.Node.IncrementCounter("leadership_handovers")
 		g.raft.TransferLeader(successor)
