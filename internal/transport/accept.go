@@ -57,7 +57,7 @@ func (t *Transport) acceptConnection(plain net.Conn, tlsConfig *tls.Config) erro
 	if !stream.isConnected() {
 		return io.EOF
 	}
-	ctx, cancel := context.WithTimeout(t.context, 2*handshakeTimeout)
+	ctx, cancel := context.WithTimeout(t.context, handshakeTimeout)
 	defer cancel()
 	socket, err := t.assembler.assembleSocket(ctx, stream)
 	if socket == nil {

@@ -9,9 +9,12 @@ import (
 
 const (
 	// Attempts overlap, because one that starts during a silent partition hangs long after the heal. At most
-	// handshakeTimeout / dialInterval of them are in flight per link.
-	dialInterval     = 200 * time.Millisecond
-	handshakeTimeout = 2 * time.Second
+	// connectTimeout / dialInterval of them are in flight per link.
+	dialInterval   = 200 * time.Millisecond
+	connectTimeout = 2 * time.Second
+	// TLS handshakes are rarer and get longer. On saturated machines they would otherwise make each other time out.
+	handshakeInterval = 2 * time.Second
+	handshakeTimeout  = 6 * time.Second
 	// demandTimeout is how long a link keeps dialing after its last message.
 	demandTimeout = 5 * time.Second
 )
@@ -48,7 +51,7 @@ func (l *link) dialRepeatedly(ctx context.Context, initialDelay time.Duration) {
 			if time.Since(l.lastDemandTime) > demandTimeout {
 				l.stopDialingLocked()
 				l.dropQueueLocked()
-			} else {
+			} else if time.Since(l.handshakeTime) >= handshakeInterval {
 				l.lastDialTime = time.Now()
 				go l.attemptDial(ctx)
 			}
@@ -74,6 +77,24 @@ func (l *link) attemptDial(ctx context.Context) {
 	}
 }
 
+// startHandshake returns the function that records the end of the handshake, or nil if a recent one is in progress.
+func (l *link) startHandshake() (finish func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(l.handshakeTime) < handshakeInterval {
+		return nil
+	}
+	l.handshakeTime = now
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.handshakeTime.Equal(now) {
+			l.handshakeTime = time.Time{}
+		}
+	}
+}
+
 func (l *link) getDialAddress() string {
 	cluster := l.transport.getCluster()
 	return cluster.GetNode(l.peer).GetDialAddress(cluster.Regions[l.transport.options.Node.Region()].Name)
@@ -89,6 +110,13 @@ func (l *link) dialPeer(ctx context.Context, isStandby bool) error {
 	socket, err := dialSocket(ctx, address, streamCount)
 	if err != nil {
 		return err
+	}
+	if !isStandby {
+		finish := l.startHandshake()
+		if finish == nil {
+			return socket.Close()
+		}
+		defer finish()
 	}
 	tlsConfig := l.transport.options.Identity.NewPeerClientConfig(l.peer)
 	tlsConfig.NextProtos = []string{protocol}

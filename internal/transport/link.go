@@ -47,6 +47,8 @@ type link struct {
 	// lastDemandTime is when the link last had traffic but no connection.
 	lastDemandTime time.Time
 	lastDialTime   time.Time
+	// handshakeTime is when the newest handshake of a dial began, or zero if it has ended.
+	handshakeTime time.Time
 	// failureTime is when the current outage began, or zero.
 	failureTime   time.Time
 	failureLogged bool

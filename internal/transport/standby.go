@@ -20,6 +20,8 @@ const (
 	suspectTickCount = 3
 	// standbyDialTickCount is the interval between two attempts to open a missing standby.
 	standbyDialTickCount = 4
+	// maxStandbyDialCount bounds the standbys that a node opens at once.
+	maxStandbyDialCount = 3
 
 	// A probe is one of these bytes, and a token.
 	probeRequest = 1
@@ -140,11 +142,15 @@ func (l *link) needsConnection() bool {
 
 // ensureStandby opens a missing standby. The side with the lower node ID does that.
 func (l *link) ensureStandby() {
-	if l.isRemote() && l.transport.options.Node < l.peer && l.standby.Load() == nil && !l.isDialingStandby.Swap(true) {
-		go func() {
-			defer l.isDialingStandby.Store(false)
-			_ = l.dialPeer(l.transport.context, true)
-		}()
+	if !l.isRemote() || l.transport.options.Node > l.peer || l.standby.Load() != nil || l.isDialingStandby.Swap(true) {
+		return
+	}
+	isStarted := l.transport.standbyDials.TryGo(func() error {
+		defer l.isDialingStandby.Store(false)
+		return l.dialPeer(l.transport.context, true)
+	})
+	if !isStarted {
+		l.isDialingStandby.Store(false)
 	}
 }
 

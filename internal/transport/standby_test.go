@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -133,4 +134,17 @@ func TestOnlyAProbeWithAKnownTokenIsEchoed(t *testing.T) {
 	size, err := client.Read(reply)
 	require.NoError(t, err)
 	require.Equal(t, append([]byte{probeEcho}, token[:]...), reply[:size])
+}
+
+func TestSlowHandshakeIsNotOverlapped(t *testing.T) {
+	t.Parallel()
+	fixture := newFixture(t)
+	proxy := fixture.addProxy()
+	us, _ := fixture.startNode(usNode)
+	startTime := time.Now()
+	require.Eventually(t, func() bool {
+		sendNow(us, euNode, "status")
+		return proxy.acceptedCount.Load() > 1
+	}, testTimeout, pollInterval)
+	require.GreaterOrEqual(t, time.Since(startTime), handshakeInterval)
 }

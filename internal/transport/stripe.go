@@ -106,7 +106,7 @@ func dialSocket(ctx context.Context, address string, streamCount int) (*socket, 
 	dials, ctx := errgroup.WithContext(ctx)
 	for index := range streams {
 		dials.Go(func() error {
-			dialer := net.Dialer{KeepAlive: -1}
+			dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 			plain, err := dialer.DialContext(ctx, "tcp", address)
 			if err == nil {
 				streams[index], err = newTCPStream(plain)

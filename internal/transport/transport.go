@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/credentials"
 )
@@ -78,14 +80,15 @@ type Statistics struct {
 // Send only queues, and Flush writes each queue with one non-blocking system call on the caller's goroutine. An event
 // loop that flushes once per iteration thus pays one write per peer and no goroutine wake-up (journal/transport.md).
 type Transport struct {
-	options   Options
-	listener  net.Listener
-	context   context.Context
-	cancel    context.CancelFunc
-	classes   [classCount]class
-	peers     atomic.Pointer[peerTable]
-	assembler socketAssembler
-	prober    prober
+	options      Options
+	listener     net.Listener
+	context      context.Context
+	cancel       context.CancelFunc
+	classes      [classCount]class
+	peers        atomic.Pointer[peerTable]
+	assembler    socketAssembler
+	prober       prober
+	standbyDials errgroup.Group
 	// receivers tracks the goroutines that call options.Receive.
 	receivers sync.WaitGroup
 
@@ -112,6 +115,7 @@ func Start(options Options, listener net.Listener) *Transport {
 	}
 	t.assembler.partial = map[socketID]*partialSocket{}
 	t.SetCluster(options.Cluster)
+	t.standbyDials.SetLimit(maxStandbyDialCount)
 	t.startProber()
 	go t.acceptConnections()
 	go t.maintainConnections()

@@ -115,7 +115,8 @@ func TestStalledBulkReceiverBoundsTheQueueAndDoesNotDelayLiveTraffic(t *testing.
 	us.Send(euNode, true, payload)
 	us.Flush()
 	receiveMessage(t, inbox)
-	for range 3 * bulkQueueLimit / len(payload) {
+	const maxStreamBufferSize = 40 << 20 // the kernel's buffers at both ends, and the backlog
+	for range (2*bulkQueueLimit + stripeCount*maxStreamBufferSize) / len(payload) {
 		us.Send(euNode, true, payload)
 		us.Flush()
 	}
