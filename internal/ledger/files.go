@@ -54,7 +54,26 @@ func Open(options Options, state, files []byte) (*Ledger, error) {
 	// Index values are links, which count from 1.
 	l.indexed = max(l.index.GetCoveredLimit(), 1) - 1
 	l.replayed = min(l.indexed, stored.Image.GetStart())
-	return l, l.replayArrivals(math.MaxInt)
+	imagedCounts, err := l.countImagedPostings()
+	if err != nil {
+		return nil, err
+	}
+	return l, l.replayArrivals(math.MaxInt, imagedCounts)
+}
+
+// countImagedPostings returns, for each account with an anchor, the number of postings that the image includes and the
+// index does not.
+func (l *Ledger) countImagedPostings() (map[AccountKey]uint64, error) {
+	counts, self := map[AccountKey]uint64{}, min(l.indexed, l.GetArrivalCount())
+	return counts, l.scanArrivals(self, l.GetArrivalCount()-self, func(record *Record) error {
+		if self++; record.IsRefused() || !l.HasAccount(record.Account) {
+			return nil
+		}
+		if account := l.accounts.getRow(record.Account); account.getNewest() >= link(self) && account.getPostingCount() >= anchorInterval {
+			counts[record.Account]++
+		}
+		return nil
+	})
 }
 
 func (l *Ledger) openLog(name string, file *wire.LogFile) (*storage.Log, error) {
@@ -114,7 +133,7 @@ const (
 // RunBackgroundWork does one bounded step of replaying history, of folding a net change, or of writing an account image.
 func (l *Ledger) RunBackgroundWork() error {
 	if !l.IsCurrent() {
-		return l.replayArrivals(arrivalsPerStep)
+		return l.replayArrivals(arrivalsPerStep, nil)
 	}
 	if len(l.folds) > 0 {
 		return l.continueFold()
@@ -122,11 +141,21 @@ func (l *Ledger) RunBackgroundWork() error {
 	return l.continueImage()
 }
 
-func (l *Ledger) replayArrivals(limit int) error {
+// replayArrivals derives the state of at most limit more postings. It counts imagedCounts down to find their ordinals.
+func (l *Ledger) replayArrivals(limit int, imagedCounts map[AccountKey]uint64) error {
 	return l.scanArrivals(l.replayed, min(uint64(limit), l.GetArrivalCount()-l.replayed), func(record *Record) error {
 		account, err := l.resolveAccount(record)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
+		case account == nil:
+		case uint64(account.getNewest()) <= l.replayed:
+			record.ordinal = account.getPostingCount() + 1
+		case l.replayed < l.indexed || account.getPostingCount() < anchorInterval:
+			record.ordinal = 1 // It matters only that no anchor is added.
+		default:
+			imagedCounts[record.Account]--
+			record.ordinal = account.getPostingCount() - imagedCounts[record.Account]
 		}
 		return l.deriveState(record, account)
 	})

@@ -97,7 +97,7 @@ func (p *Posting) getSubject() []byte {
 
 func newFollowUpKey(followUp *Posting, origin int, sequence uint64) storage.IndexKey {
 	return storage.IndexKey{
-		Hash:  mixHash(mixHash(xxhash.Sum64(followUp.getSubject()), sequence), uint64(followUp.Account)<<8|uint64(origin)),
+		Hash:  mixHash(mixHash(xxhash.Sum64(followUp.getSubject()), sequence), uint64(followUp.Account)<<8|uint64(origin)) &^ anchorBit,
 		Order: ids.GetOrder(followUp.GetRelatedName()),
 	}
 }

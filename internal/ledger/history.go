@@ -30,28 +30,24 @@ type link uint64
 // The postings of one account form a chain, newest first.
 type arrival struct {
 	previous link
-	// ordinal is the posting's position in its account's chain, from 1. It is 0 for a refusal.
-	ordinal uint64
-	origin  int
-	offset  uint64
+	origin   int
+	offset   uint64
 }
 
-// An arrival is three 48-bit fields: previous, ordinal, and offset with origin.
-const arrivalSize = 18
+// An arrival is previous in 40 bits, and then offset with origin in 48.
+const arrivalSize = 11
 
 func (a arrival) encode(buffer *[arrivalSize + 2]byte) []byte {
 	binary.LittleEndian.PutUint64(buffer[0:], uint64(a.previous))
-	binary.LittleEndian.PutUint64(buffer[6:], a.ordinal)
-	binary.LittleEndian.PutUint64(buffer[12:], a.offset<<ownerBits|uint64(a.origin))
+	binary.LittleEndian.PutUint64(buffer[5:], a.offset<<ownerBits|uint64(a.origin))
 	return buffer[:arrivalSize]
 }
 
 // decodeArrival decodes the arrival target from the start of data.
 func (l *Ledger) decodeArrival(target link, data []byte) (arrival, error) {
-	location := binary.LittleEndian.Uint64(data[10:]) >> 16
+	location := binary.LittleEndian.Uint64(data[3:]) >> 16
 	decoded := arrival{
-		previous: link(binary.LittleEndian.Uint64(data[0:]) << 16 >> 16),
-		ordinal:  binary.LittleEndian.Uint64(data[6:]) << 16 >> 16,
+		previous: link(binary.LittleEndian.Uint64(data) & storage.MaxIndexValue),
 		origin:   int(location & (1<<ownerBits - 1)),
 		offset:   location >> ownerBits,
 	}
@@ -65,6 +61,8 @@ func (l *Ledger) decodeArrival(target link, data []byte) (arrival, error) {
 type Record struct {
 	Posting
 	arrival
+	// ordinal is the posting's position in its account's chain, from 1. It is set only while the posting is applied.
+	ordinal uint64
 	// streamHash is the running hash of the origin's stream after the posting.
 	streamHash uint32
 }
@@ -136,15 +134,22 @@ func mixHash(a, b uint64) uint64 {
 	return high ^ low
 }
 
+// anchorBit is the lowest hash bit that the index stores. It is set in the keys of anchors only.
+const anchorBit = 1 << (64 - storage.IndexHashBits)
+
 func newPaymentKey(shortIDHash uint32, origin int, name *Name) storage.IndexKey {
 	return storage.IndexKey{
-		Hash:  mixHash(name.computeHash(), uint64(shortIDHash)<<8|uint64(origin)),
+		Hash:  mixHash(name.computeHash(), uint64(shortIDHash)<<8|uint64(origin)) &^ anchorBit,
 		Order: name.packed.GetOrder(),
 	}
 }
 
+// newAnchorKey returns a key that no other posting of the account has: the multiplier is odd, so the bits above
+// anchorBit differ between its anchors.
 func newAnchorKey(account AccountKey, ordinal uint64) storage.IndexKey {
-	return storage.IndexKey{Hash: mixHash(uint64(account), ordinal)}
+	const multiplier = 0x4f1bbcdcbfa5
+	distinct := mixHash(uint64(account), 0) + ordinal/anchorInterval*multiplier
+	return storage.IndexKey{Hash: (2*distinct + 1) * anchorBit}
 }
 
 // indexRecord adds the keys under which record is looked up. account is nil for a refusal.
@@ -219,9 +224,7 @@ func (l *Ledger) visitPostings(key AccountKey, first, last uint64, visit func(or
 	var record Record
 	next, ordinal := l.accounts.getRow(key).getNewest(), l.GetPostingCount(key)
 	if anchor := (last + anchorInterval - 1) / anchorInterval * anchorInterval; anchor < ordinal {
-		next, err = l.findRecord(newAnchorKey(key, anchor), &record, func() bool {
-			return record.Account == key && record.ordinal == anchor
-		})
+		next, err = l.findRecord(newAnchorKey(key, anchor), &record, func() bool { return record.Account == key })
 		if err != nil {
 			return err
 		}

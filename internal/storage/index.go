@@ -7,13 +7,18 @@ import (
 )
 
 const (
+	// MaxIndexValue is the highest value of an Index.
+	MaxIndexValue = 1<<40 - 1
+	// IndexHashBits is the number of high bits of a hash by which an Index is sure to tell keys apart.
+	IndexHashBits = 48
+
 	defaultMemtableEntries = 128 << 10
 	runNameInfix           = ".run-"
 )
 
 // IndexKey is the key of an Index.
 type IndexKey struct {
-	// Hash is uniform over all 64 bits.
+	// Hash is uniform over its high 32 bits at least.
 	Hash uint64
 	// Order is a function of the hashed key: the time in a time-ordered ID, or 0.
 	Order uint64
@@ -25,7 +30,7 @@ type IndexOptions struct {
 	MemtableEntries int
 }
 
-// Index is an on-disk multimap from hashes to 48-bit values, without deletion.
+// Index is an on-disk multimap from hashes to 40-bit values, without deletion.
 //
 // Entries collect in a memtable, which is flushed to an immutable run. Runs of one level are merged into a run of the
 // next, so their number is logarithmic in the entry count, and memory holds only a few integers for each. A lookup
@@ -107,10 +112,10 @@ func (x *Index) markFinished(output *run) {
 	x.startMerges()
 }
 
-// Insert stores value under key. It panics if value is below the previous value or GetCoveredLimit, or above 48 bits.
+// Insert stores value under key. It panics if value is below the previous value or GetCoveredLimit, or above MaxIndexValue.
 func (x *Index) Insert(key IndexKey, value uint64) {
-	if value < x.lastValue || value > maxIndexValue {
-		panic(fmt.Sprintf("index %s: value %d is outside [%d, %d]", x.prefix, value, x.lastValue, uint64(maxIndexValue)))
+	if value < x.lastValue || value > MaxIndexValue {
+		panic(fmt.Sprintf("index %s: value %d is outside [%d, %d]", x.prefix, value, x.lastValue, uint64(MaxIndexValue)))
 	}
 	if len(x.active.entries) >= x.memtableEntries && value > x.lastValue {
 		x.flushMemtable(value)
@@ -144,8 +149,8 @@ func (x *Index) flushMemtable(covered uint64) {
 	})
 }
 
-// Find appends every value stored under key to values, newest first. Values of other keys with the same hash may be
-// among them.
+// Find appends every value stored under key to values, newest first. Values of other keys whose hashes agree in
+// IndexHashBits may be among them.
 func (x *Index) Find(key IndexKey, values []uint64) ([]uint64, error) {
 	start := len(values)
 	values = x.active.findValues(key, values)

@@ -1,19 +1,21 @@
 package storage
 
 // A run starts with a Bloom filter that has one line per home block, for the entries of that home block. A line is one
-// cache line with its own trailer: 16 bits per entry on average. The filter is memory-mapped, so ruling out a run
+// cache line with its own trailer: 12 bits per entry on average. The filter is memory-mapped, so ruling out a run
 // takes no system call, and its pages remain reclaimable page cache.
 const (
 	filterLineSize   = 64
 	filterBitCount   = (filterLineSize - trailerSize) * 8
 	filterProbeCount = 4
-	// filterProbeBits low bits of the hash select each probe's bit. The high bits select the line.
-	filterProbeBits = 10
+	// filterProbeBits bits of the remixed hash select each probe's bit. The hash's high bits select the line.
+	filterProbeBits  = 10
+	filterMultiplier = 0x9e3779b97f4a7c15
 )
 
 // getFilterBit returns the position in a line of one probe of hash.
 func getFilterBit(hash uint64, probe int) (byteIndex uint64, mask byte) {
-	bit := hash >> (probe * filterProbeBits) % (1 << filterProbeBits) * filterBitCount >> filterProbeBits
+	remixed := hash >> (64 - IndexHashBits) * filterMultiplier
+	bit := remixed << (probe * filterProbeBits) >> (64 - filterProbeBits) * filterBitCount >> filterProbeBits
 	return bit / 8, 1 << (bit % 8)
 }
 

@@ -60,6 +60,7 @@ const maxEntriesWithoutSlot = 256
 // reserveEntries makes room for entryCount entries.
 func (m *memtable) reserveEntries(entryCount int) {
 	m.slots = make([]uint32, 2<<bits.Len(uint(entryCount-1)))
+	clear(m.slots) // A new page that is read before it is written faults twice.
 	m.entries = slices.Grow(m.entries, len(m.slots)/2-len(m.entries))
 	m.slotCount = 0
 }
@@ -67,7 +68,7 @@ func (m *memtable) reserveEntries(entryCount int) {
 func (m *memtable) fillSlots() {
 	mask, touched := uint32(len(m.slots)-1), uint32(0)
 	for _, entry := range m.entries[m.slotCount:] {
-		touched |= m.slots[uint32(entry.hash)&mask]
+		touched |= m.slots[uint32(entry.hash>>32)&mask]
 	}
 	runtime.KeepAlive(touched) // The loads above are independent, so they act as a prefetch.
 	for ; m.slotCount < len(m.entries); m.slotCount++ {
@@ -88,11 +89,11 @@ func (m *memtable) insert(key IndexKey, value uint64) {
 
 func (m *memtable) fillSlot(hash uint64, entryIndex int) {
 	mask := uint32(len(m.slots) - 1)
-	slotIndex := uint32(hash) & mask
+	slotIndex := uint32(hash>>32) & mask
 	for m.slots[slotIndex] != 0 {
 		slotIndex = (slotIndex + 1) & mask
 	}
-	m.slots[slotIndex] = uint32(hash>>32)&^mask | uint32(entryIndex+1)
+	m.slots[slotIndex] = uint32(hash)&^mask | uint32(entryIndex+1)
 }
 
 func (m *memtable) findValues(key IndexKey, values []uint64) []uint64 {
@@ -101,8 +102,8 @@ func (m *memtable) findValues(key IndexKey, values []uint64) []uint64 {
 	}
 	m.fillSlots()
 	mask := uint32(len(m.slots) - 1)
-	tag := uint32(key.Hash>>32) &^ mask
-	for slotIndex := uint32(key.Hash) & mask; m.slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask {
+	tag := uint32(key.Hash) &^ mask
+	for slotIndex := uint32(key.Hash>>32) & mask; m.slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask {
 		if slot := m.slots[slotIndex]; slot&^mask == tag && m.entries[slot&mask-1].hash == key.Hash {
 			values = append(values, m.entries[slot&mask-1].value)
 		}

@@ -16,7 +16,7 @@ func (m *memtable) prefetchSlots(hashes []uint64) {
 	}
 	mask, touched := uint32(len(m.slots)-1), uint32(0)
 	for _, hash := range hashes {
-		touched |= m.slots[uint32(hash)&mask]
+		touched |= m.slots[uint32(hash>>32)&mask]
 	}
 	runtime.KeepAlive(touched)
 }

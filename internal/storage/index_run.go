@@ -7,22 +7,22 @@ import (
 
 // A run is an immutable file: a filter, then the entries sorted by hash, in blocks of:
 //
-//	entries (hash uint64, value uint48) | padding | entry count uint16 | trailer
+//	entries (value uint40, the high 48 bits of the hash) | padding | entry count uint16 | trailer
 //
 // An entry's home block is its hash scaled to the number of home blocks. It is stored there or, if that block is full,
 // in the next one with room. So a lookup needs no index in memory.
 const (
 	runBlockSize     = 512
-	runEntrySize     = 14
+	runEntrySize     = 11
 	runCountOffset   = runBlockSize - trailerSize - 2
 	runBlockCapacity = runCountOffset / runEntrySize
-	// runBlockLoad is the mean number of entries per home block: 80% of the capacity.
-	runBlockLoad = 28
+	// runBlockLoad is the mean number of entries per home block: 84% of the capacity.
+	runBlockLoad = 38
 	// lookupBlockCount is the number of blocks per read of a lookup. The second covers nearly all overflow.
 	lookupBlockCount = 2
 	// streamBlockCount is the number of blocks per read or write of a flush or merge.
 	streamBlockCount = 256
-	maxIndexValue    = 1<<48 - 1
+	storedHashMask   = 1<<64 - 1<<(64-IndexHashBits)
 )
 
 // runInfo is the part of a run that the index state stores.
@@ -68,11 +68,12 @@ func (r *run) getBlockEntries(blocks []byte) ([]byte, error) {
 }
 
 func decodeRunEntry(encoded []byte) indexEntry {
-	return indexEntry{binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[6:]) >> 16}
+	return indexEntry{binary.LittleEndian.Uint64(encoded[3:]) & storedHashMask, binary.LittleEndian.Uint64(encoded) & MaxIndexValue}
 }
 
 // findValues appends the values stored under hash. buffer is scratch space of whole blocks.
 func (r *run) findValues(hash uint64, values []uint64, buffer []byte) ([]uint64, error) {
+	hash &= storedHashMask
 	home := getHomeBlock(hash, r.getHomeBlockCount())
 	isCandidate, err := r.mayContain(hash, home, buffer)
 	if !isCandidate {
@@ -91,10 +92,10 @@ func (r *run) findValues(hash uint64, values []uint64, buffer []byte) ([]uint64,
 		}
 		isFull := len(entries) == runBlockCapacity*runEntrySize
 		for ; len(entries) > 0; entries = entries[runEntrySize:] {
-			if entryHash := binary.LittleEndian.Uint64(entries); entryHash > hash {
+			if entry := decodeRunEntry(entries); entry.hash > hash {
 				return values, nil
-			} else if entryHash == hash {
-				values = append(values, decodeRunEntry(entries).value)
+			} else if entry.hash == hash {
+				values = append(values, entry.value)
 			}
 		}
 		if !isFull {

@@ -14,7 +14,7 @@ type indexState struct {
 const (
 	stateHeaderFieldCount = 2
 	stateRunFieldCount    = 7
-	// maxRunLevel and maxIndexValue bound decoded fields, so that arithmetic on them cannot overflow.
+	// maxRunLevel and MaxIndexValue bound decoded fields, so that arithmetic on them cannot overflow.
 	maxRunLevel = 48
 )
 
@@ -58,7 +58,7 @@ func decodeIndexState(encoded []byte) (indexState, error) {
 	for fields = fields[stateHeaderFieldCount:]; len(fields) > 0; fields = fields[stateRunFieldCount:] {
 		info := runInfo{fields[0], fields[1], fields[2], fields[3], orderRange{fields[4], fields[5], fields[6] != 0}}
 		if info.id >= state.nextRunID || info.level > previousLevel ||
-			min(info.entryCount, info.blockCount) == 0 || max(info.entryCount, info.blockCount) > maxIndexValue {
+			min(info.entryCount, info.blockCount) == 0 || max(info.entryCount, info.blockCount) > MaxIndexValue {
 			return indexState{}, newCorruptError("index state has an invalid run %+v", info)
 		}
 		state.runs, previousLevel = append(state.runs, info), info.level

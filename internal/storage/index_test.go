@@ -40,7 +40,7 @@ func TestIndexRecoversCheckpointAfterCrashes(t *testing.T) {
 		generateKey := func() storage.IndexKey {
 			// A few frequent hashes, some at the ends of the range, overflow their blocks.
 			if random.IntN(10) == 0 {
-				return storage.IndexKey{Hash: []uint64{0, 1, 1 << 63, math.MaxUint64}[random.IntN(4)]}
+				return storage.IndexKey{Hash: []uint64{0, 1 << (64 - storage.IndexHashBits), 1 << 63, math.MaxUint64}[random.IntN(4)]}
 			}
 			number := random.Uint64N(5000)
 			return getKey(number, number%3 > 0)
@@ -56,7 +56,7 @@ func TestIndexRecoversCheckpointAfterCrashes(t *testing.T) {
 				model[key] = slices.DeleteFunc(model[key], func(value uint64) bool { return value >= durableCovered })
 				model.requireKey(t, index, key)
 			}
-			value := max(durableCovered, 1<<48-1<<20)
+			value := max(durableCovered, storage.MaxIndexValue-1<<20)
 			var finishCheckpoint func()
 			runUntilFailure(t, random, fs, scheduler, func() {
 				for range random.IntN(8) {

@@ -75,6 +75,7 @@ func (w *runWriter) addEntries(entries []indexEntry) error {
 	homeBlockCount, firstBlock := w.run.getHomeBlockCount(), w.run.getFilterBlockCount()
 	line, block := w.filter.getBlock(), w.blocks.getBlock()
 	for _, entry := range entries {
+		entry.hash &= storedHashMask
 		home := getHomeBlock(entry.hash, homeBlockCount)
 		if w.filter.index < home {
 			if err := w.filter.advanceTo(home); err != nil {
@@ -92,10 +93,9 @@ func (w *runWriter) addEntries(entries []indexEntry) error {
 			byteIndex, mask := getFilterBit(entry.hash, probe)
 			line[byteIndex] |= mask
 		}
-		// The value's two high bytes are zero, and the next entry or the padding follows.
-		encoded := block[w.entryCount*runEntrySize:][:16]
-		binary.LittleEndian.PutUint64(encoded, entry.hash)
-		binary.LittleEndian.PutUint64(encoded[8:], entry.value)
+		encoded := block[w.entryCount*runEntrySize:][:runEntrySize]
+		binary.LittleEndian.PutUint32(encoded, uint32(entry.value))
+		binary.LittleEndian.PutUint64(encoded[3:], entry.hash|entry.value>>24)
 		w.entryCount++
 	}
 	return nil
