@@ -103,7 +103,12 @@ func (r *Reader) ReadBytes() []byte {
 	} else {
 		length = int(r.ReadUvarint(uint64(len(r.data))))
 	}
-	if length > len(r.data)-r.offset {
+	return r.ReadRaw(length)
+}
+
+// ReadRaw reads length bytes. A negative length fails.
+func (r *Reader) ReadRaw(length int) []byte {
+	if uint(length) > uint(len(r.data)-r.offset) {
 		r.Fail()
 		return nil
 	}

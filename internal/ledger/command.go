@@ -81,7 +81,7 @@ func AppendGrant(entry []byte, account AccountKey, amounts []int64, reserve int6
 
 // AppendCredits appends the command to receive a batch of the credit stream from shard.
 func AppendCredits(entry []byte, shard int, batch stream.Batch) []byte {
-	return appendBatch(append(entry, commandCredits), shard, batch)
+	return appendPackedBatch(append(entry, commandCredits), shard, batch)
 }
 
 // AppendTrimCredits appends the command to drop the credits before offset, which shard has committed.
@@ -91,7 +91,7 @@ func AppendTrimCredits(entry []byte, shard int, offset uint64) []byte {
 
 // AppendReplicate appends the command to receive a batch of the replication stream of origin.
 func AppendReplicate(entry []byte, origin int, batch stream.Batch) []byte {
-	return appendBatch(append(entry, commandReplicate), origin, batch)
+	return appendPackedBatch(append(entry, commandReplicate), origin, batch)
 }
 
 // AppendCut appends the command to apply the region's next cut.
@@ -174,13 +174,13 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 			return l.applyGrant(account, list, reserve)
 		}
 	case commandCredits:
-		if shard, batch := readBatch(reader, l.options.ShardCount); reader.Err() == nil {
+		if shard, batch := l.readPackedBatch(reader, l.options.ShardCount); reader.Err() == nil {
 			return l.receiveCredits(shard, batch)
 		}
 	case commandTrimCredits:
 		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
 	case commandReplicate:
-		if origin, batch := readBatch(reader, len(l.origins)); reader.Err() == nil {
+		if origin, batch := l.readPackedBatch(reader, len(l.origins)); reader.Err() == nil {
 			return l.receivePostings(origin, batch)
 		}
 	case commandNet:

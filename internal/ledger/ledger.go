@@ -74,6 +74,7 @@ type Ledger struct {
 	stagedChunks  [][]byte
 	recordBatch   [applyBatchSize]Record
 	writeBatch    [applyBatchSize]Write
+	batchBuffer   []byte
 	payloadBuffer []byte
 	recordBuffer  []byte
 	derivedBuffer []byte

@@ -35,7 +35,7 @@ const (
 	kindLimit      Kind = 15
 )
 
-// The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Detail.
+// The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Amount.
 const (
 	kindMask          = 0x0f
 	hasFlagsBit       = 0x10
@@ -90,8 +90,8 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	}
 	buffer, encoding := p.PaymentName.appendTo(buffer, timestamp)
 	buffer[kindIndex] |= byte(encoding) << nameEncodingShift
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.Account)), uint64(p.Amount))
 	buffer = codec.AppendBytes(buffer, p.Detail)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.Account)), uint64(p.Amount))
 	if !p.LocalOnly && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived) == 0 {
 		return buffer
 	}
@@ -128,9 +128,9 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
 		p.Timestamp = reader.ReadUint64()
 	}
 	p.PaymentName.readFrom(reader, nameEncoding(first>>nameEncodingShift), p.Timestamp)
+	p.Detail = reader.ReadBytes()
 	p.Account = AccountKey(reader.ReadUvarint(math.MaxUint32))
 	p.Amount = int64(reader.ReadUvarint(math.MaxInt64))
-	p.Detail = reader.ReadBytes()
 	var flags uint8
 	if first&hasFlagsBit != 0 {
 		flags = reader.ReadUint8()

@@ -22,6 +22,9 @@ import (
 // HashSize is the size of the running hash that ends a record.
 const HashSize = 4
 
+// MaxPayloadSize is the limit on the payload of a record.
+const MaxPayloadSize = 1 << 30
+
 var hashTable = crc32.MakeTable(crc32.Castagnoli)
 
 var (
@@ -61,10 +64,20 @@ func (c Cursor) AppendRecord(buffer, payload []byte) []byte {
 	return binary.LittleEndian.AppendUint32(codec.AppendBytes(buffer, payload), crc32.Update(c.Hash, hashTable, payload))
 }
 
+// FillHashes overwrites the running hashes of whole records that start at c, and returns the cursor after them.
+func (c Cursor) FillHashes(records []byte) Cursor {
+	for payload, size := SplitRecord(records); size > 0; payload, size = SplitRecord(records) {
+		c = Cursor{c.Offset + uint64(size), crc32.Update(c.Hash, hashTable, payload)}
+		binary.LittleEndian.PutUint32(records[size-HashSize:], c.Hash)
+		records = records[size:]
+	}
+	return c
+}
+
 // GetRecordSize returns the size of the record that starts data, or 0 if data does not hold its length field.
 func GetRecordSize(data []byte) int {
 	length, lengthSize := binary.Uvarint(data)
-	if lengthSize <= 0 || length > 1<<30 {
+	if lengthSize <= 0 || length > MaxPayloadSize {
 		return 0
 	}
 	return lengthSize + int(length) + HashSize

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// Most of the write-ahead log is stream records, so a Raft entry packs them, to about 60% of their size:
+//
+//	batch:  start cursor | packed records | 0 | the last running hash (4 bytes)
+//	record: payload length | kind | timestamp less the previous one | match | the payload's remaining bytes
+//
+// The other hashes are recomputed. A match stands for the start of the other account's name, if the previous record has
+// the same: its low 4 bits are a length, and its high 4 bits the position after matchBase.
+const (
+	// matchBase is the position of Detail in a posting with a recent name.
+	matchBase      = headerSize + 12 + 1
+	maxMatchLength = 15
+	maxMatchOffset = 15
+)
+
+// appendPackedBatch is appendBatch for postings and markers. Malformed records make a malformed command.
+func appendPackedBatch(entry []byte, sender int, batch stream.Batch) []byte {
+	entry = slices.Grow(appendCursor(binary.AppendUvarint(entry, uint64(sender)), batch.Start), len(batch.Records))
+	var previousTimestamp uint64
+	var previousName []byte
+	for records := batch.Records; len(records) > 0; {
+		payload, size := stream.SplitRecord(records)
+		if len(payload) < headerSize {
+			return append(entry, headerSize-1)
+		}
+		timestamp := GetTimestamp(payload)
+		entry = append(binary.AppendUvarint(entry, uint64(len(payload))), payload[0])
+		entry = binary.AppendVarint(entry, int64(timestamp-previousTimestamp))
+		records, previousTimestamp = records[size:], timestamp
+		if len(payload) <= matchBase {
+			entry = append(entry, payload[headerSize:]...)
+			continue
+		}
+		offset := max(0, bytes.IndexByte(payload[matchBase:min(len(payload), matchBase+maxMatchOffset+1)], '.'))
+		name := payload[matchBase+offset:]
+		length := getMatchLength(name, previousName)
+		entry = append(append(entry, byte(offset<<4|length)), payload[headerSize:matchBase+offset]...)
+		entry, previousName = append(entry, name[length:]...), name
+	}
+	return binary.LittleEndian.AppendUint32(append(entry, 0), batch.Start.Advance(batch.Records).Hash)
+}
+
+// getMatchLength returns the length of the common prefix of a and b, up to maxMatchLength.
+func getMatchLength(a, b []byte) (length int) {
+	limit := min(len(a), len(b), maxMatchLength)
+	if limit >= 8 {
+		length = bits.TrailingZeros64(binary.LittleEndian.Uint64(a)^binary.LittleEndian.Uint64(b)) / 8
+	}
+	for length < limit && a[length] == b[length] {
+		length++
+	}
+	return length
+}
+
+// readPackedBatch decodes what appendPackedBatch wrote. The records are valid until the next call. If their running
+// hashes were wrong, it returns none.
+func (l *Ledger) readPackedBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.Batch) {
+	sender, batch.Start = int(reader.ReadUvarint(uint64(senderCount-1))), readCursor(reader)
+	records := l.batchBuffer[:0]
+	var timestamp uint64
+	var previousName []byte
+	for {
+		size := int(reader.ReadUvarint(stream.MaxPayloadSize))
+		if size == 0 {
+			break
+		}
+		records = append(binary.AppendUvarint(records, uint64(size)), reader.ReadUint8())
+		timestamp += uint64(reader.ReadVarint())
+		records = binary.LittleEndian.AppendUint64(records, timestamp)
+		if size <= matchBase {
+			records = append(records, reader.ReadRaw(size-headerSize)...)
+		} else {
+			match := int(reader.ReadUint8())
+			position, length := matchBase+match>>4, min(match&maxMatchLength, len(previousName))
+			records = append(records, reader.ReadRaw(position-headerSize)...)
+			nameStart := len(records)
+			records = append(append(records, previousName[:length]...), reader.ReadRaw(size-position-length)...)
+			previousName = records[nameStart:]
+		}
+		records = binary.LittleEndian.AppendUint32(records, 0)
+	}
+	l.batchBuffer = records
+	if lastHash := reader.ReadUint32(); reader.Err() == nil && batch.Start.FillHashes(records).Hash == lastHash {
+		batch.Records = records
+	}
+	return sender, batch
+}

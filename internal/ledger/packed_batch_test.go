@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+func unpackRecords(packed []byte) (string, error) {
+	reader := codec.NewReader(packed)
+	_, batch := new(Ledger).readPackedBatch(&reader, 1)
+	return string(batch.Records), reader.Err()
+}
+
+func TestPackedBatchRestoresItsRecords(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		backlog := stream.Backlog{Batch: stream.Batch{Start: stream.Cursor{Offset: 7, Hash: rapid.Uint32().Draw(t, "hash")}}}
+		payloads := rapid.SliceOfN(rapid.SampledFrom([]byte("aaaaaaa.\xff")), 0, 140)
+		for _, payload := range rapid.SliceOfN(payloads, 1, 20).Draw(t, "payloads") {
+			backlog.Append(append(rapid.SliceOfN(rapid.Byte(), headerSize, matchBase).Draw(t, "header"), payload...))
+		}
+		packed := appendPackedBatch(nil, 0, backlog.Batch)
+		records, err := unpackRecords(packed)
+		require.NoError(t, err)
+		require.Equal(t, string(backlog.Records), records)
+
+		_, err = unpackRecords(packed[:rapid.IntRange(0, len(packed)-1).Draw(t, "length")])
+		require.ErrorIs(t, err, codec.ErrMalformed)
+
+		backlog.Records[len(backlog.Records)-stream.HashSize-1]++
+		records, err = unpackRecords(appendPackedBatch(nil, 0, backlog.Batch))
+		require.NoError(t, err)
+		require.Empty(t, records, "records that contradict their running hash")
+
+		backlog.Append([]byte("short"))
+		_, err = unpackRecords(append(appendPackedBatch(nil, 0, backlog.Batch), packed...))
+		require.ErrorIs(t, err, codec.ErrMalformed)
+	})
+}
+
+func TestPackedTransferOmitsHashTimestampAndAccountPrefix(t *testing.T) {
+	const recordCount, timestamp = 1000, uint64(500_000 * time.Hour)
+	var backlog stream.Backlog
+	for index := range uint64(recordCount) {
+		payeeID := fmt.Sprintf("%s.customer-%d", []string{"us", "asia"}[index%2], index%10)
+		posting := newTransfer("", mintName(timestamp, index), payeeID, 1000).Posting
+		posting.Timestamp = timestamp + index
+		backlog.Append(posting.AppendTo(nil))
+	}
+	require.Equal(t, 45, len(backlog.Records)/recordCount)
+	require.Equal(t, 25, len(appendPackedBatch(nil, 0, backlog.Batch))/recordCount)
+}
