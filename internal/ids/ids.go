@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -28,10 +29,8 @@ func ValidateName(name string) error {
 		return fmt.Errorf("name has %d bytes, the limit is %d", len(name), MaxNameLength)
 	}
 	for _, character := range name {
-		switch {
-		case character >= 'a' && character <= 'z', character >= 'A' && character <= 'Z':
-		case character >= '0' && character <= '9', character == '.', character == '_', character == '-':
-		default:
+		// A table, since branches on the class of a random digit are unpredictable.
+		if character >= utf8.RuneSelf || (digitValues[character] == invalidDigit && character != '.' && character != '_' && character != '-') {
 			return fmt.Errorf("name contains %q, expected only A-Za-z0-9._-", character)
 		}
 	}

@@ -147,7 +147,10 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	for _, notice := range envelope.LeaderNotices {
 		h.router.observeLeader(from, notice)
 	}
-	for _, reply := range envelope.Replies {
+	for index, reply := range envelope.Replies {
+		if index%ledger.PrefetchBatchSize == 0 {
+			h.router.prefetchCalls(envelope.Replies[index:])
+		}
 		h.router.receiveReply(reply)
 	}
 	for _, batch := range envelope.CreditBatches {

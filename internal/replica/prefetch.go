@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"runtime"
+
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -19,4 +21,24 @@ func (h *Host) prefetchPayees(calls []*wire.Call) {
 		}
 	}
 	prefetcher.Load()
+}
+
+// prefetchOperations is prefetchPayees for operations, which leave the cache while they wait for their commit.
+func prefetchOperations(operations []*operation) {
+	touched := 0
+	for _, operation := range operations[:min(len(operations), ledger.PrefetchBatchSize)] {
+		touched |= int(operation.Operation) | len(operation.payees) | operation.uncommittedCredits
+	}
+	runtime.KeepAlive(touched)
+}
+
+// prefetchCalls is prefetchPayees for the calls that replies answer.
+func (r *router) prefetchCalls(replies []*wire.Reply) {
+	var touched uint64
+	for _, reply := range replies[:min(len(replies), ledger.PrefetchBatchSize)] {
+		if slot := int(reply.Id & (1<<slotBits - 1)); slot < len(r.slots) {
+			touched |= r.slots[slot].id | uint64(r.slots[slot].index)
+		}
+	}
+	runtime.KeepAlive(touched)
 }

@@ -124,6 +124,9 @@ func (l *shardLeader) handleApplied() {
 	applied := l.proposer.takeApplied()
 	writeResults, grantResults := l.ledger.GetResults()
 	for index, operation := range applied.writes {
+		if index%ledger.PrefetchBatchSize == 0 {
+			prefetchOperations(applied.writes[index:])
+		}
 		l.finishWrite(operation, &writeResults[index])
 	}
 	for index, grant := range applied.grants {
