@@ -102,7 +102,7 @@ const (
 	// wait for each step, so a small shard takes small ones.
 	auditTickCount   = 256
 	minAuditStepSize = 2048
-	maxAuditStepSize = 16384
+	maxAuditStepSize = 32768
 	maxRunningAudits = 16
 )
 
