@@ -71,10 +71,11 @@ func TestMeasureFailover(t *testing.T) {
 	for _, outage := range outages {
 		recovery := outage.measureRecovery(c.confirmations)
 		slowestRecovery = max(slowestRecovery, recovery)
-		t.Logf("%-5s %s: confirms again after %v; local payments on other shards: %s (before the fault: %s)",
+		t.Logf("%-5s %s: confirms again after %v; local payments on other shards: %s (before the fault: %s; in eu: %s)",
 			outage.action, outage.node, recovery.Round(time.Millisecond),
-			outage.describeBystanders(c.confirmations, outage.start),
-			outage.describeBystanders(c.confirmations, outage.start.Add(-2*failoverWindow)))
+			outage.describeBystanders(c.confirmations, "us", outage.start),
+			outage.describeBystanders(c.confirmations, "us", outage.start.Add(-2*failoverWindow)),
+			outage.describeBystanders(c.confirmations, "eu", outage.start))
 	}
 	require.LessOrEqual(t, slowestRecovery, failoverLimit)
 }
@@ -99,12 +100,12 @@ func (o *outage) measureRecovery(confirmations []bench.Confirmation) (slowest ti
 	return slowest
 }
 
-// describeBystanders summarises the local payments of us that touch no affected shard, in the window from start.
-func (o *outage) describeBystanders(confirmations []bench.Confirmation, start time.Time) string {
+// describeBystanders summarises the local payments of region that touch no affected shard, in the window from start.
+func (o *outage) describeBystanders(confirmations []bench.Confirmation, region string, start time.Time) string {
 	var latencies []time.Duration
 	for _, confirmation := range confirmations {
 		offset := confirmation.ScheduledAt.Sub(start)
-		if confirmation.Region == "us" && offset >= 0 && offset < failoverWindow && !confirmation.CrossRegion &&
+		if confirmation.Region == region && offset >= 0 && offset < failoverWindow && !confirmation.CrossRegion &&
 			!o.isAffected(confirmation.AccountID) && !o.isAffected(confirmation.PayeeID) {
 			latencies = append(latencies, confirmation.AnsweredAt.Sub(confirmation.ScheduledAt).Round(100*time.Microsecond))
 		}
