@@ -5,8 +5,8 @@
 Ten minutes at 60,000 payments/s leave 36 million payments to merge, and balances must agree 5 s after the heal. With 12
 shards that is 6 million postings and 380 MB per shard, and a one-core node holds three replicas.
 
-All figures are single runs on a 32-core machine that other jobs shared, at load averages of 25 to 140. docs/catch-up.md
-has the table and the plot.
+All figures are single runs on a 32-core machine that other jobs shared, at load averages of 25 to 140. [Full size](#full-size-on-one-core-machines)
+has the later work.
 
 | Payments to merge | Replay | Net changes | History after net changes |
 | --- | --- | --- | --- |
@@ -98,8 +98,68 @@ transfer, a staged net change, a fold or a backfill. It catches five planted cat
   replaced net change discarded two others, and 2.4 s for the history. Backfill now keeps its rate for up to 20 ms of delay.
   The discard is still for the whole region, and the senders then rebuild on demand.
 
+## Full size on one-core machines
+
+With 40 million accounts and a 10-minute partition under load, balances took over 13 s. The guess was that the saturated
+leaders had no CPU for encoding. That was wrong. Log lines for each phase showed it on one shard of the full size: 15
+one-core machines, 10 million accounts, `ap` isolated. Each column is one run, in seconds after the heal at `ap`'s leader.
+
+| | First version | Runs, and the new transport | Also paced |
+| --- | --- | --- | --- |
+| Load and partition | 15,000/s, 480 s | 30,000/s, 300 s | 30,000/s, 300 s |
+| Net changes received, MB | 24 | 30 | 29 |
+| Its own four are encoded | 0.68 to 1.32 | 0.42 to 0.65 | 0.37 to 0.55 |
+| The last one is received | 12.86 | 2.19, and again at 3.12 | 3.00 |
+| It is staged | 12.88 | 5.80 | 3.37 |
+| The cut is applied | 14.15 | 6.38 | 3.58 |
+| Elections | 2 | 2 | 0 |
+
+30,000/s is twice the peak of one shard, and saturates the leaders.
+
+- **Eleven of the 14 s were TCP.** `ss` showed the new bulk connection's receive window stuck at 86 KB, or 0.45 MB/s at 180 ms.
+  With 60,000-byte packets the kernel's autotuning did not grow it. transport.md has the fix. A 1 s resend timeout then queued
+  the whole window a second time; it now grows with the size.
+- **Sending everything at once caused an election.** 53 MB crossed the leader's one core in a second, and its Raft messages
+  did not get through for 0.8 s. The next leader received everything again. The window is now 2 MiB or a fifth of the size,
+  with early acknowledgements. That delays the last byte by 0.8 s, but staging runs alongside. A leader also no longer hands
+  back to the preferred one during a transfer.
+- **Staging by ticks was slowest where it mattered.** A saturated leader's ticks are 35 ms apart, so 512 KiB per tick gave
+  about 10 MB/s. It is now 32 MiB per second of elapsed time, which is also gentler on a fast machine.
+- **The tail stalled the shard** for 1.27 s after the 13 s transfer, and for 0.58 s in the second run. One cut applied all of it.
+  The planner now stops that cut at the floor, and takes the rest in steps over 400 ms. The last step of the table fell to 0.21 s.
+- **The rights policy folded an account for every remote debit**, 1.0 of the leader's 4.6 s of CPU in the 10 s after the heal.
+  It now reads the stored share, which may be stale for a few seconds.
+
+The window, the staging rate, the tail and the policy's reads changed together between the last two columns. Their rows
+tell them apart only roughly.
+
+### Sorted runs in place of an array of sums
+
+The first builder kept 8 bytes per account and a map for the other cells, and encoded them after the heal, once per peer.
+The second keeps encoded runs and merges them, like a log-structured merge tree, so the heal only copies them. A receiver
+subtracts an overlap by appending a run. `BenchmarkCatchUp`, 3 million transfers between 3 million accounts, one run each:
+
+| | Array | Runs |
+| --- | --- | --- |
+| Summing during the partition | 2.1 s | 3.8 s |
+| After the heal, per peer | 110 ms | 11 ms |
+| Size | 9.1 MB | 9.8 MB |
+| Folding | 140 ms | 101 ms |
+
+Replay of the same backlog was 378 MB and 2.8 to 5.2 s per replica. The runs cost a relay or a new leader more, since those
+sum the whole backlog at once. Bit-packed additions would be about a third smaller, by calculation; they were not needed.
+
+### Cuts with a common limit
+
+Pacing the tail changes step 2 of cut adoption: the coordinator may lower all components of the adopted vector to one
+timestamp, at or above the floors. That is safe because a posting's timestamp exceeds every component of the cut that its
+shard had applied. The model now records that cut with each posting and checks it wherever the posting is applied.
+100,000 runs with random limits passed, and limiting one origin alone fails at seed 0.
+
+The first two versions of this check passed 100,000 runs too, but so did the mutation for 20,000: limits were drawn only in
+the random phase, where few cuts adopt anything new. They are now drawn in the first half of the settling rounds as well.
+
 ## Not done
 
-- Noticing a heal within 500 ms at a 250 ms round trip. TCP, TLS and one message need 625 ms; see transport.md.
 - Applying a net change's openings in steps.
 - Refusing entries only for the accounts that a net change touched. A net change omits accounts whose sums are zero, so it cannot tell.
