@@ -53,19 +53,25 @@ func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
 	if log.backfillHash = next.Hash; next == end {
 		log.filledCount++
 	}
-	var record Record
 	for offset := start.Offset; len(records) > 0; {
-		payload, size := stream.SplitRecord(records)
-		if len(payload) >= headerSize && isMarker(payload) {
-			log.historyTimestamp = GetTimestamp(payload)
-		} else if err := record.decodeStreamRecord(records); err != nil {
-			return err
-		} else if record.origin, record.offset = origin, offset; record.isSummable() {
-			if err := l.applyRecord(&record); err != nil {
+		count := 0
+		for count < applyBatchSize && len(records) > 0 {
+			payload, size := stream.SplitRecord(records)
+			if record := &l.recordBatch[count]; len(payload) >= headerSize && isMarker(payload) {
+				log.historyTimestamp = GetTimestamp(payload)
+			} else if err := record.decodeStreamRecord(records); err != nil {
+				return err
+			} else if record.origin, record.offset = origin, offset; record.isSummable() {
+				count++
+			}
+			records, offset = records[size:], offset+uint64(size)
+		}
+		l.prefetchAccounts(l.recordBatch[:count])
+		for index := range count {
+			if err := l.applyRecord(&l.recordBatch[index]); err != nil {
 				return err
 			}
 		}
-		records, offset = records[size:], offset+uint64(size)
 	}
 	return nil
 }

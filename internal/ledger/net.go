@@ -15,9 +15,9 @@ import (
 
 // The types of a net change's records, in their order. The values are stored.
 const (
-	netHeader  = 1 // the start and end cursors in the origin's stream, and the estimated size
+	netHeader  = 1 // the start and end cursors in the origin's stream, the ID and the estimated size
 	netPosting = 2 // the offset and the stream record of a posting that is not a sum
-	netBlock   = 3 // a cell, then pairs of the distance to the next cell and the addition to it
+	netBlock   = 3 // additions to cells; see netRun
 	netRunEnd  = 4 // no fields; the blocks since the previous one are in the order of their cells
 	netTrailer = 5 // a netTotals
 )
@@ -90,8 +90,8 @@ type Net struct {
 	stream.Backlog
 	// RangeStart and RangeEnd delimit the range of the origin's stream. They are set by the first record.
 	RangeStart, RangeEnd stream.Cursor
-	// EstimatedSize is a little above the size of all records. It is set by the first record too.
-	EstimatedSize uint64
+	// ID is chosen by the sender, and EstimatedSize is a little above the size of all records. The first record sets both.
+	ID, EstimatedSize uint64
 	// IsComplete means that the last record has been added.
 	IsComplete bool
 
@@ -150,7 +150,7 @@ func (n *Net) indexRecord(payload []byte, start, size int) bool {
 		if n.RangeStart, n.RangeEnd = readCursor(&reader), readCursor(&reader); n.RangeEnd.Offset <= n.RangeStart.Offset {
 			return false
 		}
-		n.EstimatedSize = reader.ReadUvarint(math.MaxUint64)
+		n.ID, n.EstimatedSize = reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)
 		n.Records = append(make([]byte, 0, min(n.EstimatedSize, maxReservedSize)), n.Records...)
 	case netPosting:
 		if len(n.blocks) > 0 {

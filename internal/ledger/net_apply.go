@@ -48,6 +48,24 @@ func (l *Ledger) GetStagedNet(origin int) (StagedNet, bool) {
 	return StagedNet{Source: log.staged.source, Floor: log.getFloor(), Latest: log.staged.tail.latest, Marker: log.staged.tail.marker}, true
 }
 
+// GetPartialNet returns the committed records of an incomplete net change of origin, if any, and the region that sent them.
+func (l *Ledger) GetPartialNet(origin int) (records []byte, source int) {
+	if staged := l.origins[origin].staged; staged != nil && !staged.IsComplete {
+		return staged.Records, staged.source
+	}
+	return nil, 0
+}
+
+// IsAbsorbingNets reports whether a net change is staged, wholly or in part, or is being folded.
+func (l *Ledger) IsAbsorbingNets() bool {
+	for origin := range l.origins {
+		if l.origins[origin].staged != nil {
+			return true
+		}
+	}
+	return len(l.folds) > 0
+}
+
 // GetReceiveCursor returns the cursor of the next record that the shard takes from origin. It moves back to the end
 // of the stream when a staged net change is discarded.
 func (l *Ledger) GetReceiveCursor(origin int) stream.Cursor {
@@ -230,7 +248,7 @@ func (l *Ledger) foldBlock(pending *fold, block int) {
 			table.setHeld(key, account, column-regionCount, table.getHeld(key, account, column-regionCount).Add(addition))
 		}
 	}
-	if err := reader.block.Err(); err != nil {
+	if err := reader.bits.Err(); err != nil {
 		l.foldErr = fmt.Errorf("%w: block %d of a net change: %w", ErrInvariant, block, err)
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // NetBuilder sums a range of one origin's stream. Both ends of the range can move forward, in steps between which the
-// ledger may change. It is a leader's volatile state, and its memory is proportional to the changed cells.
+// ledger may change. It is volatile state, and its memory is proportional to the changed cells.
 type NetBuilder struct {
 	ledger *Ledger
 	origin int
@@ -44,7 +44,7 @@ func (l *Ledger) NewNetBuilder(origin int, offset uint64, bufferLength int) (*Ne
 	start, err := l.ReadCursor(origin, offset)
 	return &NetBuilder{
 		ledger: l, origin: origin, start: start, end: start, totals: netTotals{inflows: map[inflowKey]money.Sum{}},
-		sums: netSums{buffer: make([]cellAddition, 0, bufferLength)},
+		sums: netSums{columnCount: uint64(l.countColumns()), buffer: make([]cellAddition, 0, bufferLength)},
 	}, err
 }
 
@@ -65,6 +65,15 @@ func (l *Ledger) NewNetBuilderFrom(origin int, net *Net, bufferLength int) (*Net
 		builder.scans = []scan{{source: net, end: uint64(end), isNet: true, sign: 1, extends: true}}
 	}
 	return builder, err
+}
+
+// Clone returns an independent builder in the same state. It shares the runs, so it is cheap.
+func (b *NetBuilder) Clone() *NetBuilder {
+	clone := *b
+	clone.scans, clone.postings, clone.totals.inflows = slices.Clone(b.scans), slices.Clip(b.postings), maps.Clone(b.totals.inflows)
+	clone.sums.buffer = append(make([]cellAddition, 0, cap(b.sums.buffer)), b.sums.buffer...)
+	clone.sums.runs, clone.sums.merge = slices.Clone(b.sums.runs), nil
+	return &clone
 }
 
 // ReadCursor returns the cursor of the stream of origin at offset, which GetSpan must reach.
@@ -229,7 +238,7 @@ func (b *NetBuilder) addNetRecord(current *scan, payload, record []byte) error {
 		for reader.readAddition() {
 			b.sums.addToCell(reader.target, applySign(reader.addition))
 		}
-		return reader.block.Err()
+		return reader.bits.Err()
 	case netTrailer:
 		reader := codec.NewReader(payload[1:])
 		totals := readNetTotals(&reader)

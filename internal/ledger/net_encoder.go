@@ -20,13 +20,13 @@ type NetEncoder struct {
 const maxRecordOverhead = binary.MaxVarintLen32 + stream.HashSize
 
 // NewEncoder starts the encoding of an idle builder whose range is not empty.
-func (b *NetBuilder) NewEncoder() *NetEncoder {
+func (b *NetBuilder) NewEncoder(id uint64) *NetEncoder {
 	b.sums.flushBuffer()
 	e := &NetEncoder{
-		Net: Net{RangeStart: b.start, RangeEnd: b.end}, postings: b.postings, runs: slices.Clone(b.sums.runs),
+		Net: Net{RangeStart: b.start, RangeEnd: b.end, ID: id}, postings: b.postings, runs: slices.Clone(b.sums.runs),
 		trailer: b.totals.appendTo([]byte{netTrailer}),
 	}
-	header := appendCursor(appendCursor([]byte{netHeader}, b.start), b.end)
+	header := binary.AppendUvarint(appendCursor(appendCursor([]byte{netHeader}, b.start), b.end), id)
 	e.EstimatedSize = binary.MaxVarintLen64
 	for _, part := range slices.Concat([][]byte{header, e.trailer}, e.postings, e.runs) {
 		e.EstimatedSize += uint64(len(part) + maxRecordOverhead)

@@ -104,7 +104,7 @@ func encodeNet(t testing.TB, builder *NetBuilder) *Net {
 	for !builder.IsIdle() {
 		require.NoError(t, builder.RunStep(new(1000)))
 	}
-	encoder := builder.NewEncoder()
+	encoder := builder.NewEncoder(1)
 	for !encoder.IsComplete {
 		encoder.RunStep(new(1000))
 	}

@@ -68,7 +68,7 @@ func TestNetChangeIsExactAtEveryStepOfMerging(t *testing.T) {
 		if builder.sums.merge != nil {
 			interruptedCount++
 		}
-		encoder, receiver := builder.NewEncoder(), newTestShard(t, 1)
+		encoder, receiver := builder.NewEncoder(1), newTestShard(t, 1)
 		builder.MergeRuns(new(origin.random.IntN(40 * mergeCost)))
 		encoder.RunStep(new(math.MaxInt))
 		require.LessOrEqual(t, uint64(len(encoder.Records)), encoder.EstimatedSize)

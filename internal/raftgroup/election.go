@@ -25,6 +25,8 @@ const (
 	// stall is forgotten at the rate of 1/stallDecay. One above maxStall is a fault, not load, and does not count.
 	maxStall   = 800 * time.Millisecond
 	stallDecay = 64
+	// expectedStall is the stall that SetStallExpected allows for.
+	expectedStall = 400 * time.Millisecond
 )
 
 type timers struct {
@@ -34,7 +36,8 @@ type timers struct {
 	campaignSilence time.Duration
 	// longestStall is the longest recent gap in the leader's messages, or between this replica's own ticks. Replicas
 	// apply the same entries, so each predicts the other.
-	longestStall time.Duration
+	longestStall    time.Duration
+	isStallExpected bool
 }
 
 func (t *timers) observeStall(stall time.Duration) {
@@ -43,7 +46,16 @@ func (t *timers) observeStall(stall time.Duration) {
 	}
 }
 
-func (t *timers) getExtraTimeout() time.Duration { return max(0, 2*t.longestStall-leaderTimeout) }
+func (t *timers) getExtraTimeout() time.Duration {
+	stall := t.longestStall
+	if t.isStallExpected {
+		stall = max(stall, expectedStall)
+	}
+	return max(0, 2*stall-leaderTimeout)
+}
+
+// SetStallExpected lengthens the election timeout while the leader is known to have a burst of work.
+func (g *Group) SetStallExpected(isExpected bool) { g.timers.isStallExpected = isExpected }
 
 func (g *Group) resetElectionTimer() {
 	rank := slices.Index(g.Placement, g.Self)

@@ -204,6 +204,10 @@ func (b *borrowing) markDue(queue *debitQueue) {
 }
 
 func (b *borrowing) markAllDue() {
+	// Thousands of debits wait for a net change, which needs the CPU more than their review does.
+	if b.replication.isCatchingUp() && b.host.now < b.reviewTime+8*reviewInterval {
+		return
+	}
 	b.reviewTime = b.host.now + reviewInterval
 	b.queues = slices.DeleteFunc(b.queues, func(queue *debitQueue) bool {
 		maps.DeleteFunc(queue.expired, func(_ string, debit expiredDebit) bool { return b.host.now-debit.time > priorityLifetime })

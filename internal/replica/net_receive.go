@@ -18,6 +18,8 @@ const (
 	// counts, so that a saturated leader, whose ticks are late, keeps that rate. The 5 s convergence depends on it.
 	stageInterval  = 2 * time.Millisecond
 	maxStageCredit = 50 * time.Millisecond
+	// overlapStepFactor times Tuning.NetBatchSize is the volume of postings that a leader subtracts per tick.
+	overlapStepFactor = 8
 )
 
 // incomingNet is a net change between its first batch and its commit. It is a leader's volatile state.
@@ -41,6 +43,19 @@ type incomingNet struct {
 
 // hasRecords is false until the first batch has arrived, which never happens if a late duplicate created n.
 func (n *incomingNet) hasRecords() bool { return n != nil && len(n.received.Records) > 0 }
+
+// resumeNet returns the transfer of origin that an earlier leader has committed in part, or nil.
+func (r *replication) resumeNet(origin int) *incomingNet {
+	records, source := r.ledger.GetPartialNet(origin)
+	net := &incomingNet{source: source, startTime: r.host.now}
+	// The ID is 0 if that leader had subtracted an overlap, so that the records are not the sender's.
+	if net.received.Extend(records) != nil || net.received.ID == 0 {
+		return nil
+	}
+	r.host.counters["nets_resumed"]++
+	net.id, net.proposed = net.received.ID, net.received.GetEnd()
+	return net
+}
 
 func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatch, batch stream.Batch) error {
 	incoming := &r.incoming[origin]
@@ -139,7 +154,7 @@ func (r *replication) stageNet(origin int) (bool, error) {
 	}
 	switch {
 	case exact.RangeStart == end && net.encoder != nil && !exact.IsComplete:
-		budget := scanStepFactor * r.host.Tuning.NetBatchSize
+		budget := overlapStepFactor * r.host.Tuning.NetBatchSize
 		net.encoder.RunStep(&budget)
 		return true, nil
 	case exact.RangeStart == end:
@@ -157,7 +172,7 @@ func (r *replication) stageNet(origin int) (bool, error) {
 func (r *replication) subtractOverlap(origin int, net *incomingNet, offset uint64) error {
 	net.encoder, net.proposed = nil, stream.Cursor{}
 	if net.builder == nil {
-		builder, err := r.ledger.NewNetBuilderFrom(origin, &net.received, r.getNetBufferLength())
+		builder, err := r.ledger.NewNetBuilderFrom(origin, &net.received, r.host.getNetBufferLength())
 		if err != nil {
 			return err
 		}
@@ -167,10 +182,10 @@ func (r *replication) subtractOverlap(origin int, net *incomingNet, offset uint6
 	if err := net.builder.MoveStart(offset); err != nil {
 		return err
 	}
-	budget := scanStepFactor * r.host.Tuning.NetBatchSize
+	budget := overlapStepFactor * r.host.Tuning.NetBatchSize
 	err := net.builder.RunStep(&budget)
 	if err == nil && net.builder.IsIdle() {
-		net.encoder = net.builder.NewEncoder()
+		net.encoder = net.builder.NewEncoder(0)
 	}
 	return err
 }

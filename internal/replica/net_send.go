@@ -9,11 +9,9 @@ import (
 )
 
 const (
-	// scanStepFactor times Tuning.NetBatchSize is the volume of postings that a leader sums per tick. With the
-	// default that takes 1 to 3 ms.
-	scanStepFactor = 8
-	// subscriberStepFactor enlarges that step while a peer waits for the result.
-	subscriberStepFactor = 4
+	// subscriberStepFactor times Tuning.NetBatchSize is the volume of postings that a leader sums per tick while a peer
+	// waits for the result.
+	subscriberStepFactor = 32
 	// The window of a net change is at least minNetWindowSize, and lets it arrive within netRoundTripCount round trips.
 	// A larger one floods a small receiver, whose Raft messages then wait long enough for an election.
 	minNetWindowSize  = 2 << 20
@@ -22,16 +20,11 @@ const (
 	minNetRate = 2 << 20
 )
 
-// outgoingNet is the net change of one origin for one peer. It is summed while the peer lags, and encoded and sent
-// once the peer subscribes.
+// outgoingNet is the net change of one origin for one subscriber.
 type outgoingNet struct {
-	builder *ledger.NetBuilder
-	// isAbandoned means that the range holds too many postings that are no sums, as it does during an import. Its net
-	// change would be no smaller than the records, would have to fit in memory, and would restart with every leader.
-	isAbandoned bool
+	summedRange
 	// encoder is nil until the range is final. The other fields belong to it.
 	encoder *ledger.NetEncoder
-	id      uint64
 	sender  stream.Sender
 	// tail sends the records that follow the range right behind it, which saves a round trip.
 	tail     stream.Sender
@@ -57,98 +50,33 @@ func (r *replication) needsNet(peer, origin int) bool {
 		outgoing.net.isAbandoned = false
 		return true
 	}
-	if !outgoing.isFlowing && !outgoing.net.isAbandoned && limit >= cursor.Offset+r.host.Tuning.NetThreshold && r.isOld(&span, cursor) {
+	if !outgoing.isFlowing && !outgoing.net.isAbandoned && limit >= cursor.Offset+r.host.Tuning.NetThreshold &&
+		r.replica.isOld(origin, cursor.Offset) {
 		return true
 	}
 	outgoing.net, outgoing.isFlowing = outgoingNet{}, true
 	return false
 }
 
-// isOld tells a peer that was cut off from one that only has a window in flight to a leader that has changed.
-func (r *replication) isOld(source stream.Source, cursor stream.Cursor) bool {
-	records, err := stream.ReadRecords(source, cursor.Offset, 64)
-	if payload, _ := stream.SplitRecord(records); err == nil && len(payload) > 0 {
-		return r.ledger.GetClock() >= ledger.GetTimestamp(payload)+uint64(r.host.Tuning.NetAge)
-	}
-	return true // Building the net change reports the fork or the read error.
-}
-
-// continueNets does one tick's work on the net changes, for subscribers first.
+// continueNets does one tick's work on the net changes that peers wait for.
 func (r *replication) continueNets() {
-	step := scanStepFactor * r.host.Tuning.NetBatchSize
-	budget := subscriberStepFactor * step
+	budget := subscriberStepFactor * r.host.Tuning.NetBatchSize
 	for peer := range r.outgoing {
 		for origin := range r.incoming {
 			if r.isSubscribed(peer, origin) && r.needsNet(peer, origin) {
 				r.handleStreamError(peer, origin, r.continueNet(peer, origin, &budget))
 			}
 		}
-	}
-	budget = min(budget, step) / 4
-	for peer := range r.outgoing {
-		if peer != r.host.region && !r.links.isDirect(peer) {
-			r.handleStreamError(peer, r.host.region, r.keepNetReady(peer, &budget))
+		if net := &r.outgoing[peer][r.host.region].net; !r.links.isDirect(peer) && !r.isWorthResuming(net) {
+			*net = outgoingNet{}
 		}
 	}
 }
 
-// keepNetReady sums this region's stream for a peer that is cut off.
-func (r *replication) keepNetReady(peer int, budget *int) error {
-	origin, threshold := r.host.region, r.host.Tuning.NetThreshold
-	net, limit := &r.outgoing[peer][origin].net, r.ledger.GetNetLimit(origin)
-	if net.encoder != nil {
-		// A transfer resumes after a short outage. After a long one, the records that follow it would take too long.
-		if limit-net.encoder.RangeEnd.Offset < max(threshold, net.encoder.GetEnd().Offset) {
-			return nil
-		}
-		*net = outgoingNet{builder: net.builder}
-	}
-	start := max(r.ledger.GetPeerOffset(peer), r.getPeerEnd(peer, origin).Offset)
-	if start > limit || limit-start < threshold || net.isAbandoned {
-		return nil
-	}
-	err := r.moveRange(net, origin, start, budget)
-	if net.builder != nil {
-		net.builder.MergeRuns(budget)
-	}
-	return err
-}
-
-// getNetBufferLength returns the number of additions that are sorted at a time. The default takes under 1 ms.
-func (r *replication) getNetBufferLength() int { return r.host.Tuning.NetBatchSize / 16 }
-
-// moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
-func (r *replication) moveRange(net *outgoingNet, origin int, start uint64, budget *int) (err error) {
-	limit, isReusable := r.ledger.GetNetLimit(origin), false
-	if net.builder != nil {
-		oldStart, oldEnd := net.builder.GetRange()
-		isReusable = oldStart <= start && start <= oldEnd && start-oldStart <= limit-start
-	}
-	if !isReusable {
-		net.builder, err = r.ledger.NewNetBuilder(origin, start, r.getNetBufferLength())
-	}
-	if err == nil {
-		err = net.builder.RunStep(budget)
-	}
-	if err != nil {
-		return err
-	}
-	if span := r.ledger.GetSpan(origin, start); net.builder.CountVerbatimPostings() > r.host.Tuning.NetBatchSize &&
-		span.GetEnd().Offset >= limit {
-		r.host.counters["nets_abandoned"]++
-		*net = outgoingNet{isAbandoned: true}
-		return nil
-	}
-	if !net.builder.IsIdle() {
-		return nil
-	}
-	if err := net.builder.MoveEnd(limit); err != nil {
-		return err
-	}
-	if err := net.builder.MoveStart(start); err != nil {
-		return err
-	}
-	return net.builder.RunStep(budget)
+// isWorthResuming is false once the tail of this region's interrupted net change would take longer than a new one.
+func (r *replication) isWorthResuming(net *outgoingNet) bool {
+	return net.encoder != nil &&
+		r.ledger.GetNetLimit(r.host.region)-net.encoder.RangeEnd.Offset < max(r.host.Tuning.NetThreshold, net.encoder.EstimatedSize)
 }
 
 // chooseNetStart returns the end of the peer's stream, if this shard can sum from there. Otherwise it returns an offset
@@ -168,14 +96,18 @@ func (r *replication) chooseNetStart(peer, origin int) (uint64, error) {
 func (r *replication) continueNet(peer, origin int, budget *int) error {
 	net := &r.outgoing[peer][origin].net
 	if net.encoder == nil {
+		if ready := r.replica.readyNets[peer]; origin == r.host.region && net.builder == nil && ready.builder != nil {
+			net.builder = ready.builder.Clone()
+			r.host.counters["nets_ready"]++
+		}
 		start, err := r.chooseNetStart(peer, origin)
 		if err == nil {
-			err = r.moveRange(net, origin, start, budget)
+			err = r.replica.moveRange(&net.summedRange, origin, start, budget)
 		}
 		if err != nil || *budget <= 0 || net.isAbandoned {
 			return err
 		}
-		net.encoder, net.id = net.builder.NewEncoder(), r.host.Random.Uint64()|1
+		net.encoder = net.builder.NewEncoder(r.host.Random.Uint64() | 1)
 		r.logNetPhase("sending", peer, origin, &net.encoder.Net)
 		if r.host.counters["nets_sent"]++; origin != r.host.region {
 			r.host.counters["nets_relayed"]++
@@ -189,8 +121,8 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 		}
 	}
 
-	template, cursor := batchTemplate{origin: origin, netID: net.id}, stream.Cursor{}
-	if status := r.getPeerCatchUp(peer, origin); status.GetNetId() == net.id {
+	template, cursor := batchTemplate{origin: origin, netID: net.encoder.ID}, stream.Cursor{}
+	if status := r.getPeerCatchUp(peer, origin); status.GetNetId() == net.encoder.ID {
 		cursor = stream.DecodeCursor(status.NetCursor)
 	}
 	tailLimits := replicationLimits

@@ -70,6 +70,7 @@ func newReplication(leader *shardLeader) replication {
 	for region := range regionCount {
 		cursor := leader.ledger.GetReceiveCursor(region)
 		r.incoming[region] = incomingStream{source: region, proposed: cursor, committed: cursor.Offset, jumpTime: leader.host.now}
+		r.incoming[region].net = r.resumeNet(region)
 		r.outgoing[region] = make([]outgoingStream, regionCount)
 	}
 	return r

@@ -3,10 +3,14 @@ package replica
 import (
 	"time"
 
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/wire"
 )
+
+// netStallPeriod is how long after the first batch of a net change the replicas expect their leader to be slow.
+const netStallPeriod = 6 * time.Second
 
 // shardReplica is a replica of one shard. It implements raftgroup.StateMachine.
 type shardReplica struct {
@@ -17,6 +21,10 @@ type shardReplica struct {
 	// leader is nil unless this replica leads.
 	leader     *shardLeader
 	comparison comparison
+	// readyNets is indexed by peer.
+	readyNets [config.MaxRegions]summedRange
+	// netFreeTime is when the ledger was last absorbing no net change.
+	netFreeTime time.Duration
 }
 
 func (s *shardReplica) getGroup() *raftgroup.Group { return s.group }
@@ -60,6 +68,11 @@ func (s *shardReplica) observeNewLeader(group int) {
 
 func (s *shardReplica) handleTick() {
 	s.host.recordFailure(s.RunBackgroundWork())
+	s.host.recordFailure(s.keepNetsReady())
+	if !s.IsAbsorbingNets() {
+		s.netFreeTime = s.host.now
+	}
+	s.group.SetStallExpected(s.netFreeTime < s.host.now && s.host.now < s.netFreeTime+netStallPeriod)
 	if s.leader != nil {
 		s.leader.handleTick()
 	}
@@ -74,10 +87,11 @@ func (s *shardReplica) flush() {
 // shardLeader is the volatile state of a shard's leader for one term. Nothing in it must survive: callers repeat
 // their calls to the next leader, and streams resume from committed cursors.
 type shardLeader struct {
-	host   *Host
-	shard  int
-	ledger *ledger.Ledger
-	group  *raftgroup.Group
+	host    *Host
+	shard   int
+	ledger  *ledger.Ledger
+	group   *raftgroup.Group
+	replica *shardReplica
 
 	proposer    proposer
 	credits     creditExchange
@@ -102,7 +116,7 @@ type shardLeader struct {
 }
 
 func newShardLeader(replica *shardReplica) *shardLeader {
-	l := &shardLeader{host: replica.host, shard: replica.shard, ledger: replica.Ledger, group: replica.group}
+	l := &shardLeader{host: replica.host, shard: replica.shard, ledger: replica.Ledger, group: replica.group, replica: replica}
 	l.proposer = proposer{shardLeader: l}
 	l.credits = newCreditExchange(l)
 	l.cuts = newCutTracker(l)

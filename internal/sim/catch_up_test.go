@@ -223,3 +223,31 @@ func TestDebitThatWaitedForAnotherRegionIsNotReportedAsLocal(t *testing.T) {
 			sample.latency)
 	}
 }
+
+func TestNewLeaderHasTheNetChangeReadyAndResumesATransfer(t *testing.T) {
+	t.Parallel()
+	spec, err := workload.Load("retail")
+	require.NoError(t, err)
+	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 4000, Rate: 2000}, func(s *scenario) {
+		useOneShard(s)
+		s.tuning.NetThreshold, s.tuning.NetBatchSize = 2<<10, 256
+	})
+	r.isolateRegion(regionAP)
+	r.runLoad(2 * testPartitionDuration)
+	r.unblockLinks()
+	leader := r.waitForCounterIncrease("net_bytes_received")
+	for leader.id.Region() != regionAP {
+		leader = r.waitForCounterIncrease("net_bytes_received")
+	}
+	r.runFor(20 * time.Millisecond)
+	leader.cutPower()
+	r.runLoad(time.Second)
+	leader.startProcess()
+	require.Less(t, r.runUntilCaughtUp(), 2*time.Second)
+	// The other regions account for one each, and the counters of the old leader are lost.
+	require.Greater(t, r.sumCounter("nets_ready"), uint64(len(r.regions)-1))
+	require.Positive(t, r.sumCounter("nets_resumed"))
+	r.client.waitForCalls()
+	r.waitForConvergence()
+	require.Empty(t, r.checker.Check().Violations)
+}
