@@ -57,6 +57,12 @@ That is the election timer, so nothing was tuned. A closed socket could start th
 but would not help a paused one. Local payments on other shards had a p99 of 15 to 56 ms after a fault and 17 to 52 ms
 before it, so this run shows no effect of the fault, and cannot show whether they stay under 30 ms.
 
+Head-of-line blocking was the suspect for the slow payments on other shards, and none was found. In the simulator, which
+has no SDK, their longest latency after a kill or pause at 20,000/s is 13.7 ms. On real processes, at 5,000/s on eight
+cores of a busy machine, their p99 was 17 to 57 ms after 18 faults, above 30 in 7, and 13 to 56 ms before them, above 30
+in 4. The last 12 faults had `eu` as a control. The two worst, 51 and 47 ms, were 51 and 43 ms there too, so they come
+from the shared cores. Three others, 31 to 38 ms, were 17 to 20 ms there, and are not explained.
+
 ## Planted bugs
 
 Switches in the production code were rejected: they cost a branch, and one could be left on. Patch files break on any

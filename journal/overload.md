@@ -71,11 +71,49 @@ more runs shared their cores with another pinned cluster, confirmed about 5,000/
 A target and period of 400 ms, in one run at 48,000/s, confirmed 32,939/s, but its local p99 was still 1,709 to 2,365 ms
 from 2 s to 7 s after the surge. It was not adopted.
 
+## Recovery and elections
+
+On an idle machine, latency was normal only 4 s after the overload, and each run had 5 to 15 elections.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The SDK's window opened fully 1 s after the last rejection, and retries of old calls went before new calls | 380,000 and 387,000 rejections in a run, against 129,000 to 146,000 with the change | The window doubles per second. Calls older than 500 ms form a backlog, which gets a ninth of the sends, or what is free of a quarter of the window. A rejected operation returns to the leader, not to another node. |
+| Expiry visited every pending operation, under the node's mutex | 18.8 of the generator's 42 CPU-seconds; 5.6 with the change, at a higher rate | Expiry times are in an array |
+| Debits that wait for another region filled a lowered limit, which then rose by only 10% per period | The slow payments of the third second had no failed attempt, or were rejected at the limit | Calls older than 600 ms do not count. The limit rises by the target over the mean latency, at most twofold. |
+| The preferred leader lost the first election, and took over during the load | Logs: most "elections" were such handovers | It campaigns as soon as it starts |
+| A leader whose disk trailed for 120 ms handed over | Not shown; this was the first guess for the elections | 600 ms. In the simulator a stalled disk of a leader delays no payment beyond 19 ms. |
+
+The runs below had five cores and tmpfs, with 80,000/s in the surge. They skipped the final verification, which takes a
+minute. The machine's load average was 23 to 34, and the speed of a core varied by about 40% within a run.
+
+| Code | Confirmed/s | Worst local p99 before, ms | From 2 s after, ms | Elections |
+| --- | --- | --- | --- | --- |
+| Before | 37,511 | 169 | 1,660 | 9 |
+| The SDK's changes and the 600 ms | 33,655, 39,195, 45,202, 42,804 | 292, 175, 156, 155 | 2,363, 2,218, 728, 468 | 6, 6, 8, 10 |
+| **All changes** | 39,297, 46,174 | 142, 77 | 332, 288 | 0, 0 |
+| The same, congested when under half of the writes are fast | 41,560, 43,318 | 150, 250 | 195, 340 | 0, 0 |
+
+The last row was not adopted. On three cores it confirmed 16,784/s against 22,913, and `bulk` fell to 117,000 and 124,000/s,
+from 140,000 and 130,000 with all changes, and 143,000 and 119,000 before them.
+
+At load averages of 31 to 53 the gain is not reliable:
+
+| Setup | Code | Confirmed/s | Worst local p99 before, ms | From 2 s after, ms | Elections |
+| --- | --- | --- | --- | --- | --- |
+| Five cores, disk, verified, alternating | Before | 33,838, 30,987, 34,001 | 587, 1,309, 519 | 2,181, 2,220, 1,722 | 4, 12, 7 |
+| | All changes | 23,560, 25,859, 44,398 | 526, 1,994, 364 | 2,316, 2,292, 2,232 | 4, 2, 0 |
+| Three cores, tmpfs | Before | 21,704 | 354 | 719 | 6 |
+| | All changes | 22,913 | 298 | 2,298 | 0 |
+| Three regions on two cores, both versions at once | Before | 20,950, 21,291, 28,336 | 279, 284, 104 | 2,482, 339, 2,392 | 6, 6, 6 |
+| | All changes | 25,315, 31,036, 16,758 | 216, 116, 488 | 259, 186, 2,327 | 5, 3, 6 |
+| The same, beside other variants | All changes | 32,581, 26,738 | 89, 416 | 543, 2,470 | 3, 4 |
+
 ## Open
 
-- The worst of the three runs at 48,000/s confirmed 85% of the sustainable run, and fell from 29,500/s to 13,700/s within
-  the surge. Whether other work or the controller caused that is not known. Repeat on an idle machine.
-- Latency was normal after 2 s in one of the three, and after 3 to 4 s in the others. The SDK holds up to 2.5 s of the
-  excess, which the cluster must still serve.
+- Repeat on an idle machine. Every run with all changes whose p99 was under 250 ms before the overload was under 550 ms from
+  2 s after it, and none of the others was. The runs cannot exclude a loss of throughput on starved cores.
+- Replication lags by 1 to 5 s during the overload, and working that off takes CPU after it. Admission does not see the lag.
+- A leader that stalls for over 230 ms without warning is still replaced. On two cores, a preferred leader still often loses
+  the first election.
 - Where latency exceeds 200 ms at any load, as on starved cores or a very slow disk, the limit falls to 128 although
   larger batches would confirm more.

@@ -83,9 +83,34 @@ seed 1, 10 s:
 
 ## Ten thousand seeds
 
-At `ecc6e5c`, seeds 1 to 10,000 with all faults made 141 million grants. 9,999 passed. **Seed 9134 fails:** the regions
+At `ecc6e5c`, seeds 1 to 10,000 with all faults made 141 million grants. 9,999 passed. **Seed 9134 failed:** the regions
 converge 5.06 s after the heal, against a limit of 5 s. It heals after two disk errors, three power losses and two kills
-within 1.7 s. The cause is not known yet.
+within 1.7 s. The next section has the cause.
 
 Counters of the first 8,688 seeds include 39,060 snapshots installed, 1,506 stale disks detected, 3,695 disks discarded,
 231,882 net changes applied, 45,611 discarded, 23,479 with an overlap, and 147,935 relayed batches.
+
+## The tail of convergence
+
+The first guess for seed 9134 was the restarts: 1 s to reopen a disk, and 1 s for silent witnesses. They took only 1.1 s.
+A trace of every status, batch and cut showed that `sa` then adopted no remote cut for 3 s:
+
+1. A sender that had just become leader, or whose link had just come up, built a new net change although the receiver had
+   one staged. The receiver took it for a replacement and asked for a discard, which drops the staged net changes of every
+   origin. Refetching those caused the next discard: three in all, 0.6 s apart. A sender now continues a staged net change
+   with plain records if they fit in one window.
+2. A net change can be adopted only with a later marker, and an idle origin made its next cut up to 1 s later. Finishing
+   a net change now asks for a cut.
+
+With both, the seed converged in 1.61 s, but any change gives a seed other faults. So the tail was sampled, with an eighth
+of the load, 15 kinds of fault, and runs that end at convergence, which gave nine seeds per second on eight cores:
+
+| Code | Seeds | p50 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Before | 510 | 1.49 s | 2.73 s | 3.38 s |
+| Both changes, which were not measured apart | 507, and 1,968 more | 1.45 s, 1.41 s | 2.64 s, 2.60 s | 3.12 s, 3.21 s |
+| Also the sorted runs of [catch-up](catch-up.md) and the changes for [overload](overload.md) | 2,328 | 1.39 s | 2.52 s | 3.05 s |
+
+Up to 2 s of these times is the simulator's wait for the last requests to time out. The slowest seeds that remain have a
+sync that was stalled before the heal and lasts 2.5 s beyond it, or lose a net change when the receiver briefly subscribes
+to a relay, which costs the 1 s until it is resent.
