@@ -86,7 +86,11 @@ type ownerWaiter struct {
 
 func newBarrier(leader *shardLeader) barrier {
 	nonce := leader.host.Random.Uint64() >> 1
-	return barrier{shardLeader: leader, firstNonce: nonce + 1, lastNonce: nonce, peers: make([]barrierPeer, leader.host.regionCount)}
+	return barrier{
+		shardLeader: leader, firstNonce: nonce + 1, lastNonce: nonce, peers: make([]barrierPeer, leader.host.regionCount),
+		// The previous leader may have seen a heal.
+		catchUpEndTime: leader.host.now + catchUpTimeout,
+	}
 }
 
 // getTicket returns the ticket of the next barrier, without starting it.

@@ -14,6 +14,8 @@ const (
 	discardDelay = 500 * time.Millisecond
 	// restageTimeout is how long a fully proposed net change may stay unstaged before it is proposed again.
 	restageTimeout = time.Second
+	// transferTimeout ends a transfer that its source does not continue, as after a restore of the source's region.
+	transferTimeout = 5 * time.Second
 	// A shard stages Tuning.NetBatchSize per stageInterval, by default 32 MiB/s. Up to maxStageCredit of unused time
 	// counts, so that a saturated leader, whose ticks are late, keeps that rate. The 5 s convergence depends on it.
 	stageInterval  = 2 * time.Millisecond
@@ -29,6 +31,8 @@ type incomingNet struct {
 	received  ledger.Net
 	hasGap    bool
 	startTime time.Duration
+	// batchTime is when the last batch arrived, or when the link to source was last down.
+	batchTime time.Duration
 	// tail holds the batches that follow the range until the net change is staged, and tailEnd is the cursor after them.
 	tail    []stream.Batch
 	tailEnd stream.Cursor
@@ -47,7 +51,7 @@ func (n *incomingNet) hasRecords() bool { return n != nil && len(n.received.Reco
 // resumeNet returns the transfer of origin that an earlier leader has committed in part, or nil.
 func (r *replication) resumeNet(origin int) *incomingNet {
 	records, source := r.ledger.GetPartialNet(origin)
-	net := &incomingNet{source: source, startTime: r.host.now}
+	net := &incomingNet{source: source, startTime: r.host.now, batchTime: r.host.now}
 	// The ID is 0 if that leader had subtracted an overlap, so that the records are not the sender's.
 	if net.received.Extend(records) != nil || net.received.ID == 0 {
 		return nil
@@ -67,6 +71,7 @@ func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatc
 		incoming.net = &incomingNet{id: encoded.NetId, source: peer, startTime: r.host.now}
 	}
 	net := incoming.net
+	net.batchTime = r.host.now
 	records, err := net.received.GetEnd().Accept(batch)
 	if errors.Is(err, stream.ErrGap) {
 		net.hasGap = true
@@ -118,7 +123,9 @@ func (r *replication) stageNets() {
 		r.turn = (r.turn + 1) % len(r.incoming)
 		net := r.incoming[r.turn].net
 		worked, err := r.stageNet(r.turn)
-		if r.handleStreamError(r.incoming[r.turn].source, r.turn, err); worked && net.builder != nil && net.proposed.Offset == 0 {
+		if r.handleStreamError(r.incoming[r.turn].source, r.turn, err); err != nil {
+			continue
+		} else if worked && net.builder != nil && net.proposed.Offset == 0 {
 			return // A step of subtracting an overlap is a whole tick's work.
 		} else if worked {
 			idleCount = -1
@@ -141,6 +148,12 @@ func (r *replication) stageNet(origin int) (bool, error) {
 		for _, batch := range net.tail {
 			r.receiveLiveBatch(net.source, origin, batch)
 		}
+		incoming.net = nil
+		return false, nil
+	}
+	if !r.links.isDirect(net.source) {
+		net.batchTime = r.host.now
+	} else if !net.received.IsComplete && r.host.now-net.batchTime >= transferTimeout {
 		incoming.net = nil
 		return false, nil
 	}

@@ -135,7 +135,8 @@ type partialSocket struct {
 	completed chan struct{}
 }
 
-// assembleSocket returns the socket that stream completes, or nil once a later stream has completed it.
+// assembleSocket returns the socket that stream completes, or nil. Only the first stream of a socket waits for the others,
+// so an abandoned dial occupies one handshake slot.
 func (a *socketAssembler) assembleSocket(ctx context.Context, stream *tcpStream) (*socket, error) {
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
 	preamble, err := stream.reader.Peek(preambleSize)
@@ -148,12 +149,12 @@ func (a *socketAssembler) assembleSocket(ctx context.Context, stream *tcpStream)
 	index, id := int(preamble[1]), socketID(preamble[2:])
 	_, _ = stream.reader.Discard(preambleSize)
 	partial, complete, err := a.addStream(id, index, stream)
-	if err != nil {
-		return nil, err
+	if partial == nil {
+		return complete, err
 	}
 	select {
 	case <-partial.completed:
-		return complete, nil
+		return nil, nil
 	case <-ctx.Done():
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -163,11 +164,14 @@ func (a *socketAssembler) assembleSocket(ctx context.Context, stream *tcpStream)
 	}
 }
 
-func (a *socketAssembler) addStream(id socketID, index int, stream *tcpStream) (partial *partialSocket, complete *socket, err error) {
+// addStream returns the partial socket that stream creates, or the socket that it completes, or neither.
+func (a *socketAssembler) addStream(id socketID, index int, stream *tcpStream) (created *partialSocket, complete *socket, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if partial = a.partial[id]; partial == nil {
+	partial := a.partial[id]
+	if partial == nil {
 		partial = &partialSocket{completed: make(chan struct{})}
+		created = partial
 	}
 	if index >= stripeCount || partial.streams[index] != nil {
 		return nil, nil, fmt.Errorf("stream index %d is a duplicate or not below %d", index, stripeCount)
@@ -177,5 +181,5 @@ func (a *socketAssembler) addStream(id socketID, index int, stream *tcpStream) (
 		close(partial.completed)
 		complete = newSocket(partial.streams[:])
 	}
-	return partial, complete, nil
+	return created, complete, nil
 }
