@@ -139,15 +139,36 @@ The first builder kept 8 bytes per account and a map for the other cells, and en
 The second keeps encoded runs and merges them, like a log-structured merge tree, so the heal only copies them. A receiver
 subtracts an overlap by appending a run. `BenchmarkCatchUp`, 3 million transfers between 3 million accounts, one run each:
 
-| | Array | Runs |
-| --- | --- | --- |
-| Summing during the partition | 2.1 s | 3.8 s |
-| After the heal, per peer | 110 ms | 11 ms |
-| Size | 9.1 MB | 9.8 MB |
-| Folding | 140 ms | 101 ms |
+| | Array | Runs of varints | Runs of Golomb codes (kept) |
+| --- | --- | --- | --- |
+| Summing during the partition | 2.1 s | 3.8 s | 6.6 s |
+| After the heal, per peer | 110 ms | 11 ms | 8 ms |
+| Size | 9.1 MB | 9.8 MB | 7.0 MB |
+| Folding | 140 ms | 101 ms | 147 ms |
+| Replay of the same 378 MB, as a measure of the machine's load | 5.2 s | 2.8 s | 3.9 s |
 
-Replay of the same backlog was 378 MB and 2.8 to 5.2 s per replica. The runs cost a relay or a new leader more, since those
-sum the whole backlog at once. Bit-packed additions would be about a third smaller, by calculation; they were not needed.
+A byte crosses the receiving leader's network three times and its disk twice after the heal, so size was preferred to the
+cost of summing. That cost falls on a relay too, which sums the whole backlog on demand.
+
+### Elections at the heal
+
+The paced version then failed on 60 machines: 26 s with `ap` isolated and 54 s with three groups, with no other violation.
+Seven of the 40 leaders were replaced within 2.2 s of the heal, six of them in its first second; those had stalled for
+about 400 ms, for a reason that was not found. Only the leader kept the runs, so each successor summed ten minutes of its stream, for one
+peer after another, on a saturated core: 1.2 to 9 s per peer. One such shard holds back its whole region.
+
+Five changes followed, measured only together:
+
+- Every replica keeps the runs. Followers have the CPU to spare.
+- The net change's ID is in its header, so a new leader resumes from the committed part.
+- Followers wait 800 ms for a silent leader while a net change arrives.
+- The additions are bit-packed.
+- Debits that wait for the catch-up are reviewed every 225 ms, not at every cut. That was 10 to 16% of a leader's CPU.
+
+The next runs took 3.6 s and 3.8 s. The second again had two elections at the heal, and each had lost a machine.
+
+A review of these changes found that an error in staging could hang the event loop, and that a transfer whose origin had
+been restored would pause backfill indefinitely. Both are fixed and tested.
 
 ### Cuts with a common limit
 
@@ -161,5 +182,7 @@ the random phase, where few cuts adopt anything new. They are now drawn in the f
 
 ## Not done
 
+- Keeping a relay's net changes ready. It would need every peer's offset in every origin's stream in the replicated state.
+- Making backfill free on saturated one-core leaders. It doubles to quadruples their median latency while it runs.
 - Applying a net change's openings in steps.
 - Refusing entries only for the accounts that a net change touched. A net change omits accounts whose sums are zero, so it cannot tell.
