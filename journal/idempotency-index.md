@@ -12,7 +12,8 @@ the history log can rebuild the newest part. So it needs no log, no block index 
 A hash-table memtable of 131,072 entries is flushed to a sorted run. A run's 512-byte blocks are addressed by hash and
 80% full, with overflow into the next block. Four runs of a level merge into one, in steps of two memtables' entries.
 Each run records the range of the times in its time-ordered IDs. A key takes 18.3 bytes, and 2.3 more in the filter.
-Block size, load and fan-in were chosen by calculation and not tuned.
+Block size, load and fan-in were chosen by calculation and not tuned. The measurements below are of this format;
+[later](bytes-per-payment.md) a key shrank to 15.2 bytes with its filter, and the fan-in of runs that no lookup probes rose to 16.
 
 ## Measurements
 

@@ -19,7 +19,7 @@ marks a run in which the virtual CPUs waited over 25 s in total for the host's. 
 
 A replica's bytes, from the formats: 108 of postings, 36 of arrivals, about 110 in the write-ahead log, and the rest in the
 index, images and new log segments. 600,000/s on this disk allows about 190. Getting there takes a design in which remote
-postings are written once, not to both the write-ahead log and the stream log, and smaller records. Neither was built.
+postings are written once, not to both the write-ahead log and the stream log, and smaller records. [Smaller records](bytes-per-payment.md) later sufficed for that.
 
 A transfer is two commits in sequence. Each waits half a round for the entry in flight and then takes a round, so it takes
 three rounds plus the client's two hops. A round is two messages, the rest of a sync in flight, and a sync: 1.6 to 2.7 ms at

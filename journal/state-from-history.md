@@ -28,6 +28,25 @@ These were compared by reasoning. [History storage](history-storage.md) has the 
 - **The partial last block of a log lives in the checkpoint,** so nothing is overwritten in place and a torn write cannot
   damage synced data.
 
+## Restart and audit
+
+A one-core node with 10 million accounts took 16.3 s to restart, and up to 13.6 s to audit under load. The figures here are from
+one core of an idle 32-core machine, alternating; the one-core machines were not measured again.
+
+`GOGC=15 go test ./internal/ledger -run - -bench 'Shard$' -benchtime 1x -accounts 10000000`
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| Load an image and replay 10 million postings, with a cold page cache | 9.8, 9.8, 8.4 | 4.4, 5.6, 4.3 |
+| The steps of an audit, with a new posting per 32 accounts | 1.61, 1.34, 1.28 | 0.58, 0.52, 0.42 |
+
+- **Replay** spent 30% of the restart's profile on one cache miss per posting. It now decodes 32 postings and loads their rows together.
+- **The key index** took 25%. It grew many times, and each new page faulted twice, on a read and then on a write. It is now sized
+  once, after the rows. Reading the files is a third of what remains.
+- **The audit** followed each changed account's chain, by then out of memory, at two file reads per posting. It now scans each
+  step's new arrivals and keeps a correction per account not yet visited. A step covers twice as many accounts, since the audit's
+  duration is mostly its number of ticks. Under `bulk`, the slowest audit fell from 4.1, 4.1, 4.5 s to 2.3, 1.8, 2.3 s.
+
 ## Cost
 
 A new replica replays the whole history, at about 0.4 µs a posting, and history is never deleted.
