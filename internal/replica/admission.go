@@ -10,7 +10,7 @@ const (
 	// A period is congested if fewer than one in fastShareDivisor of its local writes took less than targetLatency.
 	admissionPeriod  = 200 * time.Millisecond
 	targetLatency    = 200 * time.Millisecond
-	fastShareDivisor = 10
+	fastShareDivisor = 5
 	// A call older than blockedCallAge most likely waits for another region or for an election, which takes no CPU. It
 	// does not count toward the limit, or such calls would fill it.
 	blockedCallAge = 3 * targetLatency
