@@ -17,24 +17,28 @@ func TestFaultOfALeaderDelaysNoOtherShard(t *testing.T) {
 		"pause": func(target *node) { target.pausedUntil = target.s.now + time.Second },
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, otherLatency := measureLeaderFault(t, inject)
+			_, otherLatency := measureLeaderFault(t, "{extends: peak, name: failover}", inject)
 			require.LessOrEqual(t, otherLatency, onTimeLimit)
 		})
 	}
 }
 
 func TestStalledDiskOfALeaderDelaysNoShard(t *testing.T) {
-	ledLatency, otherLatency := measureLeaderFault(t, func(target *node) {
+	// No payment borrows, because a borrow that the next leader finishes would count as a local payment.
+	const fundedTransfers = `{name: funded, accounts: 2, rate: 1,
+  populations: [{name: all, weight: 1, balance: 1000000, homes: {us: 1}}],
+  classes: [{name: transfer, kind: transfer, weight: 1, payer: {population: all}, payee: {population: all}, amount: 1}]}`
+	ledLatency, otherLatency := measureLeaderFault(t, fundedTransfers, func(target *node) {
 		target.slowDiskDelay, target.slowDiskUntil = time.Hour, target.s.now+900*time.Millisecond
 	})
 	require.LessOrEqual(t, max(ledLatency, otherLatency), onTimeLimit)
 }
 
-// measureLeaderFault injects a fault into a leading node of us under the peak workload. It returns the longest latency of
+// measureLeaderFault injects a fault into a leading node of us under a workload. It returns the longest latency of
 // that region's local payments in the next second: of those that touch a shard which the node led, and of the others.
-func measureLeaderFault(t *testing.T, inject func(*node)) (ledLatency, otherLatency time.Duration) {
+func measureLeaderFault(t *testing.T, workloadText string, inject func(*node)) (ledLatency, otherLatency time.Duration) {
 	t.Parallel()
-	spec, err := workload.Load("peak")
+	spec, err := workload.Parse([]byte(workloadText))
 	require.NoError(t, err)
 	run := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 10_000, Rate: 20_000, RouteToLeaders: true}, func(*scenario) {})
 	run.network.observe = nil
