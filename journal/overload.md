@@ -108,6 +108,27 @@ At load averages of 31 to 53 the gain is not reliable:
 | | All changes | 25,315, 31,036, 16,758 | 216, 116, 488 | 259, 186, 2,327 | 5, 3, 6 |
 | The same, beside other variants | All changes | 32,581, 26,738 | 89, 416 | 543, 2,470 | 3, 4 |
 
+## A node that falls behind
+
+Once entries were packed, the simulated nodes sustained about 7,700 payments/s, and `TestOverloadKeepsThroughputAndEnds`
+failed with a p99 of 124 ms. The coordinator's node stayed saturated after the overload. It receives the shards' reports,
+30% of its bytes, at a rate that ignores its progress, and the same credits every 300 ms, while its peers keep admitting.
+One rate passes or fails by chance, so each option ran at eight, from 8,500 to 14,000/s.
+
+| Option | Rates with a p99 under 100 ms in the third second after |
+| --- | --- |
+| None | 1 |
+| Admission as before the last section | 3 |
+| Congested when under a half, a quarter, or **a fifth** of the writes are fast | 4, 5, 2 |
+| Few Raft messages in flight to a follower | 1 |
+| No resending of credits or postings for 5 s | 3 |
+| Reports slow down after four without a cut | 2 |
+| The same, and credits resent after 1 s | 5 |
+| The same, and a fifth | 6; the others 229 and 846 ms |
+
+A quarter would shed load when four of five shards are slow. Restoring the capacity of 4,500/s with a higher cost per byte
+was wrong: reports and Raft headers did not shrink, and saturated that node at 2,000/s. The fifth has not run on real processes.
+
 ## Open
 
 - Repeat on an idle machine. Every run with all changes whose p99 was under 250 ms before the overload was under 550 ms from
