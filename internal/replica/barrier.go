@@ -17,7 +17,9 @@ const (
 	// bytes and its linearizable reads stay a small part of theirs.
 	barrierInterval    = 60 * time.Millisecond
 	barrierTicketCount = 10
-	// maxCarrierSize keeps nonces and answers out of the full batches of a backlog.
+	// requestMessageInterval is the time between two borrow requests below which a link counts as busy.
+	requestMessageInterval = 100 * time.Millisecond
+	// maxCarrierSize keeps nonces, answers and requests out of the full batches of a backlog.
 	maxCarrierSize = 32 << 10
 	// cutStallTimeout applies to a peer whose link is up. It covers the second between an idle region's cuts, plus a
 	// replication connection that stalls until the transport replaces it.
@@ -35,7 +37,8 @@ const (
 // serves every earlier request too.
 //
 // Under load a replication batch goes to each peer with every cut, so nonces and answers travel in those and cost no
-// message. That delays an answer very little, because it is useless before the peer's next marker.
+// message. That delays an answer very little, because it is useless before the peer's next marker. Borrow
+// requests on a busy link travel in the same way.
 type barrier struct {
 	*shardLeader
 	// firstNonce is random, so that an answer to an earlier leader matches none of the nonces up to lastNonce.
@@ -61,6 +64,10 @@ type barrierPeer struct {
 	unsentNonce  uint64
 	unsentAnswer *wire.BarrierAnswer
 	messageTime  time.Duration
+	// unsentRequests wait likewise, until requestDeadline. They account for the peer's grants up to seenTimestamp.
+	unsentRequests                   []*wire.BorrowRequest
+	seenTimestamp                    cut.Timestamp
+	requestDeadline, lastRequestTime time.Duration
 }
 
 // barrierTicket stands for the first nonce that was issued after a request arrived.
@@ -120,10 +127,30 @@ func (b *barrier) flush() {
 			peer.messageTime = b.host.now + barrierMessageInterval
 			b.links.getMessage(region)
 		}
+		if len(peer.unsentRequests) > 0 && b.host.now >= peer.requestDeadline {
+			b.links.getMessage(region)
+		}
 	}
 }
 
-// attachToMessage adds the unsent nonce and answer for its receiver to a message that is about to go to the region hop.
+// queueBorrowRequest sends request in this turn if the link has had none for requestMessageInterval. Otherwise it waits
+// up to a cut interval for a batch or a status to carry it. A prefetch always waits for one.
+func (b *barrier) queueBorrowRequest(donor int, request *wire.BorrowRequest) {
+	peer, deadline := &b.peers[donor], b.host.now
+	switch {
+	case request.Priority == prefetchPriority:
+		deadline += statusInterval
+	case b.host.now-peer.lastRequestTime < requestMessageInterval:
+		deadline += b.host.Tuning.CutInterval
+	}
+	if len(peer.unsentRequests) == 0 {
+		peer.requestDeadline, peer.seenTimestamp = deadline, b.ledger.GetCut().Vector[donor]
+	}
+	peer.unsentRequests = append(peer.unsentRequests, request)
+	peer.requestDeadline, peer.lastRequestTime = min(peer.requestDeadline, deadline), b.host.now
+}
+
+// attachToMessage adds the unsent nonce, answer and requests for its receiver to a message that goes to the region hop.
 func (b *barrier) attachToMessage(hop int, message *wire.RegionMessage) {
 	if route, _ := b.links.findRoute(int(message.ToRegion)); int(message.FromRegion) != b.host.region || route != hop {
 		return
@@ -136,6 +163,9 @@ func (b *barrier) attachToMessage(hop int, message *wire.RegionMessage) {
 		peer.messageTime = max(peer.messageTime, b.host.now+2*b.host.Tuning.CutInterval)
 	}
 	message.BarrierNonce, message.BarrierAnswer, peer.unsentNonce, peer.unsentAnswer = peer.unsentNonce, peer.unsentAnswer, 0, nil
+	if len(peer.unsentRequests) > 0 {
+		message.BorrowRequests, message.SeenTimestamp, peer.unsentRequests = peer.unsentRequests, peer.seenTimestamp, nil
+	}
 	if message.Status == nil && len(message.Batches)+len(message.Calls)+len(message.Replies) == 0 {
 		b.host.counters["rights_messages_sent"]++
 		size = 0

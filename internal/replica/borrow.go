@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,10 @@ const (
 	requestRepeatInterval = 400 * time.Millisecond
 	// contentionDelay is longer than an uncontended borrow. After it, a debit starts a barrier and asks every region.
 	contentionDelay = 350 * time.Millisecond
+	// Rights in flight serve no debit, and local credits may come sooner. So a region borrows less by the credits that it
+	// expects within creditHorizon, and a debit that they cover yields only to one older than creditWaitTimeout.
+	creditHorizon     = 500 * time.Millisecond
+	creditWaitTimeout = time.Second
 	// reviewInterval is the longest that a queue goes without a review, which timeouts need.
 	reviewInterval = 25 * time.Millisecond
 	// priorityLifetime is how long a debit that timed out keeps its priority for a retry.
@@ -318,10 +323,18 @@ func (b *borrowing) findRefusal(debit *waitingDebit, view *rights.View) pb.Reaso
 	}
 }
 
+// getExpectedCredits returns the volume that this region is expected to credit to an account within creditHorizon.
+func (b *borrowing) getExpectedCredits(key ledger.AccountKey) int64 {
+	return int64(min(b.placer.policy.GetCreditRate(key)*creditHorizon.Seconds(), math.MaxInt64/2))
+}
+
 // sendRequests asks for shortfall. It leaves out the donors for which nothing has changed since the last request.
 func (b *borrowing) sendRequests(queue *debitQueue, view *rights.View, shortfall int64, oldestBorrower *waitingDebit) {
 	if queue.requests == nil {
 		queue.requests = make([]sentRequest, b.host.regionCount)
+	}
+	if expected := b.getExpectedCredits(queue.key); expected >= oldestBorrower.Amount {
+		shortfall = max(min(shortfall, oldestBorrower.Amount), shortfall-expected)
 	}
 	amounts := b.placer.policy.PlanBorrow(queue.key, view, shortfall)
 	for donor := range queue.requests {
@@ -339,22 +352,24 @@ func (b *borrowing) sendRequests(queue *debitQueue, view *rights.View, shortfall
 }
 
 func (b *borrowing) sendRequest(key ledger.AccountKey, donor int, amount int64, priority cut.Timestamp) {
-	message := b.links.getMessage(donor)
-	message.SeenTimestamp = b.ledger.GetCut().Vector[donor]
-	message.BorrowRequests = append(message.BorrowRequests, &wire.BorrowRequest{Account: uint32(key), Amount: amount, Priority: priority})
+	b.barrier.queueBorrowRequest(donor, &wire.BorrowRequest{Account: uint32(key), Amount: amount, Priority: priority})
 	b.host.counters["borrow_requests"]++
 }
 
 // getReserveAgainst returns the rights that this region keeps from a peer's debit with the given priority: those of
-// its own older debits. The oldest debit of all therefore collects the rights, and the others yield.
+// its own older debits, and at first of those that expect a credit. The oldest debit of all therefore collects the rights.
 func (b *borrowing) getReserveAgainst(key ledger.AccountKey, peer int, priority cut.Timestamp) (reserve int64) {
 	queue := b.queuesByKey[key]
 	if queue == nil {
 		return 0
 	}
+	var expected int64
+	if time.Duration(b.ledger.GetClock()-priority) < creditWaitTimeout {
+		expected = b.getExpectedCredits(key)
+	}
 	for _, debit := range queue.debits {
 		isOlder := cmp.Or(cmp.Compare(debit.priority, priority), cmp.Compare(b.host.region, peer)) < 0
-		if debit.state == debitBorrowing && isOlder {
+		if debit.state == debitBorrowing && (isOlder || debit.Amount <= expected) {
 			reserve = money.AddSaturating(reserve, debit.Amount)
 		}
 	}

@@ -19,6 +19,9 @@ const (
 	maxRepeatedHints   = 1 << 14
 )
 
+// prefetchPriority is the lowest, so a prefetch takes nothing from a waiting debit.
+const prefetchPriority = math.MaxUint64
+
 // placer connects a shard's leader to its rights.Policy. It implements rights.Shard.
 type placer struct {
 	*shardLeader
@@ -75,9 +78,9 @@ func (p *placer) Grant(key ledger.AccountKey, amounts *rights.Amounts, reserve i
 	p.lending.proposeGrant(key, amounts, reserve)
 }
 
-// Prefetch implements rights.Shard. The request has the lowest priority, so it takes nothing from a waiting debit.
+// Prefetch implements rights.Shard.
 func (p *placer) Prefetch(key ledger.AccountKey, donor int, amount int64) {
-	p.borrowing.sendRequest(key, donor, amount, math.MaxUint64)
+	p.borrowing.sendRequest(key, donor, amount, prefetchPriority)
 }
 
 func (p *placer) flush() {

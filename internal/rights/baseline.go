@@ -35,6 +35,8 @@ func (p *staticPolicy) SplitOpening(_ money.Currency, balance int64) Amounts {
 	return p.splitWithReserve(balance, 0)
 }
 
+func (p *staticPolicy) GetCreditRate(ledger.AccountKey) float64 { return 0 }
+
 func (p *staticPolicy) PlanBorrow(_ ledger.AccountKey, view *View, shortfall int64) Amounts {
 	return p.borrowFromRichest(view, shortfall, p.surplusDivisor)
 }

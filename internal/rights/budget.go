@@ -7,7 +7,7 @@ const (
 	lowestRequiredGain  = 0.002
 	highestRequiredGain = 0.03
 	// grantsPerPosting keeps those pushes at about 3% of the replicated bytes.
-	grantsPerPosting = 0.05
+	grantsPerPosting = 0.04
 	budgetCapacity   = 100
 )
 

@@ -44,7 +44,8 @@ type sketchSlot struct {
 
 type busyAccount struct {
 	// demand is indexed by region.
-	demand []rateEstimator
+	demand       []rateEstimator
+	localCredits decayingRate
 	// amount is the mean debit.
 	amount average
 	// debitCount counts from the last check for expiry.

@@ -101,6 +101,13 @@ func (p *demandPolicy) PlanBorrow(account ledger.AccountKey, view *View, shortfa
 	return p.borrowFromRichest(view, shortfall, 0)
 }
 
+func (p *demandPolicy) GetCreditRate(account ledger.AccountKey) float64 {
+	if busy := p.busy.find(account); busy != nil {
+		return busy.localCredits.getRate(p.now)
+	}
+	return 0
+}
+
 func (p *demandPolicy) SetHint(account ledger.AccountKey, hint Hint) bool {
 	p.urgentReviews.add(account, account.GetOwner())
 	return p.hints.set(account, hint)
@@ -135,6 +142,10 @@ func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
 func (p *demandPolicy) observeBusy(activity *ledger.Activity, busy *busyAccount) {
 	if activity.Change > 0 && activity.Origin == p.Region && activity.Change > p.Shard.GetShare(activity.Account, p.Region) {
 		p.urgentReviews.add(activity.Account, activity.Origin)
+	}
+	if activity.Change > 0 && activity.Origin == p.Region {
+		// One large credit, such as a top-up, predicts no other.
+		busy.localCredits.addAmount(min(float64(activity.Change), busy.amount.value), p.now)
 	}
 	// A refused debit is demand that a top-up will meet. It counts for at most a few mean debits, since its amount is
 	// not bounded by any balance.

@@ -73,3 +73,19 @@ func (e *rateEstimator) getRate() (rate, standardError float64) {
 	seconds := max(longest.seconds, windowLengths[0]/4)
 	return longest.sum / seconds, math.Sqrt(longest.squareSum) / seconds
 }
+
+// decayingRate estimates a volume per second from one exponential window of rateDecaySeconds.
+type decayingRate struct {
+	rate float64
+	time time.Duration
+}
+
+const rateDecaySeconds = 1.0
+
+func (r *decayingRate) addAmount(amount float64, now time.Duration) {
+	r.rate, r.time = r.getRate(now)+amount/rateDecaySeconds, now
+}
+
+func (r *decayingRate) getRate(now time.Duration) float64 {
+	return r.rate * math.Exp((r.time-now).Seconds()/rateDecaySeconds)
+}

@@ -49,6 +49,8 @@ type Policy interface {
 	SplitOpening(currency money.Currency, balance int64) Amounts
 	// PlanBorrow returns the amount to ask of each region to make up shortfall.
 	PlanBorrow(account ledger.AccountKey, view *View, shortfall int64) Amounts
+	// GetCreditRate returns the volume per second of a busy account's recent credits in this region, or 0.
+	GetCreditRate(account ledger.AccountKey) float64
 	// SetHint records a hint, and returns false if the policy has no room for it.
 	SetHint(account ledger.AccountKey, hint Hint) bool
 	// Rebalance moves the rights of the accounts that are due. It is called in every turn of the event loop.

@@ -24,8 +24,8 @@ const (
 	toleranceDeviations = 3
 	minTolerance        = 0.06
 	maxTolerance        = 0.5
-	// minDonorFraction is the least part of all deficits that is worth one region's grant.
-	minDonorFraction = 0.1
+	// minDonorFraction is the least part of all deficits that is worth the grant of a region without the largest surplus.
+	minDonorFraction = 0.5
 	// minSpreadDebitCount is the number of debits per region below which spreading a balance leaves useless shares.
 	minSpreadDebitCount = 2
 	// maxProjection bounds the time over which a remote share is extrapolated.
@@ -122,13 +122,14 @@ func spreadByRate(balance, floor float64, rates *vector, reachable []bool) (targ
 
 // divideSurplus divides this region's surplus among the regions below their targets, in proportion to their deficits.
 // When every region with a surplus does so, the deficits are filled exactly once, without any coordination. It returns
-// the change of each share, which is all zeros if the surplus is below minFraction of the deficits.
+// the change of each share, which is all zeros if the surplus is below minFraction of the deficits and not the largest.
 func (p *demandPolicy) divideSurplus(shares, targets *vector, minFraction float64) (changes vector) {
+	var largestSurplus float64
 	for region := range p.RegionCount {
-		changes[region] = max(0, targets[region]-shares[region])
+		changes[region], largestSurplus = max(0, targets[region]-shares[region]), max(largestSurplus, shares[region]-targets[region])
 	}
 	surplus, totalDeficit := shares[p.Region]-targets[p.Region], changes.getSum()
-	if surplus < max(1, minFraction*totalDeficit) || totalDeficit == 0 {
+	if surplus < max(1, min(largestSurplus, minFraction*totalDeficit)) || totalDeficit == 0 {
 		return vector{}
 	}
 	changes.scale(surplus / totalDeficit)

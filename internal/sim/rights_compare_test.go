@@ -32,6 +32,7 @@ var comparedWorkloads = []struct {
 	{"retail", 40_000, 20 * time.Second},
 	{"peak", 40_000, 30 * time.Second},
 	{"circular", 0, 10 * time.Second},
+	{"testdata/rights/thin.yaml", 0, 10 * time.Second},
 	{"testdata/rights/travel.yaml", 0, 30 * time.Second},
 	{"testdata/rights/read_first.yaml", 0, 30 * time.Second},
 	{"testdata/rights/large.yaml", 0, 30 * time.Second},
