@@ -242,6 +242,7 @@ func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, e
 	report := r.buildReport(append(verified.peerMetrics, dispatch.metrics), r.checker.Check())
 	report.addCosts(counters, statuses.countersBySecond)
 	report.addNodeUsage(statuses)
+	report.LoadStartUnixSeconds = float64(r.epoch.Add(start).UnixMilli()) / 1000
 	report.ClockErrorMs = peers.getClockError().Seconds() * 1000
 	report.CatchUpSeconds = statuses.getSecondsSinceHeal(statuses.caughtUpAt)
 	report.HistoryCatchUpSeconds = statuses.getSecondsSinceHeal(statuses.backfilledAt)

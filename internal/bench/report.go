@@ -68,6 +68,7 @@ type Report struct {
 	GeneratorCPUMicrosecondsPerPayment float64 `json:"generator_cpu_us_per_payment"`
 	PartCount                          int     `json:"part_count"`
 	ClockErrorMs                       float64 `json:"clock_error_ms"`
+	LoadStartUnixSeconds               float64 `json:"load_start_unix_seconds"`
 	OpenSeconds                        float64 `json:"open_seconds"`
 	Summary
 	WorstWindowLocalP99Ms float64 `json:"worst_window_local_p99_ms"`
