@@ -31,6 +31,8 @@ const (
 	reviewInterval = 25 * time.Millisecond
 	// priorityLifetime is how long a debit that timed out keeps its priority for a retry.
 	priorityLifetime = 5 * time.Second
+	// A debit that is decided within lateAnswerMargin of its deadline may time out before its answer arrives.
+	lateAnswerMargin = 100 * time.Millisecond
 	// overtakeDivisor: a debit above this fraction of the largest waiting one may use the local share before it.
 	overtakeDivisor  = 4
 	maxWaitingDebits = 1 << 16
@@ -191,6 +193,9 @@ func (b *borrowing) dequeueDebit(operation *operation) {
 	if debit == nil {
 		return
 	}
+	if debit.state >= debitExecuting && operation.deadline-b.host.now < lateAnswerMargin {
+		debit.queue.recordExpiry(debit, b.host.now)
+	}
 	debit.state, operation.waiter = debitEnded, nil
 	delete(b.debitsByID, debitID{operation.Account, operation.PaymentId})
 	b.waitingCount -= 1 + len(debit.repeats)
@@ -290,14 +295,18 @@ func (b *borrowing) reviewQueue(queue *debitQueue) {
 func (b *borrowing) dropEnded(queue *debitQueue) {
 	queue.debits = slices.DeleteFunc(queue.debits, func(debit *waitingDebit) bool {
 		if debit.state < debitExecuting && b.isExpired(debit.operation) {
-			if queue.expired == nil {
-				queue.expired = map[string]expiredDebit{}
-			}
-			queue.expired[strings.Clone(debit.PaymentId)] = expiredDebit{debit.priority, b.host.now}
+			queue.recordExpiry(debit, b.host.now)
 			b.dequeueDebit(debit.operation)
 		}
 		return debit.state == debitEnded
 	})
+}
+
+func (q *debitQueue) recordExpiry(debit *waitingDebit, now time.Duration) {
+	if q.expired == nil {
+		q.expired = map[string]expiredDebit{}
+	}
+	q.expired[strings.Clone(debit.PaymentId)] = expiredDebit{debit.priority, now}
 }
 
 // findRefusal returns the reason to refuse a debit that has passed its barrier and that the local share does not
