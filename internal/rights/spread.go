@@ -25,7 +25,10 @@ const (
 	minTolerance        = 0.06
 	maxTolerance        = 0.5
 	// minDonorFraction is the least part of all deficits that is worth the grant of a region without the largest surplus.
-	minDonorFraction = 0.5
+	// A surplus of largeSurplusDebitCount debits needs only minLargeDonorFraction.
+	minDonorFraction       = 0.5
+	minLargeDonorFraction  = 0.1
+	largeSurplusDebitCount = 32
 	// minSpreadDebitCount is the number of debits per region below which spreading a balance leaves useless shares.
 	minSpreadDebitCount = 2
 	// maxProjection bounds the time over which a remote share is extrapolated.
@@ -94,6 +97,8 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 			minFraction := minDonorFraction
 			if shares[region] < claims[region] {
 				minFraction = 0
+			} else if shares[p.Region]-targets[p.Region] >= largeSurplusDebitCount*busy.amount.value {
+				minFraction = minLargeDonorFraction
 			}
 			p.proposeGrant(account, p.divideSurplus(&shares, &targets, minFraction), &targets)
 			return

@@ -16,6 +16,7 @@ func TestThinAccountsWaitForLocalCredits(t *testing.T) {
 	require.LessOrEqual(t, run.getBusiestLinkCount(), seconds*20)
 	require.Less(t, run.grantCount, len(run.samples)/3)
 	run.runFor(5 * time.Second)
-	require.Zero(t, run.finishRun().FalseRefusalShare)
+	run.finishRun()
+	require.Zero(t, run.countClass(checker.ClassFalseRefusal))
 	require.Greater(t, run.countClass(checker.ClassConfirmed), len(run.samples)*3/4)
 }
