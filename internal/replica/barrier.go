@@ -15,8 +15,8 @@ const (
 	barrierMessageInterval = 90 * time.Millisecond
 	// A barrier starts barrierInterval after the last, or sooner once it serves barrierTicketCount requests, so that its
 	// bytes and its linearizable reads stay a small part of theirs.
-	barrierInterval    = 60 * time.Millisecond
-	barrierTicketCount = 10
+	barrierInterval    = 80 * time.Millisecond
+	barrierTicketCount = 14
 	// requestMessageInterval is the time between two borrow requests below which a link counts as busy.
 	requestMessageInterval = 100 * time.Millisecond
 	// maxCarrierSize keeps nonces, answers and requests out of the full batches of a backlog.
