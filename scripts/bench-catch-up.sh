@@ -52,9 +52,11 @@ echo "history_seconds $(get_elapsed)"
 status=0
 wait "$bench_pid" || status=$?
 bench_pid=
+heal_offset=$(grep -Eo '"load_start_unix_seconds":[.0-9]+' "$report" | awk -F: -v heal="$heal_time" '{ printf "%.2f", heal - $2 }')
+echo "heal_offset_seconds $heal_offset"
 for field in local_p99_ms false_refusal_share; do
-  echo "$field by second, from 3 s before the heal: $(sed -E 's/.*"per_second":\[([^]]*)\].*/\1/' "$report" |
-    grep -Eo "\"$field\":[-+.e0-9]+" | tail -n "$((after + 3))" | awk -F: '{ printf "%.3g ", $2 }')"
+  echo "$field by second, with the heal in the fourth: $(sed -E 's/.*"per_second":\[([^]]*)\].*/\1/' "$report" |
+    grep -Eo "\"$field\":[-+.e0-9]+" | tail -n "+$((${heal_offset%.*} - 2))" | awk -F: '{ printf "%.3g ", $2 }')"
 done
 print_summary "$report"
 ((status == 0)) || tail -n 5 "$directory/bench.log" >&2
