@@ -22,7 +22,7 @@ Comparing whole rounds was not enough: each arriving grant changed the round, so
 link. Comparing per donor sends 4.
 
 With a nonce in every batch, barriers were 8% of the bytes of a hot account that ran dry at 1,000 withdrawals/s. A barrier now waits
-for 10 requests or 60 ms, which brings that under 5%.
+for 10 requests or 60 ms, which brought that under 5%. Smaller postings took it back to 5.1%, so the limits are now 14 and 80 ms.
 
 ## When a peer with a working link is unreachable
 
@@ -31,6 +31,22 @@ covered debits in one run. It is rare: 1,500 further debits had no refusal, and 
 use separate TCP connections, and one stalled connection of any shard stops the region's cuts while every link is still up. A refusal
 is final and a timeout is not, so cuts must now stall for 5 s. A silent link still counts after 1.5 s, so partitions are answered as
 before. The cost: in the first 5 s after a peer loses the majority of another shard, a debit that needs it times out.
+
+### After a heal, and during an election
+
+The simulator showed two more causes of false refusals:
+
+| Case | Cause | Fix | Covered debits confirmed, before and after |
+| --- | --- | --- | --- |
+| No cut for 8 s after a heal | The 5 s had passed in the partition, and only a net change arriving on the same shard suspended the rule. | No peer is stalled for 15 s after any heal or net change. The first status from a peer makes it reachable. | 0 and 10 of 10 |
+| The peer's shard has no leader for 3 s | Only leaders sent statuses, so an election was as silent as a partition. | Followers acknowledge statuses, which extends the 1.5 s to at most 5 s. | 0 and 6 of 6 |
+
+The second is the probable cause of 489 false refusals on 60 machines, where five leaders' machines were destroyed at once.
+
+The first was not what `scripts/bench-catch-up.sh` had shown in the second and third second after a heal, as far as I can tell: at
+3,000 payments/s the old code had no such refusals. The script assumed that the load starts when an audit first shows a payment. With
+a million accounts on four cores, the heal was really 3.7, 5.6 and 9.1 s later in the per-second figures than it assumed. It now
+uses the load's start time. The two of those runs whose load outlasted the heal had no false refusal after the second of the heal.
 
 ### The rule cannot affect safety
 
@@ -91,3 +107,26 @@ the fourth slowest payment, so it is noisy. The later rows all include the first
 
 Every reserve by age made 8 accounts worse. The likely cause: 40 queues that each keep most of a payment hold nearly all the money,
 so more debits age, and those reserve too.
+
+### Moving less
+
+I next expected standing requests to help: a donor remembers a request for 200 ms, and fills it as credits arrive. That doubled the
+grants and made everything worse, which suggested the opposite. With 8 accounts, each gets a credit in each region every 100 ms,
+sooner than any grant. Each row is seeds 3 to 6 for 10 s. The other payments are justified refusals.
+
+| 8 accounts | p99.9, ms | Confirmed | `on_time_share` | Grants per payment | p99.9 with 100 accounts |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2,139 to 2,476 | 0.69 | 0.13 | 0.67 | 1,031 to 1,207 |
+| Standing requests | 2,894 to 3,507 | 0.47 | 0.07 | 1.22 | 970 to 1,065 |
+| A barrier at once | 2,325 to 2,591 | 0.68 | 0.14 | 0.67 | 1,054 to 1,213 |
+| Never asking every region | 1,683 to 2,335 | 0.77 | 0.16 | 0.53 | |
+| Requests every 250 ms | 1,613 to 1,837 | 0.76 | 0.17 | 0.39 | |
+| Yielding only to a debit that is 200 ms older, or 1 s old | 1,526 to 2,397 | 0.75 | 0.16 | 0.46 | 1,374 to 1,568 |
+| The same with 500 ms | 1,361 to 1,579 | 0.81 | 0.20 | 0.27 | |
+| **Counting on expected credits** | 1,300 to 1,493 | 0.82 | 0.21 | 0.23 | 1,164 to 1,209 |
+
+A fixed margin hurts where credits are rare. So the last row measures each busy account's local credits. A debit that 0.5 s of them
+cover yields only to one that is 1 s old, and the region borrows less by that amount. It still misses 1.2 s.
+
+That row also lets a request on a busy link wait up to a cut interval for a batch to carry it. By itself, with 100 accounts, that took
+the busiest link from 47 to 17 messages/s and rights from 36.5% to 31.1% of the bytes, and added about 40 ms at p99.

@@ -12,8 +12,8 @@ Two tools gave the numbers below. The simulator runs the real replicas (`TestCom
 
 ## Policies side by side
 
-docs/rights.md has the table. `demand` is the default because it is best on seven of nine workloads. It loses 0.05 to `home` on `large`,
-and up to 0.03 on `circular`, where no policy works. On `hot` the best baseline has six times as many late payments.
+docs/rights.md has the table. `demand` is the default because it is best on seven of nine workloads, and on `circular` with 8 accounts. It loses 0.05 to `home` on `large`,
+and up to 0.03 on `circular` with 100, where no policy works. On `hot` the best baseline has six times as many late payments.
 
 ## The limit of `retail`
 
@@ -72,6 +72,34 @@ of 30 s took `large` from 0.937 to 0.961 and reused `retail` from 0.9860 to 0.98
 | 0.05, 0.05 | 0.11 | 0.9884/0.11 | 0.9856/0.12 | 0.9623/0.21 | 0.9396/0.84 |
 
 I chose 0.05 and 0.03. The budget costs about 0.001 on reused `retail`, and brings the bytes to 4.3%.
+
+### Rights as a share of the bytes
+
+Smaller postings raised that share everywhere: `retail` to 4.7%, `busy` to 7.6%. In the simulator with seed 5, as
+`on_time_share` and share of the bytes:
+
+| Grants per posting, highest required gain | `retail` | `read_first` | `travel` | `large` |
+| --- | --- | --- | --- | --- |
+| 0.05, 0.03 | 0.9889, 4.7% | 0.9928, 5.8% | 0.9636, 8.0% | 0.9361, 20.6% |
+| 0.03, 0.03 | 0.9888, 3.9% | 0.9928, 5.4% | 0.9636, 8.0% | 0.9363, 20.6% |
+| 0.05, 0.1 | 0.9889, 4.6% | 0.9925, 5.5% | 0.9619, 6.8% | 0.9091, 17.3% |
+| 0.05, 1: a hard budget | 0.9889, 4.5% | 0.9923, 5.3% | 0.9572, 5.8% | 0.8173, 12.0% |
+
+Even a hard budget leaves three workloads above 5%, and it costs `large` 0.12 of its payments on time. I kept the gain and lowered
+the budget to 0.04.
+
+| A donor of a busy account grants if its surplus is | `busy` |
+| --- | --- |
+| 10% of the deficits | 0.9994, 7.6% |
+| 40% | 0.9979, 4.5% |
+| 10%, and at least 8 debits | 0.9939, 4.8% |
+| 40%, or the largest | 0.9993, 4.9% |
+| **50%, or the largest, or 10% and at least 32 debits** | 0.9993, 4.8% |
+
+Without the last clause, the split before a ten-minute partition was less exact, and `TestHotAccountLastsThroughPartition` failed.
+Running that test with seeds 1 to 8 also showed an older miss: at 100 debits/s with 30 s of history, two seeds leave 2.1% and 2.8% of
+the debits unconfirmed, against a goal of 0.5%. Halving the tolerance only gave 1.3% and 2.0%, so the likely cause is the
+noise in a small region's estimate.
 
 ## Reads as a signal
 

@@ -30,12 +30,71 @@ That was not measured on a saturated multi-core node.
 ## Detecting partitions and heals
 
 A connection sends a keepalive every 500 ms when unused, and is reset after 2 s of silence. One goroutine checks all
-connections every 250 ms, so no message touches a timer. While it has traffic, a link starts a dial attempt every 200 ms,
-each with a 2 s timeout. The format version, cluster ID and traffic class are the ALPN identifier, so they add no round trip.
+connections every 250 ms, so no message touches a timer. While it has traffic, a link starts a TCP connect every
+200 ms, each with a 2 s timeout. The format version, cluster ID and traffic class are the ALPN identifier, so they add no round trip.
 
-With a proxy that simulated a 250 ms round trip, TCP's handshake included, 30 partitions of 6 to 7 s ended with the first
-message delivered 644 to 831 ms after the heal (median 740 ms). The minimum possible is 625 ms: TCP, TLS, and one way for
-the message.
+At a 250 ms round trip, a new connection cannot deliver a message in under 625 ms: TCP, TLS, and one way. The goal is 500 ms, so
+the connection must exist before the heal. The one in use is no good, because its retransmissions have backed off. Each link between
+regions therefore keeps an unused **standby**. A silent link sends a 17-byte UDP probe every 80 ms, and switches to the standby at the
+first echo. The roofline of that is 375 to 455 ms.
+
+`BenchmarkHeal` runs the kernel's TCP (BBR, `tcp_rmem` at most 6 MiB) over a TUN device that delays packets by 250 ms per round trip,
+drops them in the partition, and has no bandwidth limit. It does not model a machine on which packets are expensive. Times are
+ms from the heal, in three runs with partitions of about 7 s, on four cores of a shared machine.
+
+```sh
+go test ./internal/transport -exec 'unshare --map-root-user --net' -run '^$' -bench Heal -benchtime 3x -mtu 60000
+```
+
+| | First message | 20 MB of bulk, MTU 1,500 | MTU 60,000 |
+| --- | --- | --- | --- |
+| Dialing, one bulk stream | 636 to 783 | 4,705 to 4,743 | 4,852 to 7,959 |
+| Standbys, large receive buffers, 8 streams with blocking writes | 384 to 426 | 5,151 to 5,178 | 1,853 to 1,891 |
+| **The same with a backlog per stream** | 394 to 440 | 2,459 to 2,501 | 1,637 to 1,938 |
+| The same with 16 streams | 385 to 453 | 2,263 to 2,298 | 1,648 to 1,700 |
+| 8 streams after 10 minutes, one run each, beside a loaded dev cluster | 412, 446 | 3,247 | 2,070 |
+
+With blocking writes, striping was slower than one stream at MTU 1,500: a new stream's send buffer is smaller than a stripe, so the
+writer waited for one stream at a time. Sixteen streams gain 0.2 s for twice the sockets.
+
+### Slow start and buffers
+
+Each change by itself: ms for 20 MB over established, unused TCP connections on the same link, one run each.
+
+| MTU, congestion control | Receive buffer | 1 stream | 4 | 16 |
+| --- | --- | --- | --- | --- |
+| 1,500, BBR | autotuned | 3,567 | 2,357 | 1,760 |
+| | grown at once | 3,550 | 2,264 | 1,769 |
+| 1,500, CUBIC | autotuned | 3,417 | 2,452 | 2,200 |
+| | grown at once | 3,186 | 2,674 | 1,682 |
+| 60,000, BBR | autotuned | 6,165 | 15,251 | 4,912 |
+| | grown at once | 2,554 | 1,314 | 909 |
+| 60,000, CUBIC | autotuned | 2,913 | 15,520 | 5,174 |
+| | grown at once | 2,152 | 1,184 | 915 |
+
+I expected large packets to shorten slow start. With autotuning they were slower, probably because a few of them overflow the initial
+128 KiB and are dropped. The congestion control matters little, so the system's default stays. `SO_RCVBUF` and `SO_SNDBUF` were as
+fast at MTU 60,000, but took 16 s in one run at 1,500, and `rmem_max` often caps them at 208 KiB.
+
+Striping is below TLS, so it needs one handshake and no reordering buffer. Only bursts are striped: in rotation, steady traffic would
+leave each stream idle for long enough to restart slow start.
+
+### A collapse of handshakes
+
+After standbys were added, a dev cluster on three cores once spent 40 s in handshakes that made each other miss their 2 s timeout.
+A link now starts a second TLS handshake only after 2 s, each has 6 s, and a node opens at most three standbys at once. CPU seconds
+in the first 15 s of a dev cluster on two cores, in two runs:
+
+| Before standbys | With them | With the limits |
+| --- | --- | --- |
+| 23.5, 23.6 | 25.3, and 27.9 with 233 failed links | 19.5, 21.2 |
+
+### Where the standby does not help
+
+- The link falls back to dialing if UDP is blocked, if either node restarted in the partition, or if the link fails again before
+  the next standby is open, which takes a few seconds.
+- A bulk standby is used without a probe. After a restart of the peer, its first frames are lost and resent.
+- TCP keepalives end a standby after 8 hours of partition.
 
 ## Rejected by reasoning, not measured
 
@@ -46,3 +105,6 @@ the message.
 | One dial attempt at a time | An attempt that starts just before the heal waits for a SYN retransmission, 1 s or more. |
 | A read deadline per frame | It updates a timer per message, and treats a large frame on a slow link as silence. |
 | Keeping the queue of an unreachable peer | The protocol resends from its cursors, so stale messages would only delay fresh ones. |
+| Switching at the first probe from the peer, without an echo | It saves 125 ms, but a one-way partition or an uneven heal would spoil the standby. |
+| A completed `connect` as the probe | Behind a TCP proxy it completes during the partition. |
+| TCP Fast Open, or data in the server's first flight | The first needs a sysctl. The second goes to an unauthenticated client, and still takes 500 ms. |
