@@ -14,7 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-var creditLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 1 << 20, ResendTimeout: 300 * time.Millisecond}
+var creditLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 1 << 20, ResendTimeout: time.Second}
 
 // maxCreditBacklog is the volume of uncommitted credits to one shard at which transfers to it are turned away.
 const maxCreditBacklog = 2 << 20

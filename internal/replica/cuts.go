@@ -11,6 +11,10 @@ import (
 // idleReportInterval is how often a shard repeats an unchanged report.
 const idleReportInterval = 150 * time.Millisecond
 
+// promptReportCount is the number of reports per cut at the full rate. Further ones slow down, because they would only
+// add to the queue of a coordinator that is behind (journal/overload.md).
+const promptReportCount = 4
+
 // cutTracker is a shard's side of the cut protocol: it reports to the coordinator, proposes the coordinator's cuts,
 // and holds the operations that wait for one.
 type cutTracker struct {
@@ -19,6 +23,8 @@ type cutTracker struct {
 	// hasNews means that the next report may differ from the last.
 	hasNews    bool
 	reportTime time.Duration
+	// newsCount is the number of reports with news since the last cut was applied.
+	newsCount  int
 	waiters    []cutWaiter
 	expiryTime time.Duration
 }
@@ -51,7 +57,7 @@ func (t *cutTracker) handleApplied() bool {
 	if t.ledger.GetCut().Number == t.appliedNumber {
 		return false
 	}
-	t.appliedNumber = t.ledger.GetCut().Number
+	t.appliedNumber, t.newsCount = t.ledger.GetCut().Number, 0
 	t.pollWaiters()
 	return true
 }
@@ -84,7 +90,10 @@ func (t *cutTracker) handleTick() {
 
 func (t *cutTracker) flush() {
 	if elapsed := t.host.now - t.reportTime; elapsed >= max(idleReportInterval, t.host.Tuning.CutInterval) ||
-		(t.hasNews && elapsed >= t.host.Tuning.CutInterval/3) {
+		(t.hasNews && elapsed >= t.host.Tuning.CutInterval/3*time.Duration(max(1, 2+t.newsCount-promptReportCount))) {
+		if t.hasNews {
+			t.newsCount++
+		}
 		t.sendReport()
 	}
 }
