@@ -132,7 +132,10 @@ func Start(options Options, stored *Stored, machine StateMachine, now time.Durat
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 256, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 1 << 20,
 	})
-	g.resetElectionTimer()
+	// The preferred leader campaigns at once, which saves a handover later. Pre-votes do not disturb a running leader.
+	if g.resetElectionTimer(); g.Placement[0] == g.Self {
+		g.timers.campaignSilence = 0
+	}
 	return g, err
 }
 
