@@ -12,6 +12,9 @@ import (
 const (
 	// discardDelay is how long a staged net change gets to be adopted before a shard may ask to discard it.
 	discardDelay = 500 * time.Millisecond
+	// lostSourceDelay is how long the link to its source must be down for that. A discard costs the whole region a second
+	// transfer, so a stall of this leader must not cause one.
+	lostSourceDelay = 1200 * time.Millisecond
 	// restageTimeout is how long a fully proposed net change may stay unstaged before it is proposed again.
 	restageTimeout = time.Second
 	// transferTimeout ends a transfer that its source does not continue, as after a restore of the source's region.
@@ -249,7 +252,7 @@ func (r *replication) requestsDiscard(origin int, staged *ledger.StagedNet) bool
 		return true
 	}
 	for peer := range r.incoming {
-		if !r.links.isDirect(staged.Source) && r.links.isDirect(peer) &&
+		if r.host.now-r.incoming[staged.Source].directTime >= lostSourceDelay && r.links.isDirect(peer) &&
 			r.getPeerEnd(peer, origin).Offset > r.ledger.GetStreamEnd(origin).Offset {
 			return true
 		}

@@ -38,8 +38,8 @@ type replication struct {
 type incomingStream struct {
 	// source is the region that this leader subscribes to.
 	source int
-	// silentTime is when the origin was last not heard.
-	silentTime time.Duration
+	// silentTime is when the origin was last not heard, and directTime when the link to it last worked.
+	silentTime, directTime time.Duration
 	// proposed is the cursor after all proposed batches, and acknowledged the last offset reported to source.
 	proposed     stream.Cursor
 	acknowledged uint64
@@ -344,6 +344,8 @@ func (r *replication) handleTick() {
 	for origin := range r.incoming {
 		if !r.links.isHeard(origin) {
 			r.incoming[origin].silentTime = r.host.now
+		} else if r.links.isDirect(origin) {
+			r.incoming[origin].directTime = r.host.now
 		}
 	}
 	if r.isCatchingUp() {
