@@ -228,15 +228,16 @@ func TestNewLeaderHasTheNetChangeReadyAndResumesATransfer(t *testing.T) {
 	t.Parallel()
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)
-	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 4000, Rate: 2000}, func(s *scenario) {
+	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 20_000, Rate: 2000}, func(s *scenario) {
 		useOneShard(s)
+		// Staging a net change then takes longer than the 20 ms until the crash.
 		s.tuning.NetThreshold, s.tuning.NetBatchSize = 2<<10, 256
 	})
 	r.isolateRegion(regionAP)
 	r.runLoad(2 * testPartitionDuration)
 	r.unblockLinks()
 	leader := r.waitForCounterIncrease("net_bytes_received")
-	for leader.id.Region() != regionAP {
+	for leader.id.Region() != regionAP || leader.process.host.GetCounters()["net_bytes_received"] < 20<<10 {
 		leader = r.waitForCounterIncrease("net_bytes_received")
 	}
 	r.runFor(20 * time.Millisecond)
