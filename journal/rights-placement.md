@@ -101,6 +101,11 @@ Running that test with seeds 1 to 8 also showed an older miss: at 100 debits/s w
 the debits unconfirmed, against a goal of 0.5%. Halving the tolerance only gave 1.3% and 2.0%, so the likely cause is the
 noise in a small region's estimate.
 
+A timing change then made the test's own seed fail, with 0.64%. The smallest region has 158 debits to estimate from, a standard
+error of 9.5%, and a tolerance of three errors let its share be 28% low. A balance of over 60 s of demand is now split by
+the demand plus three standard errors. Of seeds 1 to 24, 20 then confirmed every debit, and three left 1.2 to 1.6%. With a
+tolerance of 1.5 errors as well, 21 confirmed every debit, and the same three left 0.8 to 1.1%. Their cause was not found.
+
 ## Reads as a signal
 
 A read that follows a payment predicts nothing, and acting on it would take rights from home. So the leader measures how often a

@@ -24,6 +24,12 @@ const (
 	toleranceDeviations = 3
 	minTolerance        = 0.06
 	maxTolerance        = 0.5
+	// A balance of over marginSeconds of demand is split to last through a partition. Each region's demand then gets a
+	// margin of marginDeviations standard errors, since that of a small region is known least well, and a tighter
+	// tolerance, which would otherwise cancel the margin.
+	marginSeconds             = 60.0
+	marginDeviations          = 3
+	marginToleranceDeviations = 1.5
 	// minDonorFraction is the least part of all deficits that is worth the grant of a region without the largest surplus.
 	// A surplus of largeSurplusDebitCount debits needs only minLargeDonorFraction.
 	minDonorFraction       = 0.5
@@ -86,12 +92,19 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 	}
 	fade := min(max((balance/totalRate-noFloorSeconds)/(fullFloorSeconds-noFloorSeconds), 0), 1)
 	floor := min(max(floorSeconds*totalRate, floorDebitCount*busy.amount.value), fade*maxFloorFraction*(balance-claimed)/reachableCount)
-	targets := spreadByRate(balance-claimed, floor, &rates, view.Reachable[:p.RegionCount])
+	weights, deviations := rates, float64(toleranceDeviations)
+	if balance > marginSeconds*totalRate {
+		deviations = marginToleranceDeviations
+		for region, rate := range &rates {
+			weights[region] += min(marginDeviations*standardErrors[region], maxTolerance*rate)
+		}
+	}
+	targets := spreadByRate(balance-claimed, floor, &weights, view.Reachable[:p.RegionCount])
 	targets.add(&claims)
 	for region := range busy.demand {
 		tolerance := maxTolerance
 		if rates[region] > 0 {
-			tolerance = min(max(toleranceDeviations*standardErrors[region]/rates[region], minTolerance), maxTolerance)
+			tolerance = min(max(deviations*standardErrors[region]/rates[region], minTolerance), maxTolerance)
 		}
 		if shares[region] < max(targets[region]*(1-tolerance), min(floor*(1-maxTolerance/2), targets[region]), claims[region]) {
 			minFraction := minDonorFraction
