@@ -4,18 +4,22 @@
 import csv
 import math
 import sys
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 COLORS = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#d55e00"]
 PANEL_WIDTH, PANEL_HEIGHT, LEFT_MARGIN, TOP_MARGIN, GAP = 330, 170, 70, 50, 24
 LATENCY_TICKS_MS = [1, 30, 300, 2000]
 
+Row = dict[str, str]
 
-def format_text(x, y, text, anchor="middle", attributes=""):
+
+def format_text(x: float, y: float, text: str, anchor: str = "middle", attributes: str = "") -> str:
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" {attributes}>{text}</text>'
 
 
-def draw_panel(left, top, rows, regions, get_fraction, ticks):
+def draw_panel(left: int, top: int, rows: list[Row], regions: list[str], get_fraction: Callable[[Row], float | None],
+               ticks: list[tuple[float, str]]) -> Iterator[str]:
     """Yields one line per region. get_fraction maps a row to a height from 0 to 1, or to None for a gap."""
     duration = math.ceil(float(rows[-1]["seconds"]))
     yield f'<rect x="{left}" y="{top}" width="{PANEL_WIDTH}" height="{PANEL_HEIGHT}" fill="none" stroke="#999"/>'
@@ -36,11 +40,11 @@ def draw_panel(left, top, rows, regions, get_fraction, ticks):
         yield f'<path d="{path}" fill="none" stroke="{color}" stroke-width="1.2"/>'
 
 
-def scale_latency(milliseconds):
+def scale_latency(milliseconds: float) -> float | None:
     return min(1, math.log(milliseconds) / math.log(LATENCY_TICKS_MS[-1])) if milliseconds >= 1 else None
 
 
-def draw_figure(paths):
+def draw_figure(paths: list[Path]) -> Iterator[str]:
     tables = [list(csv.DictReader(path.read_text().splitlines())) for path in paths]
     regions = list(dict.fromkeys(row["region"] for row in tables[0]))
     max_share = max(int(row["share"]) for rows in tables for row in rows)
@@ -52,7 +56,7 @@ def draw_figure(paths):
     for top, label in [(TOP_MARGIN, "share (billions of cents)"), (latency_top, "p99 of confirmed (ms)")]:
         yield format_text(-top - PANEL_HEIGHT / 2, 18, label, attributes='transform="rotate(-90)"')
     share_ticks = [(fraction, f"{fraction * max_share / 1e9:.1f}") for fraction in (0, 0.5, 1)]
-    latency_ticks = [(scale_latency(tick), tick) for tick in LATENCY_TICKS_MS]
+    latency_ticks = [(scale_latency(tick) or 0, str(tick)) for tick in LATENCY_TICKS_MS]
     for column, (path, rows) in enumerate(zip(paths, tables)):
         left = LEFT_MARGIN + column * (PANEL_WIDTH + GAP)
         yield format_text(left + PANEL_WIDTH / 2, TOP_MARGIN - 8, path.stem.replace("-", ": "), attributes='font-weight="bold"')
