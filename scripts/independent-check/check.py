@@ -18,8 +18,12 @@ def require(rule, condition, *details):
             print("VIOLATION", rule, str(details)[:900])
 
 
-def select_calls(label, statuses=(200,)):
-    return [call for call in calls if call["label"] == label and call["status"] in statuses]
+def select_calls(label, statuses=(200,), phase=None):
+    return [call for call in calls if call["label"] == label and call["status"] in statuses and phase in (None, call.get("phase"))]
+
+
+def compute_seconds_since_heal(call):
+    return call["end"] - max(fault["time"] for fault in faults if fault["arguments"] == ["heal"] and fault["time"] < call["start"])
 
 
 def find_intervals(actions, end_action):
@@ -33,7 +37,7 @@ def collect_writes():
     """Returns one write per ID, with its first attempt's start and its first final answer."""
     attempts_by_id, writes = defaultdict(list), {}
     for call in calls:
-        if call["label"] in ("write", "open"):
+        if call["label"] in ("write", "open", "drain"):
             attempts_by_id[call["body"]["id"]].append(call)
     for write_id, attempts in attempts_by_id.items():
         answers = [call for call in attempts if call["status"] in (200, 402)]
@@ -67,8 +71,9 @@ def compute_effects(write, writes):
 def check_answers():
     pauses = find_intervals(["pause"], "resume")
     for call in calls:
-        expected = {"write": (200, 402), "drain": (200, 402), "conflict": (409,)}.get(call["label"], (200,))
-        require("conflict" if call["label"] == "conflict" else "valid_answer", call["status"] in expected + (0, 429, 503, 504), call)
+        expected = {"write": (200, 402), "drain": (200, 402), "conflict": (409,), "unused_id": (404,)}.get(call["label"], (200,))
+        rule = call["label"] if call["label"] in ("conflict", "unused_id") else "valid_answer"
+        require(rule, call["status"] in expected + (0, 429, 503, 504), call)
         if not any(node == call["node"] and start < call["end"] and call["start"] < end + 0.2 for node, start, end in pauses):
             require("deadline", call["end"] - call["start"] < 2.4, call["end"] - call["start"], call)
     for call in select_calls("own_read"):
@@ -92,8 +97,12 @@ def check_funds(writes, postings):
         for _, amount in sorted((write["start"] if amount > 0 else write["end"], amount) for write, amount in changes):
             balance += amount
             require("no_overdraft", balance >= 0, account, balance)
-    outages = find_intervals(["isolate", "partition", "block", "loss"], "heal") + find_intervals(["kill", "stop"], "start") \
-        + find_intervals(["pause"], "resume")
+    # The fault of one node only causes an election. It explains a refusal only together with another in its region.
+    node_faults = find_intervals(["kill", "stop"], "start") + find_intervals(["pause"], "resume")
+    outages = find_intervals(["isolate", "partition", "block", "loss"], "heal") + [
+        (node, start, end) for node, start, end in node_faults
+        if any(other != node and other[:2] == node[:2] and other_start < end and start < other_end
+               for other, other_start, other_end in node_faults)]
     for write in writes.values():
         reason = write["response"]["reason"]
         if reason == "rights_unavailable":
@@ -125,27 +134,64 @@ def check_follow_ups(writes):
         require("refunds_within_payment", amount <= 400 * (writes[payment_id]["status"] == 200), payment_id, amount)
 
 
-def check_final_state(confirmed, postings):
-    require("all_regions_read", len(select_calls("final_balances")) == 5)
-    require("equal_digests", len({call["response"]["digest"] for call in select_calls("final_audit")}) == 1)
+def check_lookups(writes):
+    for call in select_calls("lookup"):
+        write, payment = writes[call["path"].split("/")[-1]], call["response"]
+        expected = {"id": write["id"], "status": write["response"]["status"], "reason": write["response"]["reason"]}
+        if write["status"] == 200:
+            expected |= {"reference": write["body"].get("reference", ""), "metadata": write["body"].get("metadata", {})}
+            if "amount" in write["body"]:
+                expected["amount"] = str(write["body"]["amount"])
+        require("lookup", expected == {field: payment[field] for field in expected}, expected, call)
+
+
+def check_catch_up(postings):
+    for count in record["net_counts"]:
+        require("net_changes_used", count > 0)
+    for call in select_calls("bulk_balances"):
+        require("catch_up_convergence", compute_seconds_since_heal(call) < 5, call["region"], compute_seconds_since_heal(call))
+        for account in call["response"]["accounts"]:
+            expected = sum(amount for write, amount in postings[account["id"]] if write["start"] < call["start"])
+            require("catch_up_balance", int(account["balance"]) == expected, call["region"], call["start"], expected, account)
+
+
+def collect_postings(confirmed):
+    postings = defaultdict(list)
+    writes = {write["id"]: write for write in confirmed}
+    for write in confirmed:
+        for account, amount in compute_effects(write, writes).items():
+            postings[account].append((write, amount))
+    return postings
+
+
+def check_final_state(confirmed, phase):
+    balance_reads = select_calls("final_balances", phase=phase)
+    require("all_regions_read", len(balance_reads) == 5, phase)
+    confirmed = [write for write in confirmed if any(write["start"] < call["start"] for call in balance_reads)]
+    postings = collect_postings(confirmed)
+    require("equal_digests", len({call["response"]["digest"] for call in select_calls("final_audit", phase=phase)}) == 1, phase)
     pages = defaultdict(list)
-    for call in select_calls("entries") + select_calls("statement") + select_calls("feed"):
+    for call in (call for label in ("entries", "statement", "feed") for call in select_calls(label, phase=phase)):
         pages[call["label"], call["region"], call.get("account")] += call["response"].get("entries", call["response"].get("changes"))
-    for call in select_calls("statement"):
+    for call in select_calls("statement", phase=phase):
         require("statement_final", call["response"]["final"], call["path"])
-    for call in select_calls("final_balances"):
+    for call in balance_reads:
         region = call["region"]
-        require("convergence", call["end"] - faults[-1]["time"] < 5, region)
+        if phase == "healed":
+            require("convergence", compute_seconds_since_heal(call) < 5, region)
         feed = Counter((change["account_id"], change["id"]) for change in pages["feed", region, None])
         expiries = Counter((write["account"], "") for write in confirmed if "timeout" in write["body"])
-        require("feed_exactly_once", feed == expiries + Counter((write["account"], write["id"]) for write in confirmed), region)
+        require("feed_exactly_once", feed == expiries + Counter((write["account"], write["id"]) for write in confirmed), phase, region)
         for account in call["response"]["accounts"]:
             changes = postings[account["id"]]
-            require("durability", (int(account["balance"]), account["held"]) == (sum(amount for _, amount in changes), "0"), region, account)
+            require("durability", (int(account["balance"]), account["held"]) == (sum(amount for _, amount in changes), "0"), phase, region, account)
+            # record.py reads the history of only two bulk accounts.
+            if ".bulk" in account["id"] and account["id"] not in ("us.bulk0", "us.bulk1"):
+                continue
             expected = sorted((write["id"], amount) for write, amount in changes)
             for label in ("entries", "statement"):
                 actual = sorted((entry["payment_id"], int(entry["amount"])) for entry in pages[label, region, account["id"]])
-                require(label + "_exactly_once", actual == expected, region, account["id"], set(actual) ^ set(expected))
+                require(label + "_exactly_once", actual == expected, phase, region, account["id"], set(actual) ^ set(expected))
             statement = pages["statement", region, account["id"]]
             require("equal_statements", statement == pages["statement", "us", account["id"]], region, account["id"])
             require("statement_not_negative", all(int(entry["balance"]) >= 0 for entry in statement), region, account["id"])
@@ -154,14 +200,14 @@ def check_final_state(confirmed, postings):
 def main():
     writes = collect_writes()
     confirmed = [write for write in writes.values() if write["status"] == 200]
-    postings = defaultdict(list)
-    for write in confirmed:
-        for account, amount in compute_effects(write, writes).items():
-            postings[account].append((write, amount))
+    postings = collect_postings(confirmed)
     check_answers()
     check_funds(writes, postings)
     check_follow_ups(writes)
-    check_final_state(confirmed, postings)
+    check_lookups(writes)
+    check_catch_up(postings)
+    for phase in ("healed", "restarted", "region_restored", "all_restored"):
+        check_final_state(confirmed, phase)
     print("calls:", len(calls), "faults:", dict(Counter(fault["arguments"][0] for fault in faults)))
     print("outcomes:", dict(Counter(write["response"]["reason"] or "confirmed" for write in writes.values())))
     print("checks:", dict(check_counts))
