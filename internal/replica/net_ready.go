@@ -9,8 +9,10 @@ const (
 	// readyLagFactor times Tuning.NetThreshold is the lag from which a net change is kept ready. The stored offset of a
 	// connected peer lags by up to one threshold, and a few more are quickly summed on demand.
 	readyLagFactor = 3
-	// readyStepFactor times Tuning.NetBatchSize is the volume of postings that a replica sums for that per tick.
-	readyStepFactor = 2
+	// readyStepFactor times Tuning.NetBatchSize is the volume of postings that a replica sums for that per TickInterval.
+	// A late tick makes up for at most maxReadyStepCount of them.
+	readyStepFactor   = 2
+	maxReadyStepCount = 4
 )
 
 // summedRange is the sums of a range of one origin's stream.
@@ -25,7 +27,9 @@ type summedRange struct {
 // can cause an election, and summing a long backlog takes longer than the convergence may.
 func (s *shardReplica) keepNetsReady() error {
 	origin, tuning := s.host.region, &s.host.Tuning
-	limit, budget := s.GetNetLimit(origin), readyStepFactor*tuning.NetBatchSize
+	stepCount := int(min(max((s.host.now-s.readyTime)/TickInterval, 1), maxReadyStepCount))
+	limit, budget := s.GetNetLimit(origin), stepCount*readyStepFactor*tuning.NetBatchSize
+	s.readyTime = s.host.now
 	for peer := range s.host.regionCount {
 		ready, start := &s.readyNets[peer], s.GetPeerOffset(peer)
 		if peer == origin || !s.IsCurrent() || limit < start+readyLagFactor*tuning.NetThreshold || !s.isOld(origin, start) {

@@ -64,6 +64,7 @@ func (r *replication) continueNets() {
 	for peer := range r.outgoing {
 		for origin := range r.incoming {
 			if r.isSubscribed(peer, origin) && r.needsNet(peer, origin) {
+				r.group.PostponeHandback() // The next leader would start again.
 				r.handleStreamError(peer, origin, r.continueNet(peer, origin, &budget))
 			}
 		}

@@ -21,8 +21,9 @@ type shardReplica struct {
 	// leader is nil unless this replica leads.
 	leader     *shardLeader
 	comparison comparison
-	// readyNets is indexed by peer.
+	// readyNets is indexed by peer, and readyTime is when they were last worked on.
 	readyNets [config.MaxRegions]summedRange
+	readyTime time.Duration
 	// netFreeTime is when the ledger was last absorbing no net change.
 	netFreeTime time.Duration
 }
