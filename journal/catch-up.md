@@ -167,6 +167,10 @@ Five changes followed, measured only together:
 
 The next runs took 3.6 s and 3.8 s. The second again had two elections at the heal, and each had lost a machine.
 
+On 245 machines, with ten of them destroyed, the heal itself took 1.4 s and balances agreed 4.1 s after its end. Two of those
+seconds were a discard of all 64 net changes staged in `ap`. No relay or replacement appears in the logs, so most likely a
+stalled leader took its source for lost. The source must now be lost for 1.2 s. That was not measured again.
+
 A review of these changes found that an error in staging could hang the event loop, and that a transfer whose origin had
 been restored would pause backfill indefinitely. Both are fixed and tested.
 

@@ -24,14 +24,18 @@ func TestFaultOfALeaderDelaysNoOtherShard(t *testing.T) {
 }
 
 func TestStalledDiskOfALeaderDelaysNoShard(t *testing.T) {
-	// No payment borrows, because a borrow that the next leader finishes would count as a local payment.
+	// No payment of fundedTransfers borrows. A borrow that the next leader finishes counts as a local payment.
 	const fundedTransfers = `{name: funded, accounts: 2, rate: 1,
   populations: [{name: all, weight: 1, balance: 1000000, homes: {us: 1}}],
   classes: [{name: transfer, kind: transfer, weight: 1, payer: {population: all}, payee: {population: all}, amount: 1}]}`
-	ledLatency, otherLatency := measureLeaderFault(t, fundedTransfers, func(target *node) {
-		target.slowDiskDelay, target.slowDiskUntil = time.Hour, target.s.now+900*time.Millisecond
-	})
-	require.LessOrEqual(t, max(ledLatency, otherLatency), onTimeLimit)
+	for name, workloadText := range map[string]string{"funded": fundedTransfers, "peak": "{extends: peak, name: failover}"} {
+		t.Run(name, func(t *testing.T) {
+			ledLatency, otherLatency := measureLeaderFault(t, workloadText, func(target *node) {
+				target.slowDiskDelay, target.slowDiskUntil = time.Hour, target.s.now+900*time.Millisecond
+			})
+			require.LessOrEqual(t, max(ledLatency, otherLatency), onTimeLimit)
+		})
+	}
 }
 
 // measureLeaderFault injects a fault into a leading node of us under a workload. It returns the longest latency of
