@@ -114,3 +114,8 @@ of the load, 15 kinds of fault, and runs that end at convergence, which gave nin
 Up to 2 s of these times is the simulator's wait for the last requests to time out. The slowest seeds that remain have a
 sync that was stalled before the heal and lasts 2.5 s beyond it, or lose a net change when the receiver briefly subscribes
 to a relay, which costs the 1 s until it is resent.
+
+At `dfce891`, 9,999 of 10,000 seeds passed. **Seed 4375 took 8.1 s.** A leader elected at the heal had no net change ready, and
+summed its backlog for 2.9 s. It then handed leadership back to the preferred replica, which started again. A leader now
+keeps its place while it sends a net change, and replicas sum by elapsed time, so that late ticks do not leave them behind.
+Either change gives the seed other faults, so its passing shows nothing by itself.
