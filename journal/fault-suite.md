@@ -83,3 +83,13 @@ nearby edit. A substitution of one expression breaks only when that expression c
 Each new fuzzer ran for 10 s on two cores, and the envelope fuzzer for 40 s (7,172 inputs, since each starts six
 hosts). They found one panic: a credit command with a batch of one to three bytes reached `Cursor.Advance`, which reads
 a four-byte hash. `Cursor.Accept` now rejects such a batch. The leader's validation had kept it out of the log.
+
+## On separate machines
+
+Twenty one-core machines ran `peak` at 3,000/s for 30 minutes, with power loss of single nodes and of regions, pauses, replaced
+machines, 5% packet loss and partitions.
+
+- At `dfce891` the run failed with 594 violations. The 100 listed were all `final_rights`. A partition had been scheduled too
+  late, and was in force during the final withdrawals, which require healed links.
+- At `dbeaede`, 5.4 million payments ended with no violation or unknown outcome. Faults covered only about 13 of the 30
+  minutes, and one machine was replaced, so a run with faults throughout is still due.

@@ -68,3 +68,8 @@ No limit was changed.
 
 The README's demo and dev cluster, the integration guide, and the dev cluster's backup and restore ran as written. The README's
 last read can precede convergence, and then lacks the withdrawal. The deployment guide was only read.
+
+## After the last fix
+
+At `dbeaede`, the product's author reran the unchanged `mixed` schedule with seed 40252: 50,409 calls and no violation.
+The `catch-up` schedule has no recorded pass.
