@@ -155,11 +155,7 @@ func (t *accountTable) addRow(owner int, accountID []byte, currency money.Curren
 
 // rebuildKeys makes all accounts findable by ID. It sizes the index once, and overlaps the cache misses of the inserts.
 func (t *accountTable) rebuildKeys() {
-	accountCount := 0
-	for _, count := range t.counts {
-		accountCount += count
-	}
-	t.keys.resetSlots(accountCount)
+	t.keys.resetSlots(t.countAccounts())
 	var buffer [PrefetchBatchSize]uint32
 	for owner, count := range t.counts {
 		for first := 0; first < count; first += len(buffer) {

@@ -66,11 +66,8 @@ func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
 			}
 			records, offset = records[size:], offset+uint64(size)
 		}
-		l.prefetchAccounts(l.recordBatch[:count])
-		for index := range count {
-			if err := l.applyRecord(&l.recordBatch[index]); err != nil {
-				return err
-			}
+		if err := l.visitPrefetched(l.recordBatch[:count], l.applyRecord); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -19,6 +19,17 @@ func (l *Ledger) prefetchAccounts(records []Record) {
 	runtime.KeepAlive(touched)
 }
 
+// visitPrefetched loads the accounts of records, and then calls visit with each until one fails.
+func (l *Ledger) visitPrefetched(records []Record, visit func(record *Record) error) error {
+	l.prefetchAccounts(records)
+	for index := range records {
+		if err := visit(&records[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Prefetcher gathers accounts, of any ledgers, that are about to be found by ID. Its zero value is empty.
 type Prefetcher struct {
 	lookups [PrefetchBatchSize]prefetchedLookup

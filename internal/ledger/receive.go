@@ -161,11 +161,8 @@ func (l *Ledger) applyCovered(ends []int) error {
 			}
 			batch[index].origin, batch[index].offset = earliest, staged.offset
 		}
-		l.prefetchAccounts(batch)
-		for index := range batch {
-			if err := l.applyRecord(&batch[index]); err != nil {
-				return err
-			}
+		if err := l.visitPrefetched(batch, l.applyRecord); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -63,11 +63,8 @@ func (l *Ledger) scanArrivals(first, count uint64, visit func(record *Record) er
 				return err
 			}
 		}
-		l.prefetchAccounts(batch)
-		for index := range batch {
-			if err := visit(&batch[index]); err != nil {
-				return err
-			}
+		if err := l.visitPrefetched(batch, visit); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -86,10 +86,15 @@ func (t *linkTable) findRoute(region int) (int, bool) {
 	return region, false
 }
 
+// isRouteExpired reports whether unreachableTimeout has passed since region was last heard on any route.
+func (t *linkTable) isRouteExpired(region int) bool {
+	return t.host.now-t.peers[region].routeTime >= unreachableTimeout-directTimeout
+}
+
 func (t *linkTable) getState(region int) linkState {
 	hop, found := t.findRoute(region)
 	switch {
-	case !found && t.host.now-t.peers[region].routeTime >= unreachableTimeout-directTimeout && t.host.now >= t.peers[region].graceEndTime:
+	case !found && t.isRouteExpired(region) && t.host.now >= t.peers[region].graceEndTime:
 		return linkUnreachable
 	case hop != region:
 		return linkRelayed
@@ -138,7 +143,7 @@ func (t *linkTable) flush() {
 func (t *linkTable) handleTick() {
 	for region := range t.peers {
 		if _, found := t.findRoute(region); found {
-			if t.host.now-t.peers[region].routeTime >= unreachableTimeout-directTimeout {
+			if t.isRouteExpired(region) {
 				t.barrier.expectCatchUp()
 			}
 			t.peers[region].routeTime = t.host.now

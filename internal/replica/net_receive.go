@@ -126,13 +126,13 @@ func (r *replication) stageNets() {
 		r.turn = (r.turn + 1) % len(r.incoming)
 		net := r.incoming[r.turn].net
 		worked, err := r.stageNet(r.turn)
-		if r.handleStreamError(r.incoming[r.turn].source, r.turn, err); err != nil {
+		if r.handleStreamError(r.incoming[r.turn].source, r.turn, err); err != nil || !worked {
 			continue
-		} else if worked && net.builder != nil && net.proposed.Offset == 0 {
-			return // A step of subtracting an overlap is a whole tick's work.
-		} else if worked {
-			idleCount = -1
 		}
+		if net.builder != nil && net.proposed.Offset == 0 {
+			return // A step of subtracting an overlap is a whole tick's work.
+		}
+		idleCount = -1
 	}
 }
 

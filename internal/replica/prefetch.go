@@ -36,7 +36,7 @@ func prefetchOperations(operations []*operation) {
 func (r *router) prefetchCalls(replies []*wire.Reply) {
 	var touched uint64
 	for _, reply := range replies[:min(len(replies), ledger.PrefetchBatchSize)] {
-		if slot := int(reply.Id & (1<<slotBits - 1)); slot < len(r.slots) {
+		if slot := getCallSlot(reply.Id); slot < len(r.slots) {
 			touched |= r.slots[slot].id | uint64(r.slots[slot].index)
 		}
 	}

@@ -94,8 +94,10 @@ func (h *Host) getRemainingMilliseconds(deadline time.Duration) uint32 {
 	return uint32(max(0, deadline-h.now+time.Millisecond-1) / time.Millisecond)
 }
 
+func getCallSlot(id uint64) int { return int(id & (1<<slotBits - 1)) }
+
 func (r *router) receiveReply(reply *wire.Reply) {
-	slot := int(reply.Id & (1<<slotBits - 1))
+	slot := getCallSlot(reply.Id)
 	switch {
 	case slot >= len(r.slots) || r.slots[slot].id != reply.Id || reply.Id == 0 || reply.Response == nil:
 	case reply.Response.Code == wire.Code_NOT_LEADER:
