@@ -92,7 +92,7 @@ func (o *operator) changeNode() {
 	target := next.GetNode(s.drawServer(o.region).id)
 	if target.State == "" {
 		target.State = config.NodeDraining
-	} else if s.counters["sim_moves"] > 0 { // Undoing the first drain earlier could leave a run without a move.
+	} else {
 		target.State = ""
 	}
 	if next.Validate() == nil {
