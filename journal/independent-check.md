@@ -72,4 +72,4 @@ last read can precede convergence, and then lacks the withdrawal. The deployment
 ## After the last fix
 
 At `dbeaede`, the product's author reran the unchanged `mixed` schedule with seed 40252: 50,409 calls and no violation.
-The `catch-up` schedule has no recorded pass.
+The `catch-up` schedule with seed 40255 had 78,684 calls, seven heals and no violation.

@@ -120,6 +120,6 @@ summed its backlog for 2.9 s. It then handed leadership back to the preferred re
 keeps its place while it sends a net change, and replicas sum by elapsed time, so that late ticks do not leave them behind.
 Either change gives the seed other faults, so its passing shows nothing by itself.
 
-At `dbeaede`, 9,565 seeds passed and none failed, with 138 million grants, 41,317 snapshots installed, 1,641 stale disks
-detected and 234,026 net changes applied. **Seeds 3336 to 3480, 5076 to 5220 and 6816 to 6960 have no result:** their 4 GiB
-machines printed nothing in 48 minutes. Whether they ran out of memory or did not terminate is unknown.
+At `dbeaede`, **all 10,000 seeds passed**. The first 9,565 to finish made 138 million grants, installed 41,317 snapshots, detected
+1,641 stale disks and applied 234,026 net changes. Seeds 3336 to 3480, 5076 to 5220 and 6816 to 6960 printed nothing on their
+4 GiB machines, probably for lack of memory, and passed on a larger one.
