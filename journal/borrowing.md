@@ -67,6 +67,20 @@ has no link state. No timeout reclaims a grant. A wrong "reachable" only makes a
 trades the liveness promise against the time to a final answer, and nothing else. It was not added to the model, where it would
 be a step that changes no state.
 
+## Reporting a borrow after a change of leader
+
+`cross_region` was the state of one call at one leader. If the rights arrived during an election, the next leader executed the
+repeated call at once and reported a local payment. So did any retry that found the stored outcome.
+
+| Option | Result |
+| --- | --- |
+| A flag in the posting | Exact for as long as the history, but it changes the disk format, and the next leader must still learn it. Not built. |
+| An interim reply that tells the router | Lost if the router's node is the one that fails, which is the usual case, since the SDK sends to leaders. Not built. |
+| **Every replica keeps the hashes of recent deferred writes** | The first attempt is already a committed command, so it costs no message and no disk space. |
+
+With the leader killed 20 to 200 ms into a borrow, in steps of 30 ms, four of seven cases reported false before, and none after.
+The set also replaces two special cases for debits that had timed out.
+
 ## Thin accounts
 
 `circular` at 500 payments/s with few accounts is overloaded by design: 8 accounts hold 28 payments in all, and most payments must

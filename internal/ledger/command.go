@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/cespare/xxhash/v2"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
@@ -225,6 +227,14 @@ const (
 	ShardFull
 )
 
+// IsDeferred reports whether the write must wait for another region.
+func (o Outcome) IsDeferred() bool { return o == ShareTooSmall || o == AccountUnknown }
+
+// HashWriteID identifies a write of this region. The value is not stored.
+func HashWriteID(accountID, paymentName string) uint64 {
+	return mixHash(xxhash.Sum64String(accountID), xxhash.Sum64String(paymentName))
+}
+
 // Result answers one write command.
 type Result struct {
 	Outcome Outcome
@@ -233,6 +243,8 @@ type Result struct {
 	Timestamp cut.Timestamp
 	// Account is set for ShareTooSmall.
 	Account AccountKey
+	// IDHash is the HashWriteID of a deferred write.
+	IDHash uint64
 	// PayeeID is set for a confirmed capture, whose request names no payee.
 	PayeeID []byte
 }

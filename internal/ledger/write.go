@@ -44,6 +44,9 @@ func (l *Ledger) applyWrite(write *Write) error {
 	if err != nil {
 		return err
 	}
+	if result.Outcome.IsDeferred() {
+		result.IDHash = HashWriteID(string(write.AccountID), write.PaymentName.String())
+	}
 	if result.Outcome != Decided {
 		return l.addResult(result)
 	}

@@ -31,8 +31,6 @@ const (
 	reviewInterval = 25 * time.Millisecond
 	// priorityLifetime is how long a debit that timed out keeps its priority for a retry.
 	priorityLifetime = 5 * time.Second
-	// A debit that is decided within lateAnswerMargin of its deadline may time out before its answer arrives.
-	lateAnswerMargin = 100 * time.Millisecond
 	// overtakeDivisor: a debit above this fraction of the largest waiting one may use the local share before it.
 	overtakeDivisor  = 4
 	maxWaitingDebits = 1 << 16
@@ -113,15 +111,9 @@ func newBorrowing(leader *shardLeader) borrowing {
 }
 
 // joinEarlierAttempt reports whether operation repeats a debit that still waits, and if so defers it until that ends.
-// A repeat of a debit that timed out may find the rights that it asked for, and has then waited for another region too.
 func (b *borrowing) joinEarlierAttempt(operation *operation) bool {
-	queue := b.queuesByID[operation.Account]
-	if queue == nil {
-		return false
-	}
 	first := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
-	_, hasExpired := queue.expired[operation.PaymentId]
-	operation.crossRegion = operation.crossRegion || first != nil || hasExpired
+	operation.crossRegion = operation.crossRegion || first != nil
 	if first == nil || b.waitingCount >= maxWaitingDebits {
 		return false
 	}
@@ -192,9 +184,6 @@ func (b *borrowing) dequeueDebit(operation *operation) {
 	debit := operation.waiter
 	if debit == nil {
 		return
-	}
-	if debit.state >= debitExecuting && operation.deadline-b.host.now < lateAnswerMargin {
-		debit.queue.recordExpiry(debit, b.host.now)
 	}
 	debit.state, operation.waiter = debitEnded, nil
 	delete(b.debitsByID, debitID{operation.Account, operation.PaymentId})

@@ -21,6 +21,7 @@ type shardReplica struct {
 	// leader is nil unless this replica leads.
 	leader     *shardLeader
 	comparison comparison
+	deferred   deferredWrites
 	// readyNets is indexed by peer, and readyTime is when they were last worked on.
 	readyNets [config.MaxRegions]summedRange
 	readyTime time.Duration
@@ -47,14 +48,18 @@ func (s *shardReplica) CanApply() bool { return s.IsCurrent() && !s.IsBacklogged
 // Apply implements raftgroup.StateMachine.
 func (s *shardReplica) Apply(entry []byte) error {
 	round := s.getComparisonRound()
-	err := s.Ledger.Apply(entry)
-	if err == nil && s.getComparisonRound() != round {
+	if err := s.Ledger.Apply(entry); err != nil {
+		return err
+	}
+	if s.getComparisonRound() != round {
 		s.publishFingerprint()
 	}
-	if err == nil && s.leader != nil {
+	results, _ := s.GetResults()
+	s.deferred.recordResults(results, s.host.now)
+	if s.leader != nil {
 		s.leader.handleApplied()
 	}
-	return err
+	return nil
 }
 
 func (s *shardReplica) observeNewLeader(group int) {

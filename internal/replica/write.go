@@ -108,6 +108,7 @@ func (l *shardLeader) finishWrite(operation *operation, result *ledger.Result) {
 	l.borrowing.dequeueDebit(operation)
 	switch result.Outcome {
 	case ledger.Decided:
+		operation.crossRegion = operation.crossRegion || l.replica.deferred.containsWrite(operation)
 		response := &wire.Response{Reason: result.Refusal, Origin: uint32(l.host.region), Timestamp: result.Timestamp}
 		if len(result.PayeeID) > 0 {
 			l.setCapturePayee(operation, result.PayeeID, response)

@@ -24,7 +24,7 @@ func TestFaultOfALeaderDelaysNoOtherShard(t *testing.T) {
 }
 
 func TestStalledDiskOfALeaderDelaysNoShard(t *testing.T) {
-	// No payment of fundedTransfers borrows. A borrow that the next leader finishes counts as a local payment.
+	// No payment of fundedTransfers borrows.
 	const fundedTransfers = `{name: funded, accounts: 2, rate: 1,
   populations: [{name: all, weight: 1, balance: 1000000, homes: {us: 1}}],
   classes: [{name: transfer, kind: transfer, weight: 1, payer: {population: all}, payee: {population: all}, amount: 1}]}`
