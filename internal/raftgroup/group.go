@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -208,7 +209,19 @@ func (g *Group) sendMessage(message *raftpb.Message) {
 		g.Node.IncrementCounter("snapshots_sent")
 	}
 	envelope := g.Node.GetEnvelope(getNodeID(message.GetTo()), false)
-	envelope.RaftMessages = append(envelope.RaftMessages, encodeMessage(g.Group, message))
+	if !g.isDuplicateAppend(message, envelope) {
+		envelope.RaftMessages = append(envelope.RaftMessages, encodeMessage(g.Group, message))
+	}
+}
+
+// isDuplicateAppend reports whether envelope already has the entries of message. Raft repeats its probe of up to
+// MaxSizePerMsg for every heartbeat response, and a follower that was stalled sends many of those at once.
+func (g *Group) isDuplicateAppend(message *raftpb.Message, envelope *wire.Envelope) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 &&
+		slices.ContainsFunc(envelope.RaftMessages, func(queued *wire.RaftMessage) bool {
+			return queued.Type == int32(raftpb.MsgApp) && queued.Group == g.Group && queued.To == message.GetTo() &&
+				queued.Term == message.GetTerm() && queued.Index == message.GetIndex() && len(queued.Entries) >= len(message.Entries)
+		})
 }
 
 // admitProbe allows one empty append per follower and heartbeat. Raft sends one after every commit and read, which

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -133,4 +134,22 @@ func FuzzDecodeRecords(f *testing.F) {
 			require.Equal(t, stored.checkpoint.GetIndex()+uint64(position)+1, entry.Index)
 		}
 	})
+}
+
+// A follower that was stalled answers many heartbeats at once.
+func TestBacklogOfHeartbeatResponsesCausesOneAppend(t *testing.T) {
+	c := startCluster(t)
+	leader, follower := c.nodes[0], c.nodes[2]
+	follower.isIsolated = true
+	c.commitEntry(leader, "missed")
+	leader.group.raft.ReportUnreachable(follower.group.id) // It is now probed, as after an election or a rejected append.
+	for range 70 {
+		leader.group.Receive(&wire.RaftMessage{
+			Type: int32(raftpb.MsgHeartbeatResp), From: follower.group.id, To: leader.group.id, Term: leader.group.GetTerm(),
+		})
+	}
+	leader.group.Process()
+	require.Len(t, leader.outbox[follower.id].RaftMessages, 1)
+	follower.isIsolated = false
+	c.runUntil(func() bool { return string(follower.state) == "missed" })
 }
