@@ -96,6 +96,25 @@ in the first 15 s of a dev cluster on two cores, in two runs:
 - A bulk standby is used without a probe. After a restart of the peer, its first frames are lost and resent.
 - TCP keepalives end a standby after 8 hours of partition.
 
+## The size of an envelope
+
+An overloaded node once built an envelope of 70.9 MB, and the transport dropped it for exceeding 64 MiB
+([independent check](independent-check.md)). Its contents were not recorded. Tests reproduce two ways to get there:
+
+| Cause | Before | Fix |
+| --- | --- | --- |
+| Raft repeats a probe of up to 1 MiB for every heartbeat response. This is the likely one, since that run killed leaders. | 70 responses in one turn gave 70 identical appends | An envelope takes an append once |
+| Nothing bounds the calls or replies of one turn | 1,100 padded calls gave 72 MB | An envelope is split between fields at 4 MiB |
+
+Splitting alone would have been worse than the drop: it sends all the duplicates, and a live queue holds 16 MiB, so it dropped three of
+six parts of 4 MiB where it had accepted the whole envelope. An empty queue now accepts everything until the next flush.
+
+One field can exceed the limit too. A snapshot holds the credit backlogs to all other shards, and a region message holds all the
+forwarded calls of a turn. Such a field travels in fragments, named by its hash, so an identical resend continues after what has arrived.
+Fragmenting whole envelopes would need less code, but one lost fragment would then lose every message of the turn.
+
+Messages are still dropped for congestion: behind the backlog of an earlier flush, or at a receiver with 128 MiB unprocessed.
+
 ## Rejected by reasoning, not measured
 
 | Option | Why not |

@@ -28,6 +28,7 @@ type Host struct {
 	startup    startup
 	membership membership
 	outbox     outbox
+	fragments  fragmentAssembler
 	router     router
 	payees     payeeCache
 	wallTime   wallClock
@@ -73,6 +74,7 @@ func NewHost(options Options) (*Host, error) {
 		shards: make([]*shardReplica, cluster.ShardCount), counters: map[string]uint64{}, alarms: map[string]time.Duration{},
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
 		outbox:     outbox{lanes: map[destination]*outboxLane{}},
+		fragments:  fragmentAssembler{},
 		now:        options.Clock.Elapsed(),
 	}
 	h.router = newRouter(h)
@@ -111,12 +113,12 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 	if h.err != nil || h.disk.stalled || h.Cluster.GetNode(from) == nil {
 		return
 	}
-	envelope := new(wire.Envelope)
-	if err := envelope.UnmarshalVTUnsafe(payload); err != nil {
+	h.now = h.Clock.Elapsed()
+	envelope, err := h.decodeEnvelope(from, payload)
+	if err != nil {
 		h.raiseAlarm(fmt.Sprintf("node %s sent a malformed message", h.Cluster.GetNode(from).Name))
 		return
 	}
-	h.now = h.Clock.Elapsed()
 	if !h.exchangeConfiguration(from, envelope) {
 		return
 	}
@@ -229,6 +231,7 @@ func (h *Host) Tick() {
 	}
 	h.now = h.Clock.Elapsed()
 	h.router.handleTick()
+	h.fragments.dropExpired(h.now)
 	if h.disk.stalled {
 		h.raiseAlarm("the disk is stalled")
 		return

@@ -69,6 +69,8 @@ type Tuning struct {
 	// SpacingPerPeer, times the number of nodes in the region that a node is busy with, is the least time between two
 	// of its messages to one of them.
 	SpacingPerPeer time.Duration
+	// EnvelopeSize is the size above which an envelope is split. Each part adds less than 128 bytes to it.
+	EnvelopeSize int
 	// NetThreshold is the lag, in bytes of one origin's stream on one shard, from which a returning peer is sent a net
 	// change before the records.
 	NetThreshold uint64
@@ -100,6 +102,7 @@ func (t Tuning) applyDefaults(shardCount int) Tuning {
 	t.SpacingPerPeer = cmp.Or(t.SpacingPerPeer, 300*time.Microsecond)
 	// The coordinator exchanges about four messages with each shard per cut.
 	t.CutInterval = cmp.Or(t.CutInterval, max(20*time.Millisecond, 10*t.RoundInterval, time.Duration(4*shardCount)*t.SpacingPerPeer))
+	t.EnvelopeSize = cmp.Or(t.EnvelopeSize, 4<<20)
 	t.NetThreshold = cmp.Or(t.NetThreshold, 512<<10)
 	t.NetAge = cmp.Or(t.NetAge, 3*time.Second)
 	t.NetBatchSize = cmp.Or(t.NetBatchSize, 64<<10)

@@ -107,8 +107,7 @@ func (h *Host) sendEnvelopes() {
 			envelope.Disk = nil
 		}
 		h.stampVersions(envelope)
-		h.Network.Send(lane.node, lane.bulk, wire.Marshal(envelope))
-		h.counters["messages_sent"]++
+		h.sendEnvelope(lane.destination, envelope)
 		lane.envelope, lane.isPending, lane.sendTime = wire.Envelope{}, false, h.now+remoteSpacing
 		if lane.node.Region() == h.region {
 			lane.sendTime = h.now + outbox.spacing

@@ -39,6 +39,8 @@ type Options struct {
 	RouteToLeaders bool
 	// ChangeMembership adds, drains and removes nodes of one region during the load.
 	ChangeMembership bool
+	// EnvelopeSize overrides that of replica.Tuning.
+	EnvelopeSize int
 	// Log, if set, receives the faults and the nodes' logs, with simulated times.
 	Log io.Writer
 	// SkipWitnessCheck is passed to every node. With the rollback fault it is a planted bug.
@@ -134,6 +136,7 @@ func (s *simulation) catchFailure(run func()) (err error) {
 
 func (s *simulation) runPhases() {
 	s.scenario = drawScenario(s.random, s.options)
+	s.scenario.tuning.EnvelopeSize = s.options.EnvelopeSize
 	s.logger.Info("scenario", "value", s.scenario.String())
 	injector := newInjector(s)
 	s.startCluster()

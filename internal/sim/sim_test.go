@@ -34,6 +34,18 @@ func TestEachFaultAlone(t *testing.T) {
 	}
 }
 
+func TestSplitEnvelopesUnderAllFaults(t *testing.T) {
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := Run(Options{Seed: seed, Faults: ListFaults(), EnvelopeSize: 512})
+			require.NoError(t, result.Err)
+			require.Positive(t, result.Counters["envelopes_split"])
+			require.Positive(t, result.Counters["fragments_received"])
+		})
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 2; seed++ {

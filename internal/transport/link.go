@@ -42,6 +42,8 @@ type link struct {
 	queue batch
 	// flushPending is true while the link is in the transport's list for the next Flush.
 	flushPending bool
+	// hasBacklog means that the queue held payloads of an earlier Flush when flushPending was set.
+	hasBacklog bool
 	// cancelDial is non-nil while the link is dialing.
 	cancelDial context.CancelFunc
 	// lastDemandTime is when the link last had traffic but no connection.
@@ -58,12 +60,16 @@ func (l *link) isRemote() bool { return l.peer.Region() != l.transport.options.N
 
 func (l *link) isBulk() bool { return l.class == &l.transport.classes[bulkClass] }
 
-// enqueuePayload adds payload to the queue, or drops it if the queue is full. An empty queue accepts a payload of any size.
+// enqueuePayload adds payload to the queue, or drops it if the queue is full. An empty queue accepts all payloads until
+// the next Flush: their memory is already allocated, and the end of a burst would otherwise be dropped at every resend.
 func (l *link) enqueuePayload(payload []byte) {
 	size := frameHeaderSize + len(payload)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.queue.size > 0 && (l.queue.size+size > l.class.linkQueueLimit || l.class.queuedSize.Load()+int64(size) > classQueueLimit) {
+	if !l.flushPending {
+		l.hasBacklog = l.queue.size > 0
+	}
+	if l.hasBacklog && (l.queue.size+size > l.class.linkQueueLimit || l.class.queuedSize.Load()+int64(size) > classQueueLimit) {
 		l.transport.droppedCount.Add(1)
 		return
 	}

@@ -203,3 +203,20 @@ func BenchmarkRoundTrip(b *testing.B) {
 	}
 	b.ReportMetric(float64(readCPUTime()-start)/float64(2*len(peers)*b.N), "cpu-ns/message")
 }
+
+func TestEmptyQueueAcceptsEveryMessageOfOneFlush(t *testing.T) {
+	t.Parallel()
+	fixture := newFixture(t)
+	us, _ := fixture.startNode(usNode)
+	_, inbox := fixture.startNode(euNode)
+	const messageCount = 6
+	payload := make([]byte, liveQueueLimit/4)
+	for range messageCount {
+		us.Send(euNode, false, payload)
+	}
+	us.Flush()
+	require.Zero(t, us.GetStatistics().DroppedMessageCount)
+	for range messageCount {
+		require.Len(t, receiveMessage(t, inbox).payload, len(payload))
+	}
+}

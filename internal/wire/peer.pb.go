@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Envelope holds everything that one node sends to another in one turn of its event loop.
+// Envelope holds everything that one node sends to another in one turn of its event loop, up to a size limit.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent until the sender has been vouched for.
@@ -45,7 +45,8 @@ type Envelope struct {
 	Fingerprints         []*Fingerprint   `protobuf:"bytes,30,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	ConfigurationVersion uint64           `protobuf:"varint,20,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// The sender's cluster file, for a receiver with an older one.
-	Configuration []byte `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	Configuration []byte    `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	Fragment      *Fragment `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +214,82 @@ func (x *Envelope) GetConfiguration() []byte {
 	return nil
 }
 
+func (x *Envelope) GetFragment() *Fragment {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+// Fragment is a range of one encoded field of an Envelope, tag included, that exceeds the size limit by itself.
+type Fragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FieldHash     uint64                 `protobuf:"fixed64,1,opt,name=field_hash,json=fieldHash,proto3" json:"field_hash,omitempty"`
+	FieldSize     uint64                 `protobuf:"varint,2,opt,name=field_size,json=fieldSize,proto3" json:"field_size,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fragment) Reset() {
+	*x = Fragment{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fragment) ProtoMessage() {}
+
+func (x *Fragment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Fragment) GetFieldHash() uint64 {
+	if x != nil {
+		return x.FieldHash
+	}
+	return 0
+}
+
+func (x *Fragment) GetFieldSize() uint64 {
+	if x != nil {
+		return x.FieldSize
+	}
+	return 0
+}
+
+func (x *Fragment) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Fragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // Fingerprint summarises the sender's replica of a shard right after it applied an entry.
 type Fingerprint struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -227,7 +304,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +316,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +329,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Fingerprint) GetShard() uint32 {
@@ -305,7 +382,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +394,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +407,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -437,7 +514,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +526,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +539,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -506,7 +583,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +595,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +608,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Call) GetId() uint64 {
@@ -572,7 +649,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +661,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +674,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -625,7 +702,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +714,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +727,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -679,7 +756,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +768,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +781,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -747,7 +824,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +836,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +849,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -817,7 +894,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +906,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +919,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -920,7 +997,7 @@ type StagedNetReport struct {
 
 func (x *StagedNetReport) Reset() {
 	*x = StagedNetReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1009,7 @@ func (x *StagedNetReport) String() string {
 func (*StagedNetReport) ProtoMessage() {}
 
 func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1022,7 @@ func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
 func (*StagedNetReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StagedNetReport) GetOrigin() uint32 {
@@ -979,7 +1056,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1068,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1081,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -1049,7 +1126,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1138,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1151,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -1199,7 +1276,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1288,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1301,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -1310,7 +1387,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1399,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1412,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -1415,7 +1492,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1504,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1517,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -1489,7 +1566,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1578,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1591,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -1543,7 +1620,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1632,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1645,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -1604,7 +1681,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1693,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1706,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -1657,7 +1734,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1746,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1759,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -1703,7 +1780,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xa9\b\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xde\b\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x12\x19\n" +
@@ -1727,7 +1804,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0ewitness_answer\x18\x10 \x01(\v2\x1c.escrowdb.wire.WitnessAnswerR\rwitnessAnswer\x12>\n" +
 	"\ffingerprints\x18\x1e \x03(\v2\x1a.escrowdb.wire.FingerprintR\ffingerprints\x123\n" +
 	"\x15configuration_version\x18\x14 \x01(\x04R\x14configurationVersion\x12$\n" +
-	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\"t\n" +
+	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\x123\n" +
+	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\"t\n" +
+	"\bFragment\x12\x1d\n" +
+	"\n" +
+	"field_hash\x18\x01 \x01(\x06R\tfieldHash\x12\x1d\n" +
+	"\n" +
+	"field_size\x18\x02 \x01(\x04R\tfieldSize\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"t\n" +
 	"\vFingerprint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x16\n" +
@@ -1870,83 +1955,85 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
-	(*Fingerprint)(nil),     // 1: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),     // 2: escrowdb.wire.RaftMessage
-	(*LogChunk)(nil),        // 3: escrowdb.wire.LogChunk
-	(*Call)(nil),            // 4: escrowdb.wire.Call
-	(*Reply)(nil),           // 5: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),    // 6: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),     // 7: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),       // 8: escrowdb.wire.CreditAck
-	(*ShardReport)(nil),     // 9: escrowdb.wire.ShardReport
-	(*StagedNetReport)(nil), // 10: escrowdb.wire.StagedNetReport
-	(*CutBatch)(nil),        // 11: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),   // 12: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),      // 13: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),   // 14: escrowdb.wire.CatchUpStatus
-	(*StreamBatch)(nil),     // 15: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 16: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 17: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 18: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 19: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 20: escrowdb.wire.DiskPosition
-	(*RaftEntry)(nil),       // 21: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 22: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),         // 23: escrowdb.wire.Request
-	(*Response)(nil),        // 24: escrowdb.wire.Response
-	(*Cursor)(nil),          // 25: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 26: escrowdb.wire.Cut
-	(*Hint)(nil),            // 27: escrowdb.wire.Hint
+	(*Fragment)(nil),        // 1: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),     // 2: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),     // 3: escrowdb.wire.RaftMessage
+	(*LogChunk)(nil),        // 4: escrowdb.wire.LogChunk
+	(*Call)(nil),            // 5: escrowdb.wire.Call
+	(*Reply)(nil),           // 6: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),    // 7: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),     // 8: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),       // 9: escrowdb.wire.CreditAck
+	(*ShardReport)(nil),     // 10: escrowdb.wire.ShardReport
+	(*StagedNetReport)(nil), // 11: escrowdb.wire.StagedNetReport
+	(*CutBatch)(nil),        // 12: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),   // 13: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),      // 14: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),   // 15: escrowdb.wire.CatchUpStatus
+	(*StreamBatch)(nil),     // 16: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 17: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 18: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 19: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 20: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 21: escrowdb.wire.DiskPosition
+	(*RaftEntry)(nil),       // 22: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 23: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),         // 24: escrowdb.wire.Request
+	(*Response)(nil),        // 25: escrowdb.wire.Response
+	(*Cursor)(nil),          // 26: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 27: escrowdb.wire.Cut
+	(*Hint)(nil),            // 28: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	20, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	2,  // 1: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	4,  // 2: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	5,  // 3: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	6,  // 4: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	7,  // 5: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	8,  // 6: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	9,  // 7: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	11, // 8: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	12, // 9: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	3,  // 10: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	3,  // 11: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	18, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	19, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	1,  // 14: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	21, // 15: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	22, // 16: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	23, // 17: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	24, // 18: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	25, // 19: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	25, // 20: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	26, // 21: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	10, // 22: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	26, // 23: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	26, // 24: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	13, // 25: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	15, // 26: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	16, // 27: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	17, // 28: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	4,  // 29: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	5,  // 30: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	27, // 31: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	25, // 32: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	14, // 33: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	25, // 34: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	25, // 35: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	25, // 36: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	25, // 37: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	25, // 38: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	20, // 39: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	21, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	3,  // 1: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	5,  // 2: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	6,  // 3: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	7,  // 4: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	8,  // 5: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	9,  // 6: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	10, // 7: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	12, // 8: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	13, // 9: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	4,  // 10: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	4,  // 11: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	19, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	20, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	2,  // 14: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	1,  // 15: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	22, // 16: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	23, // 17: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	24, // 18: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	25, // 19: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	26, // 20: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	26, // 21: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	27, // 22: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	11, // 23: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	27, // 24: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	27, // 25: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	14, // 26: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	16, // 27: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	17, // 28: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	18, // 29: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	5,  // 30: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	6,  // 31: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	28, // 32: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	26, // 33: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	15, // 34: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	26, // 35: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	26, // 36: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	26, // 37: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	26, // 38: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	26, // 39: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	21, // 40: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -1962,7 +2049,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
