@@ -4,10 +4,10 @@
 # without its per-second and per-class parts. The defaults leave 3 million payments to merge.
 #
 #   [ESCROWDB=bin/escrowdb] [FAULT="isolate ap"] [RATE=30000] [PARTITION=100] [AFTER=20] [DEV_FLAGS="--shards 4"] \
-#     [REPORT=report.json] scripts/bench-catch-up.sh [BENCH_FLAGS...]
+#     [REMAINING_FAULT="partition ap us,sa,af"] [REPORT=report.json] scripts/bench-catch-up.sh [BENCH_FLAGS...]
 #
 # PARTITION and AFTER are the seconds of load before and after the heal. The balances agree once every shard has applied
-# a cut of every other region that is newer than the heal.
+# a cut of every other region that is newer than the heal. REMAINING_FAULT, by default none, makes the heal partial.
 set -euo pipefail
 # shellcheck source=scripts/lib.sh
 source "$(dirname "$0")/lib.sh"
@@ -17,6 +17,7 @@ partition=${PARTITION:-100}
 after=${AFTER:-20}
 warmup=3
 read -ra fault <<<"${FAULT:-isolate ap}"
+read -ra remaining_fault <<<"${REMAINING_FAULT:-}"
 
 start_cluster
 
@@ -29,6 +30,7 @@ sleep "$warmup"
 sleep "$partition"
 heal_time=$(date +%s.%N)
 "$escrowdb" fault "${cluster[@]}" heal >&2
+((${#remaining_fault[@]} == 0)) || "$escrowdb" fault "${cluster[@]}" "${remaining_fault[@]}" >&2
 
 get_elapsed() { awk -v now="$(date +%s.%N)" -v heal="$heal_time" 'BEGIN { printf "%.2f", now - heal }'; }
 
