@@ -67,7 +67,9 @@ func (r *replication) sendBackfill(peer, origin int) error {
 	cursor := stream.DecodeCursor(status.MissingStart)
 	span := r.ledger.GetSpan(origin, cursor.Offset)
 	span.Truncate(stream.DecodeCursor(status.MissingEnd))
-	return r.sendRecords(peer, sender, &span, cursor, backfillLimits, batchTemplate{origin: origin, isBackfill: true})
+	limits := backfillLimits
+	limits.WindowSize /= r.throttle.getDivisor()
+	return r.sendRecords(peer, sender, &span, cursor, limits, batchTemplate{origin: origin, isBackfill: true})
 }
 
 func (r *replication) receiveBackfillBatch(origin int, batch stream.Batch) error {
@@ -113,7 +115,7 @@ func (r *replication) proposeBackfill(origin int) bool {
 	if r.host.coordinator != nil {
 		shardCount--
 	}
-	interval := time.Duration(len(batch.Records)*shardCount) * time.Second / backfillNodeRate
+	interval := time.Duration(len(batch.Records)*shardCount*r.throttle.getDivisor()) * time.Second / backfillNodeRate
 	r.backfillTime = max(r.backfillTime, r.host.now-maxBackfillCredit) + interval
 	open.entry = ledger.AppendBackfill(open.entry, origin, batch)
 	backfill.queued[0], backfill.queued = stream.Batch{}, backfill.queued[1:]

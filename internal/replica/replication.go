@@ -28,6 +28,7 @@ type replication struct {
 	appliedNetCount int
 	// stageTime and backfillTime are the earliest times for the next batch of a net change, and of backfill.
 	stageTime, backfillTime time.Duration
+	throttle                backfillThrottle
 	// hasApplied means that an entry has been applied since the last tick.
 	hasApplied bool
 	// markerTimestamp is the clock at the end of this region's last net change. The receiver can adopt that only with a

@@ -142,6 +142,7 @@ func newShardLeader(replica *shardReplica) *shardLeader {
 // handleApplied reacts to the entry that the ledger has just applied, which is the oldest proposal in flight.
 func (l *shardLeader) handleApplied() {
 	applied := l.proposer.takeApplied()
+	l.replication.throttle.observeCommit(l.host.now-applied.openTime, l.host.now)
 	writeResults, grantResults := l.ledger.GetResults()
 	for index, operation := range applied.writes {
 		if index%ledger.PrefetchBatchSize == 0 {
