@@ -16,13 +16,7 @@ import (
 )
 
 func newAccountCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "account",
-		Short: "Open, read and freeze accounts",
-		// Without these two, cobra answers an unknown subcommand with the help text and exit status 0.
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newParentCommand("account", "Open, read and freeze accounts")
 	command.AddCommand(newAccountCreateCommand(), newAccountGetCommand(), newAccountEntriesCommand(), newAccountHintCommand())
 	command.AddCommand(
 		newStatementCommand(), newBalanceCommand(),

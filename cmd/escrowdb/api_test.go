@@ -119,6 +119,8 @@ func TestAPICommandsRejectBadInput(t *testing.T) {
 		"deposit us.a 1 --timeout 0s":            "--timeout is 0s",
 		"transfer us.a us.b 1 us.c":              "got 4 arguments",
 		"account get us.a --consistency-token x": `consistency_token "x"`,
+		"cluster wait --timeout 0s":              "--timeout is 0s",
+		"hold create us.a us.b 1 --expires-in 0": "--expires-in is 0s",
 		"audit --region xx":                      `region is "xx"`,
 	} {
 		_, err := cluster.runCommand(t, line)

@@ -43,6 +43,12 @@ func (f *apiFlags) registerClusterFlags(command *cobra.Command, defaultTimeout t
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "time limit of a call, retries included")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON instead of a table")
 	command.MarkFlagsMutuallyExclusive("endpoints", "data-dir")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if f.timeout <= 0 {
+			return fmt.Errorf("--timeout is %s, expected a positive duration", f.timeout)
+		}
+		return nil
+	}
 }
 
 func (f *apiFlags) registerTokenFlag(command *cobra.Command) {
@@ -72,9 +78,6 @@ func (f *apiFlags) loadEndpoints() (*client.Endpoints, error) {
 }
 
 func (f *apiFlags) openClient(endpoints *client.Endpoints, region string) (*client.Client, error) {
-	if f.timeout <= 0 {
-		return nil, fmt.Errorf("--timeout is %s, expected a positive duration", f.timeout)
-	}
 	ledger, err := client.New(endpoints, client.Options{Region: region, Timeout: f.timeout, DisableLeaderRouting: true})
 	if err != nil {
 		return nil, err

@@ -14,7 +14,7 @@ import (
 )
 
 func newCertificateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "certificate", Short: "List, reissue and revoke the nodes' certificates"}
+	command := newParentCommand("certificate", "List, reissue and revoke the nodes' certificates")
 	command.AddCommand(
 		newLocalCertificateCommand(&cobra.Command{Use: "list", Short: "List the certificates in credentials/", Args: cobra.NoArgs},
 			listCertificates),

@@ -84,11 +84,8 @@ func (s *adminSession) reportHealthy(region int, err error) error {
 }
 
 func newClusterCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "cluster",
-		Short: "Add, drain, remove, replace and restart nodes",
-		Long:  "Changes a running cluster, with a token of the admin scope. An interrupted command can be run again.",
-	}
+	command := newParentCommand("cluster", "Add, drain, remove, replace and restart nodes")
+	command.Long = "Changes a running cluster, with a token of the admin scope. An interrupted command can be run again."
 	command.AddCommand(
 		newAdminCommand(&cobra.Command{Use: "show", Short: "List the nodes and their replicas", Args: cobra.NoArgs}, showCluster),
 		newAdminCommand(&cobra.Command{Use: "export", Short: "Print the running configuration", Args: cobra.NoArgs},
@@ -162,7 +159,7 @@ func newRestartCommand() *cobra.Command {
 		Short: "Restart the nodes one at a time",
 		Long: "Runs COMMAND with sh for each node, with its name in $NODE, each time once the region is healthy.\n" +
 			"COMMAND must return after the old process has exited. A dev cluster needs no COMMAND.",
-		Example: `  escrowdb cluster restart --region us --command 'ssh "$NODE" sudo systemctl restart escrowdb'`,
+		Example: `  escrowdb cluster restart --region us --command 'ssh "$NODE" sudo systemctl restart "escrowdb@$NODE"'`,
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, s *adminSession, _ []string) error {
 		if script == "" && s.dataDirectory == "" {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,12 +12,7 @@ import (
 )
 
 func newHoldCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "hold",
-		Short: "Authorise a payment, and capture or void it later",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newParentCommand("hold", "Authorise a payment, and capture or void it later")
 	command.AddCommand(newHoldCreateCommand(), newHoldCaptureCommand(), newHoldVoidCommand(), newHoldGetCommand())
 	return command
 }
@@ -33,6 +29,10 @@ func newHoldCreateCommand() *cobra.Command {
 			amount, err := money.ParseAmount("AMOUNT", arguments[2], 1)
 			if err != nil {
 				return err
+			}
+			// The SDK takes 0 as the default lifetime.
+			if command.Flags().Changed("expires-in") && lifetime <= 0 {
+				return fmt.Errorf("--expires-in is %s, expected a positive duration", lifetime)
 			}
 			return flags.runPayment(command, arguments[0],
 				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {

@@ -47,6 +47,15 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
+// newParentCommand returns a command that only groups subcommands. Without Args and RunE, cobra answers an unknown
+// subcommand with the help text and exit status 0.
+func newParentCommand(name, summary string) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)

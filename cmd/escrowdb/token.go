@@ -15,12 +15,9 @@ import (
 var tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
 func newTokenCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "token",
-		Short: "Create, list and revoke API tokens",
-		Long: "Changes the tokens of a running cluster, without a restart, with a token of the admin scope.\n" +
-			"To rotate a token, create another, switch its clients to that, and revoke the old one.",
-	}
+	command := newParentCommand("token", "Create, list and revoke API tokens")
+	command.Long = "Changes the tokens of a running cluster, without a restart, with a token of the admin scope.\n" +
+		"To rotate a token, create another, switch its clients to that, and revoke the old one."
 	command.AddCommand(
 		newTokenCreateCommand(),
 		newCredentialCommand(&cobra.Command{Use: "list", Short: "List the tokens' names and scopes", Args: cobra.NoArgs}, listTokens),
