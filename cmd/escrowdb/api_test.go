@@ -40,13 +40,7 @@ func startScriptedCluster(t *testing.T, configure func(region string, node *clie
 
 func (c *scriptedCluster) runCommand(t *testing.T, line string) (string, error) {
 	t.Helper()
-	var output strings.Builder
-	command := newRootCommand()
-	command.SetOut(&output)
-	command.SetErr(&output)
-	command.SetArgs(append(strings.Fields(line), "--data-dir", c.directory))
-	err := command.ExecuteContext(t.Context())
-	return output.String(), err
+	return runCommandLine(t, line, "--data-dir", c.directory)
 }
 
 func TestWriteCommandsSelectRegionAndRequest(t *testing.T) {

@@ -62,6 +62,10 @@ func (f *apiFlags) registerFlags(command *cobra.Command) {
 	f.registerTokenFlag(command)
 }
 
+func (f *apiFlags) getEndpointsPath() string {
+	return cmp.Or(f.endpointsPath, os.Getenv(endpointsVariable))
+}
+
 func (f *apiFlags) loadEndpoints() (*client.Endpoints, error) {
 	if f.dataDirectory != "" {
 		endpoints, err := client.LoadEndpoints(filepath.Join(f.dataDirectory, "endpoints.json"))
@@ -70,7 +74,7 @@ func (f *apiFlags) loadEndpoints() (*client.Endpoints, error) {
 		}
 		return endpoints, err
 	}
-	path := cmp.Or(f.endpointsPath, os.Getenv(endpointsVariable))
+	path := f.getEndpointsPath()
 	if path == "" {
 		return nil, errors.New("no cluster selected: pass --endpoints FILE or --data-dir DIRECTORY, or set " + endpointsVariable)
 	}

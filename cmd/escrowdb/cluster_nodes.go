@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -28,25 +29,22 @@ func (f *newNodeFlags) registerFlags(command *cobra.Command) {
 	flags.StringVar(&f.configPath, "config", "", "the `cluster.json` that init wrote, beside the authority's key; it is brought up to date")
 }
 
-// addNode does nothing if the region has the node already, so that an interrupted command can be repeated.
+// addNode does not change a region that has the node already, so that an interrupted command can be repeated.
 func (f *newNodeFlags) addNode(ctx context.Context, s *adminSession, region int) error {
-	node := f.node
-	if id, found := s.Cluster.FindNode(node.Name); found && id.Region() == region && s.Cluster.GetNode(id).Zone == node.Zone {
-		s.logger.Printf("%s is in the configuration already.", node.Name)
-		return nil
-	}
-	if s.dataDirectory != "" {
-		if node.Witness || node.PeerAddress+node.HTTPAddress+node.GRPCAddress+f.configPath != "" {
-			return errors.New("a dev cluster takes no --witness, --config or addresses")
-		}
-		err := devcluster.SendFault(ctx, s.dataDirectory, devcluster.ActionAddNode, node.Name, s.Cluster.Regions[region].Name, node.Zone)
-		if err != nil {
+	id, found := s.Cluster.FindNode(f.node.Name)
+	isRepeated := found && id.Region() == region
+	if isRepeated {
+		if err := f.compareWithNode(s.Cluster.GetNode(id)); err != nil {
 			return err
 		}
-		s.logger.Printf("Started %s.", node.Name)
-		return s.Refresh(ctx, s.Cluster.Version+1)
+		s.logger.Printf("%s is in the configuration already.", f.node.Name)
 	}
-	if f.configPath == "" {
+	switch {
+	case isRepeated && f.configPath == "":
+		return nil
+	case s.dataDirectory != "":
+		return f.addDevNode(ctx, s, region)
+	case f.configPath == "":
 		return errors.New("--config is missing, expected the cluster.json beside the credentials that init wrote")
 	}
 	local, err := config.Load(f.configPath)
@@ -56,21 +54,66 @@ func (f *newNodeFlags) addNode(ctx context.Context, s *adminSession, region int)
 	if local.ID != s.Cluster.ID {
 		return fmt.Errorf("%s has id %q, expected the running cluster's %q", f.configPath, local.ID, s.Cluster.ID)
 	}
-	next := s.Cluster.NewSuccessor()
+	if !isRepeated {
+		if err := f.publishNode(ctx, s, region); err != nil {
+			return err
+		}
+	}
+	if err := s.Cluster.Save(f.configPath); err != nil {
+		return err
+	}
+	s.updateEndpointsFile(region)
+	s.logger.Printf("Copy %s, credentials/ca.pem and credentials/nodes/%s.pem to the host of %[2]s, "+
+		"and start it on an empty data directory, without --format.", f.configPath, f.node.Name)
+	return nil
+}
+
+// compareWithNode returns an error if a flag that is set differs from the existing node of that name.
+func (f *newNodeFlags) compareWithNode(existing *config.Node) error {
+	for _, flag := range []struct{ name, value, expected string }{
+		{"zone", f.node.Zone, existing.Zone},
+		{"peer-address", f.node.PeerAddress, existing.PeerAddress},
+		{"http-address", f.node.HTTPAddress, existing.HTTPAddress},
+		{"grpc-address", f.node.GRPCAddress, existing.GRPCAddress},
+	} {
+		if flag.value != "" && flag.value != flag.expected {
+			return fmt.Errorf("--%s is %q, but node %s exists with %q; remove that node, and add one with another name",
+				flag.name, flag.value, existing.Name, flag.expected)
+		}
+	}
+	return nil
+}
+
+func (f *newNodeFlags) addDevNode(ctx context.Context, s *adminSession, region int) error {
+	node := f.node
+	if node.Witness || node.PeerAddress+node.HTTPAddress+node.GRPCAddress+f.configPath != "" {
+		return errors.New("a dev cluster takes no --witness, --config or addresses")
+	}
+	err := devcluster.SendFault(ctx, s.dataDirectory, devcluster.ActionAddNode, node.Name, s.Cluster.Regions[region].Name, node.Zone)
+	if err != nil {
+		return err
+	}
+	s.logger.Printf("Started %s.", node.Name)
+	return s.Refresh(ctx, s.Cluster.Version+1)
+}
+
+// publishNode issues the node's certificate, and adds it to the running configuration with its region's api_tls.
+func (f *newNodeFlags) publishNode(ctx context.Context, s *adminSession, region int) error {
+	node, next := f.node, s.Cluster.NewSuccessor()
+	node.APITLS = node.IsServing() && slices.ContainsFunc(next.Regions[region].Nodes,
+		func(peer config.Node) bool { return peer.IsServing() && peer.APITLS })
 	next.Regions[region].Nodes = append(next.Regions[region].Nodes, node)
 	if err := next.Validate(); err != nil {
 		return err
 	}
-	certificatePath, err := credentials.Issue(credentials.GetDirectory(f.configPath), &node)
-	if err != nil {
+	if _, err := credentials.Issue(credentials.GetDirectory(f.configPath), &node); err != nil {
 		return err
 	}
 	if err := s.Apply(ctx, next); err != nil {
 		return err
 	}
-	s.logger.Printf("Added %s. Copy %s, credentials/ca.pem and %s to its host, and start it on an empty data directory, without --format.",
-		node.Name, f.configPath, certificatePath)
-	return next.Save(f.configPath)
+	s.logger.Printf("Added %s.", node.Name)
+	return nil
 }
 
 func newAddCommand() *cobra.Command {
@@ -102,7 +145,7 @@ func newReplaceCommand() *cobra.Command {
 		Use: "replace OLD NEW", Short: "Add node NEW, by default in the zone of OLD, and remove OLD, which may be down",
 		Args: requireArgumentCount(2), Annotations: movingAnnotations,
 	}, func(ctx context.Context, s *adminSession, arguments []string) error {
-		id, err := s.FindNode(arguments[0])
+		id, err := s.findNodeInRegion(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -126,7 +169,7 @@ func newDrainCommand() *cobra.Command {
 		Use: "drain NAME", Short: "Move all replicas off a node, which may be down", Args: requireArgumentCount(1),
 		Annotations: movingAnnotations,
 	}, func(ctx context.Context, s *adminSession, arguments []string) error {
-		id, err := s.FindNode(arguments[0])
+		id, err := s.findNodeInRegion(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -149,7 +192,7 @@ func newRemoveCommand() *cobra.Command {
 }
 
 func removeNode(ctx context.Context, s *adminSession, arguments []string) error {
-	id, err := s.FindNode(arguments[0])
+	id, err := s.findNodeInRegion(arguments[0])
 	if err == nil {
 		err = s.RemoveNode(ctx, id, s.moveLimit)
 	}
@@ -157,7 +200,20 @@ func removeNode(ctx context.Context, s *adminSession, arguments []string) error 
 		err = devcluster.SendFault(ctx, s.dataDirectory, devcluster.ActionReload)
 	}
 	if err == nil {
+		s.updateEndpointsFile(id.Region())
 		s.logger.Printf("Removed %s. Its process and its data directory are no longer needed.", arguments[0])
 	}
 	return s.reportHealthy(id.Region(), err)
+}
+
+// findNodeInRegion is FindNode, which also checks the node against --region if that is set.
+func (s *adminSession) findNodeInRegion(name string) (config.NodeID, error) {
+	id, err := s.FindNode(name)
+	if err != nil {
+		return 0, err
+	}
+	if region := s.Cluster.Regions[id.Region()].Name; s.region != "" && s.region != region {
+		return 0, fmt.Errorf("--region is %q, but node %s is in region %s", s.region, name, region)
+	}
+	return id, nil
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -64,7 +65,7 @@ func readHosts(path string, hostFlags []string) ([]provision.Host, error) {
 		if err != nil {
 			return nil, fmt.Errorf("--hosts: %w", err)
 		}
-		hosts, err := provision.ParseHosts(string(content))
+		hosts, err := provision.ParseHosts(strings.TrimPrefix(string(content), "\ufeff"))
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -97,14 +98,9 @@ func writeClusterFiles(directory string, cluster *config.Cluster) error {
 	for _, region := range cluster.Regions {
 		var nodes []client.NodeEndpoint
 		for _, node := range region.Nodes {
-			if node.Witness {
-				continue
+			if node.IsServing() {
+				nodes = append(nodes, newNodeEndpoint(&node))
 			}
-			scheme := "http://"
-			if node.UsesAPITLS() {
-				scheme = "https://"
-			}
-			nodes = append(nodes, client.NodeEndpoint{Name: node.Name, HTTP: scheme + node.HTTPAddress, GRPC: node.GRPCAddress})
 		}
 		endpoints.Regions[region.Name] = client.RegionEndpoints{Nodes: nodes}
 	}
