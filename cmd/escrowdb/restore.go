@@ -175,7 +175,7 @@ func (r *restoreCommand) salvageDevNodes(ctx context.Context) error {
 	}
 	for _, name := range r.listNodeNames() {
 		archivePath := filepath.Join(workDirectory, name)
-		if err := salvageDisk(r.Cluster, filepath.Join(r.dataDirectory, name), archivePath); err != nil {
+		if _, err := salvageDisk(r.Cluster, filepath.Join(r.dataDirectory, name), archivePath); err != nil {
 			r.Logger.Printf("Not using the disk of %s: %v", name, err)
 		} else if err := r.openSources([]string{archivePath}); err != nil {
 			return err

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/internal/backup"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/node"
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+func newSalvageCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:     "salvage --config FILE DATA_DIRECTORY ARCHIVE",
+		Short:   "Copy the history on a stopped node's disk into the directory ARCHIVE, for restore",
+		Example: "  escrowdb salvage --config /etc/escrowdb/cluster.json /var/lib/escrowdb/us-3 salvaged-us-3",
+		Args:    requireArgumentCount(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := config.Load(configPath)
+			if err != nil {
+				return err
+			}
+			size, err := salvageDisk(cluster, arguments[0], arguments[1])
+			switch {
+			case err != nil && size > 0:
+				return fmt.Errorf("%w; the %d bytes copied before that are usable with --from %s", err, size, arguments[1])
+			case errors.Is(err, fs.ErrNotExist):
+				return fmt.Errorf("%w; expected the node's --data-dir as DATA_DIRECTORY", err)
+			case err != nil:
+				return err
+			case size == 0:
+				return fmt.Errorf("%s has no history, expected the disk of a node with shard replicas", arguments[0])
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Copied %d bytes of history. Pass --from %s to escrowdb restore.\n", size, arguments[1])
+			return err
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "the cluster.json `file`")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return command
+}
+
+// salvageDisk returns the number of bytes that it copied, also after an error.
+func salvageDisk(cluster *config.Cluster, dataDirectory, archiveDirectory string) (size uint64, err error) {
+	err = node.UseStoppedDisk(dataDirectory, func(disk storage.FS) error {
+		archive, err := backup.Open(archiveDirectory, cluster, true)
+		if err != nil {
+			return err
+		}
+		initialSize := archive.GetSize()
+		err = archive.Salvage(disk, cluster)
+		size = archive.GetSize() - initialSize
+		return errors.Join(err, archive.Close())
+	})
+	return size, err
+}
