@@ -21,6 +21,8 @@ type NetBuilder struct {
 	scans      []scan
 
 	sums netSums
+	// copiedRun holds the blocks of a stored net change until their run ends.
+	copiedRun netRun
 	// postings holds the payloads of the netPosting records in stream order. Some may precede start.
 	postings [][]byte
 	totals   netTotals
@@ -72,7 +74,7 @@ func (b *NetBuilder) Clone() *NetBuilder {
 	clone := *b
 	clone.scans, clone.postings, clone.totals.inflows = slices.Clone(b.scans), slices.Clip(b.postings), maps.Clone(b.totals.inflows)
 	clone.sums.buffer = append(make([]cellAddition, 0, cap(b.sums.buffer)), b.sums.buffer...)
-	clone.sums.runs, clone.sums.merge = slices.Clone(b.sums.runs), nil
+	clone.sums.runs, clone.sums.merge, clone.copiedRun = slices.Clone(b.sums.runs), nil, slices.Clip(b.copiedRun)
 	return &clone
 }
 
@@ -140,7 +142,7 @@ func (b *NetBuilder) planScans(start, end uint64, sign int64) {
 
 const (
 	scanChunkSize = 64 << 10
-	// netByteCost is the cost of summing a byte of a net change, in bytes of postings.
+	// netByteCost is the cost of subtracting a byte of a net change, in bytes of postings. Adding one only copies it.
 	netByteCost = 8
 )
 
@@ -162,6 +164,8 @@ func (b *NetBuilder) RunStep(budget *int) error {
 			switch {
 			case len(payload) == 0 || uint64(size) > current.end-current.offset:
 				err = codec.ErrMalformed
+			case current.isNet && current.sign > 0:
+				err, *budget = b.addNetRecord(current, payload, records[:size]), *budget-size
 			case current.isNet:
 				err, *budget = b.addNetRecord(current, payload, records[:size]), *budget-netByteCost*size
 			default:
@@ -233,7 +237,15 @@ func (b *NetBuilder) addNetRecord(current *scan, payload, record []byte) error {
 		if offset, _ := splitNetPosting(payload); current.extends && offset >= current.extendsFrom {
 			b.postings = append(b.postings, slices.Clone(payload))
 		}
+	case netRunEnd:
+		if len(b.copiedRun) > 0 {
+			b.sums.runs, b.copiedRun = append(b.sums.runs, b.copiedRun), nil
+		}
 	case netBlock:
+		if current.sign > 0 {
+			b.copiedRun = append(b.copiedRun, record...)
+			return nil
+		}
 		reader := runReader{rest: record}
 		for reader.readAddition() {
 			b.sums.addToCell(reader.target, applySign(reader.addition))

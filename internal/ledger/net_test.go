@@ -130,6 +130,17 @@ func TestRelayedNetChangeSubtractsItsOverlap(t *testing.T) {
 	}
 }
 
+func TestRelayCopiesTheRunsOfAStoredNetChange(t *testing.T) {
+	origin, relay := newTestOrigin(t, 1), newTestShard(t, 1)
+	relay.catchUpByNet(origin)
+	netted := relay.origins[0].ranges[0]
+	builder, err := relay.NewNetBuilder(0, netted.start.Offset, testBufferLength)
+	require.NoError(t, err)
+	require.NoError(t, builder.MoveEnd(netted.end.Offset))
+	require.NoError(t, builder.RunStep(new(2*int(netted.netSize))))
+	require.True(t, builder.IsIdle())
+}
+
 func TestStagedNetChangeIsCoveredWholeOrDiscarded(t *testing.T) {
 	origin, receiver := newTestOrigin(t, 1), newTestShard(t, 1)
 	inside := origin.postRandomly(100)
