@@ -23,25 +23,48 @@ type summedRange struct {
 	isAbandoned bool
 }
 
+// isReusable reports whether moving the range to the offsets from start to limit costs less than summing those.
+func (r *summedRange) isReusable(start, limit uint64) bool {
+	if r.builder == nil {
+		return false
+	}
+	oldStart, oldEnd := r.builder.GetRange()
+	return oldStart <= start && start <= oldEnd && start-oldStart <= limit-start
+}
+
 // keepNetsReady does one tick's work of summing this region's stream for the peers that lag. Followers do it too: a heal
 // can cause an election, and summing a long backlog takes longer than the convergence may.
 func (s *shardReplica) keepNetsReady() error {
 	origin, tuning := s.host.region, &s.host.Tuning
 	stepCount := int(min(max((s.host.now-s.readyTime)/TickInterval, 1), maxReadyStepCount))
-	limit, budget := s.GetNetLimit(origin), stepCount*readyStepFactor*tuning.NetBatchSize
+	budget := stepCount * readyStepFactor * tuning.NetBatchSize
 	s.readyTime = s.host.now
+	if !s.IsCurrent() {
+		clear(s.readyNets[:])
+		return nil
+	}
 	for peer := range s.host.regionCount {
-		ready, start := &s.readyNets[peer], s.GetPeerOffset(peer)
-		if peer == origin || !s.IsCurrent() || limit < start+readyLagFactor*tuning.NetThreshold || !s.isOld(origin, start) {
-			*ready = summedRange{}
-		} else if !ready.isAbandoned {
-			if err := s.moveRange(ready, origin, start, &budget); err != nil {
-				return err
-			}
+		if peer == origin {
+			continue
 		}
-		if ready.builder != nil {
-			ready.builder.MergeRuns(&budget)
+		if err := s.keepRangeReady(&s.readyNets[peer], origin, s.GetPeerOffset(peer), &budget); err != nil {
+			return err
 		}
+	}
+	return s.keepRelayedNetsReady(stepCount)
+}
+
+// keepRangeReady does one step of summing the stream of origin from start, or empties ready if that lag is short.
+func (s *shardReplica) keepRangeReady(ready *summedRange, origin int, start uint64, budget *int) error {
+	if s.GetNetLimit(origin) < start+readyLagFactor*s.host.Tuning.NetThreshold || !s.isOld(origin, start) {
+		*ready = summedRange{}
+	} else if !ready.isAbandoned {
+		if err := s.moveRange(ready, origin, start, budget); err != nil {
+			return err
+		}
+	}
+	if ready.builder != nil {
+		ready.builder.MergeRuns(budget)
 	}
 	return nil
 }
@@ -67,12 +90,8 @@ func (h *Host) getNetBufferLength() int { return h.Tuning.NetBatchSize / 16 }
 
 // moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
 func (s *shardReplica) moveRange(net *summedRange, origin int, start uint64, budget *int) (err error) {
-	limit, isReusable := s.GetNetLimit(origin), false
-	if net.builder != nil {
-		oldStart, oldEnd := net.builder.GetRange()
-		isReusable = oldStart <= start && start <= oldEnd && start-oldStart <= limit-start
-	}
-	if !isReusable {
+	limit := s.GetNetLimit(origin)
+	if !net.isReusable(start, limit) {
 		net.builder, err = s.NewNetBuilder(origin, start, s.host.getNetBufferLength())
 	}
 	if err == nil {

@@ -94,14 +94,26 @@ func (r *replication) chooseNetStart(peer, origin int) (uint64, error) {
 	return end.Offset, err
 }
 
+// cloneReadyNet returns the sums that were kept ready for peer, or nil if there are none that include start.
+func (r *replication) cloneReadyNet(peer, origin int, start uint64) *ledger.NetBuilder {
+	ready, counter := r.replica.readyNets[peer], "nets_ready"
+	if origin != r.host.region {
+		ready, counter = r.outgoing[peer][origin].readyNet, "relayed_nets_ready"
+	}
+	if !ready.isReusable(start, r.ledger.GetNetLimit(origin)) {
+		return nil
+	}
+	r.host.counters[counter]++
+	return ready.builder.Clone()
+}
+
 func (r *replication) continueNet(peer, origin int, budget *int) error {
 	net := &r.outgoing[peer][origin].net
 	if net.encoder == nil {
-		if ready := r.replica.readyNets[peer]; origin == r.host.region && net.builder == nil && ready.builder != nil {
-			net.builder = ready.builder.Clone()
-			r.host.counters["nets_ready"]++
-		}
 		start, err := r.chooseNetStart(peer, origin)
+		if net.builder == nil {
+			net.builder = r.cloneReadyNet(peer, origin, start)
+		}
 		if err == nil {
 			err = r.replica.moveRange(&net.summedRange, origin, start, budget)
 		}

@@ -25,6 +25,8 @@ type shardReplica struct {
 	// readyNets is indexed by peer, and readyTime is when they were last worked on.
 	readyNets [config.MaxRegions]summedRange
 	readyTime time.Duration
+	// offsetBounds is indexed by peer and origin.
+	offsetBounds [config.MaxRegions][config.MaxRegions]offsetBound
 	// netFreeTime is when the ledger was last absorbing no net change.
 	netFreeTime time.Duration
 }

@@ -252,3 +252,21 @@ func TestNewLeaderHasTheNetChangeReadyAndResumesATransfer(t *testing.T) {
 	r.waitForConvergence()
 	require.Empty(t, r.checker.Check().Violations)
 }
+
+// The relay's leader is elected during the partition, so it has had no status from the isolated region.
+func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
+	r := startCatchUpRun(t)
+	r.isolateRegion(regionAP)
+	r.runLoad(time.Second)
+	for _, target := range r.regions[regionEU].servers {
+		target.pausedUntil = r.now + time.Second
+		r.runLoad(1500 * time.Millisecond)
+	}
+	r.runLoad(testPartitionDuration)
+	r.unblockLinks()
+	r.blockLinks(regionAP, regionUS, regionSA, regionAF)
+	require.Less(t, r.runUntilCaughtUp(), 2*time.Second)
+	require.GreaterOrEqual(t, r.sumCounter("relayed_nets_ready"), uint64(3*r.cluster.ShardCount))
+	r.finishRun()
+	r.waitForConvergence()
+}
