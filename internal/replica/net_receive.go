@@ -249,7 +249,12 @@ func (r *replication) requestsDiscard(origin int, staged *ledger.StagedNet) bool
 		return false
 	}
 	if net := incoming.net; net != nil && net.received.IsComplete && net.received.RangeEnd.Offset > incoming.committed {
-		return true
+		// During an election at the origin, a relay or the new leader may send a second net change. That leader sends the
+		// tail once it hears of the staged one.
+		expectsTail := r.links.isDirect(origin) && isShortTail(incoming.committed, net.received.RangeEnd.Offset)
+		if !expectsTail || r.host.now-incoming.jumpTime >= transferTimeout {
+			return true
+		}
 	}
 	for peer := range r.incoming {
 		if r.host.now-r.incoming[staged.Source].directTime >= lostSourceDelay && r.links.isDirect(peer) &&

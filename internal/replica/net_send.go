@@ -40,8 +40,11 @@ func (r *replication) needsNet(peer, origin int) bool {
 		outgoing.live, outgoing.net, outgoing.isFlowing = outgoing.net.tail, outgoingNet{}, true
 	}
 	// Replacing a staged net change makes the peer's region discard and refetch those of every origin and shard.
-	if r.getPeerCatchUp(peer, origin).GetTail() != nil &&
-		limit <= min(span.GetEnd().Offset, cursor.Offset+uint64(replicationLimits.WindowSize)) {
+	tailEnd := limit
+	if encoder := outgoing.net.encoder; encoder != nil {
+		tailEnd = encoder.RangeEnd.Offset
+	}
+	if r.getPeerCatchUp(peer, origin).GetTail() != nil && tailEnd <= span.GetEnd().Offset && isShortTail(cursor.Offset, tailEnd) {
 		outgoing.isFlowing = true
 	} else if outgoing.net.encoder != nil {
 		return true
@@ -57,6 +60,9 @@ func (r *replication) needsNet(peer, origin int) bool {
 	outgoing.net, outgoing.isFlowing = outgoingNet{}, true
 	return false
 }
+
+// isShortTail reports whether the records from start to end should follow a staged net change, and not replace it.
+func isShortTail(start, end uint64) bool { return end <= start+uint64(replicationLimits.WindowSize) }
 
 // continueNets does one tick's work on the net changes that peers wait for.
 func (r *replication) continueNets() {

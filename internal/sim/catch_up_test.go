@@ -270,3 +270,34 @@ func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
 	r.finishRun()
 	r.waitForConvergence()
 }
+
+// One receiver commits slowly, so the sender's next leader or a relay hears of no staged net change, and sends another.
+func TestElectionAtTheSenderCausesNoDiscard(t *testing.T) {
+	for _, diskDelay := range []time.Duration{300 * time.Millisecond, 450 * time.Millisecond, 700 * time.Millisecond} {
+		t.Run(diskDelay.String(), func(t *testing.T) {
+			r := startCatchUpRun(t)
+			r.isolateRegion(regionAP)
+			r.runLoad(testPartitionDuration)
+			r.unblockLinks()
+			for _, target := range r.regions[regionSA].nodes {
+				target.slowDiskDelay, target.slowDiskUntil = diskDelay, r.now+3*time.Second
+			}
+			servers, senderIndex := r.regions[regionAP].servers, -1
+			for senderIndex < 0 {
+				require.Less(t, r.now-r.loadStart, time.Minute)
+				r.runLoad(2 * time.Millisecond)
+				senderIndex = slices.IndexFunc(servers, func(target *node) bool {
+					return target.process.host.GetCounters()["nets_sent"] >= defaultRegionCount-1
+				})
+			}
+			r.runLoad(100 * time.Millisecond)
+			servers[senderIndex].pausedUntil = r.now + time.Second
+			require.Less(t, r.runUntilCaughtUp(), convergenceLimit)
+			r.runLoad(time.Second)
+			require.Greater(t, r.sumCounter("nets_sent"), r.sumCounter("nets_applied"))
+			require.Zero(t, r.sumCounter("nets_discarded"))
+			r.finishRun()
+			r.waitForConvergence()
+		})
+	}
+}
