@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net/http"
-	"net/url"
 	"strconv"
 	"time"
 
@@ -67,7 +65,7 @@ func newHTTPServer(service *service, tlsConfig *tls.Config, logger *slog.Logger)
 	}, nil
 }
 
-// wrapRoute adds authentication, header parsing and the body size limit to a JSON route.
+// wrapRoute adds authentication, header and query parsing, and the body size limit to a JSON route.
 func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request, pathParameters map[string]string) {
 		ctx, err := s.parseHeaders(request.Context(), request.Header.Values)
@@ -88,13 +86,11 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			writeError(writer, err)
 			return
 		}
-		query, err := url.ParseQuery(request.URL.RawQuery)
+		query, err := parseQuery(request)
 		if err != nil {
-			writeError(writer, newFieldError("query", request.URL.RawQuery, "%v", err))
+			writeError(writer, err)
 			return
 		}
-		// An empty parameter, as in "?page_size=", counts as absent.
-		maps.DeleteFunc(query, func(_ string, values []string) bool { return len(values) == 1 && values[0] == "" })
 		request = request.WithContext(ctx)
 		request.Body, request.Form = io.NopCloser(bytes.NewReader(body)), query
 		next(writer, request, pathParameters)
