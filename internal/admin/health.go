@@ -19,6 +19,8 @@ type HealthCheck struct {
 	AllowsDraining bool
 
 	targetIndexes map[int]uint64
+	// statusErrors holds the errors of the latest GetStatus calls, by node name.
+	statusErrors map[string]error
 }
 
 // FindObstacle returns why the region is not healthy, or "". statuses lacks the nodes that did not answer.
@@ -28,6 +30,9 @@ func (c *HealthCheck) FindObstacle(statuses map[string]*pb.NodeStatus) string {
 		switch status := statuses[node.Name]; {
 		case node.Witness || node.State != "":
 		case status == nil:
+			if err := c.statusErrors[node.Name]; err != nil {
+				return fmt.Sprintf("%s does not answer: %v", node.Name, err)
+			}
 			return node.Name + " does not answer"
 		case status.GetConfigurationVersion() < c.Cluster.Version || !status.GetReady():
 			return fmt.Sprintf("%s is not ready with configuration version %d; alarms: %q", node.Name, c.Cluster.Version, status.GetAlarms())
@@ -86,20 +91,32 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context, region int) error {
 }
 
 func (o *Operator) waitForCheck(ctx context.Context, check *HealthCheck) error {
-	return o.waitUntil(ctx, func() (string, error) { return check.FindObstacle(o.FetchStatuses(ctx, check.Region)), nil })
+	return o.waitUntil(ctx, func() (string, error) {
+		statuses, statusErrors := o.fetchStatusesAndErrors(ctx, check.Region)
+		check.statusErrors = statusErrors
+		return check.FindObstacle(statuses), nil
+	})
 }
 
 // FetchStatuses returns the statuses of the region's nodes that answer, by name.
 func (o *Operator) FetchStatuses(ctx context.Context, region int) map[string]*pb.NodeStatus {
-	statuses := map[string]*pb.NodeStatus{}
+	statuses, _ := o.fetchStatusesAndErrors(ctx, region)
+	return statuses
+}
+
+// fetchStatusesAndErrors returns either a status or an error for each serving node of the region, by name.
+func (o *Operator) fetchStatusesAndErrors(ctx context.Context, region int) (map[string]*pb.NodeStatus, map[string]error) {
+	statuses, statusErrors := map[string]*pb.NodeStatus{}, map[string]error{}
 	for name, answer := range callNodes(ctx, o, o.listServingNodes(region), func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
 		return node.GetStatus(ctx, &pb.GetStatusRequest{})
 	}) {
 		if answer.err == nil {
 			statuses[name] = answer.result
+		} else {
+			statusErrors[name] = fmt.Errorf("get status from %s: %w", o.addresses[name], answer.err)
 		}
 	}
-	return statuses
+	return statuses, statusErrors
 }
 
 func (o *Operator) listServingNodes(region int) (names []string) {

@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"context"
+	"log"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/config/configtest"
 )
 
@@ -45,4 +48,37 @@ func TestFollowersMustReachTheLeadersFirstReportedIndex(t *testing.T) {
 	require.Equal(t, "shard-0 is at index 9 of 10 on us-2", check.FindObstacle(statuses))
 	leader.AppliedIndex, follower.AppliedIndex = 20, 10
 	require.Empty(t, check.FindObstacle(statuses))
+}
+
+// cancelingWriter cancels a context on the first write.
+type cancelingWriter struct{ cancel context.CancelFunc }
+
+func (w cancelingWriter) Write(data []byte) (int, error) {
+	w.cancel()
+	return len(data), nil
+}
+
+func TestWaitUntilHealthyReportsTheConnectionError(t *testing.T) {
+	configuration := &pb.Configuration{Content: string(configtest.NewCluster(1, 3, 3, "us").Encode())}
+	var nodes []*clienttest.Node
+	for _, name := range []string{"us-1", "us-2", "us-3"} {
+		nodes = append(nodes, &clienttest.Node{Name: name, HandleUnary: func(_ context.Context, request any) (any, error) {
+			if _, isStatus := request.(*pb.GetStatusRequest); isStatus {
+				return newHealthyStatuses()[name], nil
+			}
+			return configuration, nil
+		}})
+	}
+	endpoints := clienttest.StartNodes(t, "us", nodes...)
+	// An https URL selects TLS, which the node does not serve.
+	endpoint := &endpoints.Regions["us"].Nodes[0]
+	endpoint.HTTP = "https://" + endpoint.GRPC
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	operator, err := Connect(ctx, endpoints, log.New(cancelingWriter{cancel}, "", 0))
+	require.NoError(t, err)
+
+	err = operator.WaitUntilHealthy(ctx, 0)
+	require.ErrorContains(t, err, "us-1 does not answer: get status from "+endpoint.GRPC)
+	require.ErrorContains(t, err, "handshake failed")
 }
