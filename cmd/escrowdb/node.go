@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/credentials"
 	"woodhaven.example/escrowdb/internal/node"
+	"woodhaven.example/escrowdb/internal/replica"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -40,11 +42,7 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 			}
 			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("node", options.Name)
 			if format {
-				if err := node.Format(options.Cluster, options.Name, options.DataDirectory); err != nil {
-					return err
-				}
-				options.Logger.Info("formatted", "data_directory", options.DataDirectory)
-				return nil
+				return formatDataDirectory(options)
 			}
 			options.ConfigPath, options.CredentialsDirectory = configPath, credentials.GetDirectory(configPath)
 			options.ProfileDirectory = os.Getenv("ESCROWDB_PPROF_DIRECTORY")
@@ -63,6 +61,23 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command
+}
+
+const alreadyFormattedAdvice = `An earlier --format, or a start without --format, initialized --data-dir %s.
+If it was formatted, or the cluster has ever been ready, keep the directory and start the node without --format.
+If every node of a new cluster was started without --format, all replicas stay learners and no node becomes ready.
+Only in that case: stop all nodes, witnesses included, delete their data directories, and run --format on each`
+
+func formatDataDirectory(options node.Options) error {
+	err := node.Format(options.Cluster, options.Name, options.DataDirectory)
+	if errors.Is(err, replica.ErrAlreadyFormatted) {
+		return fmt.Errorf("%w\n"+alreadyFormattedAdvice, err, options.DataDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	options.Logger.Info("formatted", "data_directory", options.DataDirectory)
+	return nil
 }
 
 func isSameFile(firstPath, secondPath string) bool {

@@ -26,7 +26,7 @@ var (
 	// ErrRemoved means that the configuration has removed the node.
 	ErrRemoved = errors.New("the node has been removed from the cluster")
 	// ErrAlreadyFormatted is Format's error for a disk that is not empty.
-	ErrAlreadyFormatted = errors.New("data directory is already formatted")
+	ErrAlreadyFormatted = errors.New("data directory is already initialized")
 )
 
 // Network sends messages to other nodes. It may lose, duplicate and reorder them.

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/replica"
+)
+
+func TestFormatExplainsAnInitializedDataDirectory(t *testing.T) {
+	t.Chdir(t.TempDir())
+	initializeCluster(t)
+	const line = "node --config cluster/cluster.json --name us-1 --data-dir disks/us-1 --format"
+	_, err := runCommandLine(t, line)
+	require.NoError(t, err)
+
+	_, err = runCommandLine(t, line)
+	require.ErrorIs(t, err, replica.ErrAlreadyFormatted)
+	require.ErrorContains(t, err, "or a start without --format, initialized --data-dir disks/us-1")
+	require.ErrorContains(t, err, "has ever been ready, keep the directory")
+	require.ErrorContains(t, err, "delete their data directories, and run --format on each")
+}
