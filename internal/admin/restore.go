@@ -58,10 +58,12 @@ func (r *Restore) Run(ctx context.Context) (_ *RestoreReport, err error) {
 	if err := r.fenceRegions(ctx); err != nil {
 		return nil, err
 	}
-	report := new(RestoreReport)
-	if report.Warnings, err = r.gatherStreams(ctx, merged); err != nil {
+	warnings, err := r.gatherStreams(ctx, merged)
+	if err != nil {
 		return nil, err
 	}
+	// A nil slice would be encoded as null.
+	report := &RestoreReport{Warnings: append([]string{}, warnings...)}
 	for _, region := range r.Regions {
 		r.Logger.Printf("Rebuilding %s from %d bytes of history", r.Cluster.Regions[region].Name, merged.GetSize())
 		regionReport, err := r.rebuildRegion(merged, region, filepath.Join(scratchDirectory, r.Cluster.Regions[region].Name))

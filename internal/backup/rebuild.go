@@ -79,10 +79,12 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, scratch stora
 		own := a.Shards[shard].Streams[region]
 		report.ShardsCompleteUntil = append(report.ShardsCompleteUntil, convertTimestamp(max(own.Latest, own.Marker.Vector[region])))
 	}
-	var err error
-	if report.Repairs, err = rebuilder.Repair(); err != nil {
+	repairs, err := rebuilder.Repair()
+	if err != nil {
 		return nil, nil, err
 	}
+	// A nil slice would be encoded as null.
+	report.Repairs = append([]ledger.Repair{}, repairs...)
 
 	checkpoints := make([]replica.Checkpoint, len(a.Shards)+1)
 	for shard, built := range rebuilder.Shards {
