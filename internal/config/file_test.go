@@ -66,3 +66,14 @@ func TestLoadNamesTheInvalidField(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 	}
 }
+
+func TestValidateRejectsTheNameOfARemovedNode(t *testing.T) {
+	// The new entry precedes the removed one in region 0, and follows it in regions 1 and 2.
+	for region := range 3 {
+		cluster := configtest.NewCluster(1, 4, 3, "us", "eu", "ap")
+		cluster.Regions[1].Nodes[3].State = config.NodeRemoved
+		require.NoError(t, cluster.Validate())
+		cluster.Regions[region].Nodes = append(cluster.Regions[region].Nodes, config.Node{Name: "eu-4", Zone: "zone-1"})
+		require.ErrorContains(t, cluster.Validate(), `node name "eu-4" belongs to a removed node`)
+	}
+}

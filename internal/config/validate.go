@@ -28,16 +28,19 @@ func (c *Cluster) Validate() error {
 	case len(c.Regions) < 1 || len(c.Regions) > MaxRegions:
 		return fmt.Errorf("regions has %d entries, expected 1 to %d", len(c.Regions), MaxRegions)
 	}
-	names := map[string]bool{}
+	statesByName := map[string]NodeState{}
 	if err := c.RightsPolicy.Validate(); err != nil {
 		return err
 	}
 	for index := range c.Regions {
 		for _, node := range c.Regions[index].Nodes {
-			if names[node.Name] {
+			if state, found := statesByName[node.Name]; found {
+				if state == NodeRemoved || node.State == NodeRemoved {
+					return fmt.Errorf("node name %q belongs to a removed node and cannot be reused; choose another name", node.Name)
+				}
 				return fmt.Errorf("node name %q is used twice", node.Name)
 			}
-			names[node.Name] = true
+			statesByName[node.Name] = node.State
 		}
 		if err := c.validateRegion(index); err != nil {
 			return fmt.Errorf("region %q: %w", c.Regions[index].Name, err)
