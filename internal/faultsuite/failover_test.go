@@ -5,6 +5,7 @@ package faultsuite
 import (
 	"flag"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/bench"
-	"woodhaven.example/escrowdb/internal/ids"
 )
 
 var (
@@ -28,6 +28,9 @@ const (
 	roundLength = 8 * time.Second
 	// failoverWindow is the period after a fault whose payments are summarised.
 	failoverWindow = time.Second
+	// measurementThreadCount is the sum of the thread limits of `escrowdb bench` and `escrowdb dev`, whose work this
+	// process does.
+	measurementThreadCount = 12
 )
 
 // outage is the loss of one node of the region us.
@@ -38,8 +41,13 @@ type outage struct {
 	leaders map[string]string
 }
 
-func (o *outage) isAffected(accountID string) bool {
-	return accountID != "" && o.leaders[fmt.Sprintf("shard-%d", ids.GetShard(accountID, shardCount))] == o.node
+func (o *outage) getAffectedShards() (affected shardSet) {
+	for shard := range shardCount {
+		if o.leaders[fmt.Sprintf("shard-%d", shard)] == o.node {
+			affected |= 1 << shard
+		}
+	}
+	return affected
 }
 
 // TestMeasureFailover is a measurement on five regions; scripts/failover.sh runs it.
@@ -48,6 +56,8 @@ func TestMeasureFailover(t *testing.T) {
 		t.Skip("needs -failover-rate")
 	}
 	c := startCluster(t, 5)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), measurementThreadCount)))
+	defer runtime.KeepAlive(bench.ConfigureGC())
 	rounds := slices.Repeat([][2]string{{"kill", "start"}, {"pause", "resume"}}, 3)
 	options := bench.Options{
 		Interface: bench.InterfaceSDK, AccountCount: *failoverAccounts, Rate: *failoverRate,
@@ -69,19 +79,19 @@ func TestMeasureFailover(t *testing.T) {
 	})
 	var slowestRecovery time.Duration
 	for _, outage := range outages {
-		recovery := outage.measureRecovery(c.confirmations)
+		recovery := outage.measureRecovery(&c.confirmationLog)
 		slowestRecovery = max(slowestRecovery, recovery)
 		t.Logf("%-5s %s: confirms again after %v; local payments on other shards: %s (before the fault: %s; in eu: %s)",
 			outage.action, outage.node, recovery.Round(time.Millisecond),
-			outage.describeBystanders(c.confirmations, "us", outage.start),
-			outage.describeBystanders(c.confirmations, "us", outage.start.Add(-2*failoverWindow)),
-			outage.describeBystanders(c.confirmations, "eu", outage.start))
+			outage.describeBystanders(&c.confirmationLog, "us", outage.start),
+			outage.describeBystanders(&c.confirmationLog, "us", outage.start.Add(-2*failoverWindow)),
+			outage.describeBystanders(&c.confirmationLog, "eu", outage.start))
 	}
 	require.LessOrEqual(t, slowestRecovery, failoverLimit)
 }
 
 // measureRecovery returns the time until each affected shard has confirmed a payment that started after the fault.
-func (o *outage) measureRecovery(confirmations []bench.Confirmation) (slowest time.Duration) {
+func (o *outage) measureRecovery(log *confirmationLog) (slowest time.Duration) {
 	// A signal takes a moment to stop the process.
 	const signalDelay = 20 * time.Millisecond
 	for shard := range shardCount {
@@ -89,10 +99,9 @@ func (o *outage) measureRecovery(confirmations []bench.Confirmation) (slowest ti
 			continue
 		}
 		recovery := roundLength
-		for _, confirmation := range confirmations {
-			if confirmation.Region == "us" && confirmation.ScheduledAt.Sub(o.start) > signalDelay &&
-				ids.GetShard(confirmation.AccountID, shardCount) == shard && !confirmation.CrossRegion {
-				recovery = min(recovery, confirmation.AnsweredAt.Sub(o.start))
+		for payment := range log.iterateConfirmations("us", o.start) {
+			if payment.scheduledAt > signalDelay && payment.accountShard == 1<<shard && !payment.isCrossRegion {
+				recovery = min(recovery, payment.answeredAt)
 			}
 		}
 		slowest = max(slowest, recovery)
@@ -101,13 +110,12 @@ func (o *outage) measureRecovery(confirmations []bench.Confirmation) (slowest ti
 }
 
 // describeBystanders summarises the local payments of region that touch no affected shard, in the window from start.
-func (o *outage) describeBystanders(confirmations []bench.Confirmation, region string, start time.Time) string {
+func (o *outage) describeBystanders(log *confirmationLog, region string, start time.Time) string {
 	var latencies []time.Duration
-	for _, confirmation := range confirmations {
-		offset := confirmation.ScheduledAt.Sub(start)
-		if confirmation.Region == region && offset >= 0 && offset < failoverWindow && !confirmation.CrossRegion &&
-			!o.isAffected(confirmation.AccountID) && !o.isAffected(confirmation.PayeeID) {
-			latencies = append(latencies, confirmation.AnsweredAt.Sub(confirmation.ScheduledAt).Round(100*time.Microsecond))
+	affectedShards := o.getAffectedShards()
+	for payment := range log.iterateConfirmations(region, start) {
+		if payment.scheduledAt < failoverWindow && !payment.isCrossRegion && (payment.accountShard|payment.payeeShard)&affectedShards == 0 {
+			latencies = append(latencies, (payment.answeredAt - payment.scheduledAt).Round(100*time.Microsecond))
 		}
 	}
 	if len(latencies) == 0 {

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -71,9 +70,8 @@ type testCluster struct {
 	endpoints *client.Endpoints
 	clients   devcluster.Clients
 
-	loadStarted   chan struct{}
-	mutex         sync.Mutex
-	confirmations []bench.Confirmation
+	loadStarted chan struct{}
+	confirmationLog
 }
 
 // startCluster starts the first regionCount regions of the default topology, with three nodes and a witness each.
@@ -88,6 +86,7 @@ func startCluster(t *testing.T, regionCount int) *testCluster {
 	directory, err := os.MkdirTemp(workDirectory, filepath.Base(t.Name())+"-")
 	require.NoError(t, err)
 	c := &testCluster{t: t, directory: directory, loadStarted: make(chan struct{})}
+	c.epoch, c.regions = time.Now(), layout.Regions
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	c.Cluster, err = devcluster.Start(ctx, devcluster.Options{
@@ -108,12 +107,6 @@ func startCluster(t *testing.T, regionCount int) *testCluster {
 }
 
 func (c *testCluster) ObserveLoadStart() { close(c.loadStarted) }
-
-func (c *testCluster) ObserveConfirmation(confirmation bench.Confirmation) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.confirmations = append(c.confirmations, confirmation)
-}
 
 // runLoad calls injectFaults during a run of bench, and requires that no promise was broken.
 func (c *testCluster) runLoad(workloadName string, options bench.Options, injectFaults func()) {
@@ -141,6 +134,7 @@ func (c *testCluster) runLoad(workloadName string, options bench.Options, inject
 	require.NoError(c.t, c.CheckProcesses())
 	c.t.Logf("%d confirmed, %d attempts without an outcome, %d false refusals, %d elections, converged in %.2f s", report.ConfirmedCount,
 		report.UnknownAttemptCount, report.FalseRefusalCount, report.Counters["elections"], *report.ConvergenceSeconds)
+	c.t.Logf("generator lag: p99 %.1f ms, max %.1f ms", report.GeneratorLagP99Ms, report.GeneratorLagMaxMs)
 }
 
 // applyFaults applies actions of `escrowdb fault`.
@@ -240,10 +234,9 @@ func (c *testCluster) requireConfirmation(region string) {
 	c.t.Helper()
 	start := time.Now()
 	c.waitUntil(region+" confirms a payment", func() bool {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		return slices.ContainsFunc(c.confirmations, func(confirmation bench.Confirmation) bool {
-			return confirmation.Region == region && confirmation.ScheduledAt.After(start)
-		})
+		for range c.iterateConfirmations(region, start) {
+			return true
+		}
+		return false
 	})
 }
