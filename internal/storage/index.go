@@ -46,6 +46,7 @@ type Index struct {
 
 	active       *memtable
 	flushing     []*memtable // oldest first
+	spare        *memtable   // flushed and empty, or nil; the page faults of a new one stall the event loop
 	lastValue    uint64
 	runs         []*run // durable, oldest first; levels never increase
 	unfinished   []*run // outputs of flushes and merges in progress
@@ -128,8 +129,10 @@ func (x *Index) Insert(key IndexKey, value uint64) {
 func (x *Index) flushMemtable(covered uint64) {
 	table := x.active
 	x.flushing = append(x.flushing, table)
-	x.active = &memtable{}
-	x.active.reserveEntries(x.memtableEntries)
+	if x.active, x.spare = x.spare, nil; x.active == nil {
+		x.active = &memtable{}
+		x.active.reserveEntries(x.memtableEntries)
+	}
 	output := x.allocateRun(runInfo{entryCount: uint64(len(table.entries)), orders: table.orders})
 	x.scheduler.Schedule(LaneBulk, func() error {
 		writer, err := newRunWriter(x.fs, output)
@@ -143,6 +146,8 @@ func (x *Index) flushMemtable(covered uint64) {
 	}, func() {
 		if !x.isClosed {
 			x.flushing = slices.Delete(x.flushing, 0, 1)
+			clear(table.slots)
+			x.spare = &memtable{entries: table.entries[:0], slots: table.slots}
 			x.runs, x.covered = append(x.runs, output), covered
 			x.markFinished(output)
 		}
