@@ -25,6 +25,8 @@ const (
 	// stall is forgotten at the rate of 1/stallDecay. One above maxStall is a fault, not load, and does not count.
 	maxStall   = 800 * time.Millisecond
 	stallDecay = 64
+	// For catchUpPeriod after its start or such a fault, a replica applies a backlog, so its stalls predict no others.
+	catchUpPeriod = 3 * time.Second
 	// expectedStall is the stall that SetStallExpected allows for.
 	expectedStall = 400 * time.Millisecond
 )
@@ -38,6 +40,7 @@ type timers struct {
 	// apply the same entries, so each predicts the other.
 	longestStall    time.Duration
 	isStallExpected bool
+	catchUpEnd      time.Duration
 }
 
 func (t *timers) observeStall(stall time.Duration) {
@@ -86,7 +89,11 @@ func (g *Group) observeMessage(message *raftpb.Message) {
 func (g *Group) Tick(now time.Duration) {
 	elapsed := min(now-g.now, maxTickStep)
 	g.timers.longestStall -= elapsed / stallDecay
-	g.timers.observeStall(now - g.now)
+	if stall := now - g.now; stall > maxStall {
+		g.timers.catchUpEnd = now + catchUpPeriod
+	} else if now >= g.timers.catchUpEnd {
+		g.timers.observeStall(stall)
+	}
 	g.now = now
 	if g.checkpoints.appliedBytes >= g.CheckpointBytes {
 		g.StartCheckpoint()

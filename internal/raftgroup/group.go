@@ -125,7 +125,7 @@ func Start(options Options, stored *Stored, machine StateMachine, now time.Durat
 	if g.log, err = newLogStore(g, stored); err != nil {
 		return nil, fmt.Errorf("restore log of group %d: %w", options.Group, err)
 	}
-	g.checkpoints.index = g.applied
+	g.checkpoints.index, g.timers.catchUpEnd = g.applied, now+catchUpPeriod
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID: g.id, Storage: g.log, Applied: g.applied, Logger: raftLogger{options.Logger},
 		HeartbeatTick: 1, ElectionTick: int(quorumTimeout / heartbeatInterval),

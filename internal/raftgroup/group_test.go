@@ -66,6 +66,18 @@ func TestReturningFollowerCausesNoElection(t *testing.T) {
 	require.Equal(t, term, c.nodes[2].group.GetTerm())
 }
 
+func TestOwnStallDelaysElectionUnlessReplicaIsCatchingUp(t *testing.T) {
+	for _, uptime := range []time.Duration{time.Second, 2 * catchUpPeriod} {
+		c := startCluster(t)
+		c.runFor(uptime)
+		c.now += 400 * time.Millisecond
+		c.runFor(time.Second)
+		c.nodes[0].isIsolated = true
+		c.runFor(400 * time.Millisecond)
+		require.Equal(t, uptime < catchUpPeriod, c.nodes[1].isLeading, "uptime %v", uptime)
+	}
+}
+
 func TestStoppingLeaderHandsOverBeforeAnyTimeout(t *testing.T) {
 	c := startCluster(t)
 	c.runFor(time.Second)
