@@ -17,6 +17,11 @@ const (
 	initialBackoff     = 20 * time.Millisecond
 	maxBackoff         = 250 * time.Millisecond
 	maxOverloadBackoff = time.Second
+
+	// Operations that fail together are retried retrySpacing apart, but within maxRetrySpread. In one burst, those of a
+	// lost node would delay the calls to the other nodes (journal/failover.md).
+	retrySpacing   = 20 * time.Microsecond
+	maxRetrySpread = 120 * time.Millisecond
 )
 
 // computeBackoff returns the delay after the failureCount-th failure of a call. The first failure is retried at
@@ -75,13 +80,14 @@ func (q *retryQueue) close() []*operation {
 // retryOperations schedules the next attempt of operations that failed on source.
 func (c *Client) retryOperations(operations []*operation, source *node, failure *attemptError) {
 	now := time.Now()
-	for _, pending := range operations {
+	spacing := min(retrySpacing, maxRetrySpread/time.Duration(len(operations)))
+	for index, pending := range operations {
 		pending.failureCount++
 		pending.lastError, pending.lastNode = failure, source
 		if failure.code == codes.ResourceExhausted && c.leaders.Load() != nil {
 			pending.lastNode = nil // Another node would only forward the operation to the same leader.
 		}
-		pending.dueTime = now.Add(computeBackoff(pending.failureCount, failure.code))
+		pending.dueTime = now.Add(computeBackoff(pending.failureCount, failure.code) + time.Duration(index)*spacing)
 	}
 	if failure.code != codes.ResourceExhausted {
 		c.staleLeaders.notify()

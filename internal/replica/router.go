@@ -13,7 +13,11 @@ const (
 	sweepInterval = 20 * time.Millisecond
 	// callResendInterval repeats a call in case it or its reply was lost. Every call is idempotent.
 	callResendInterval = 700 * time.Millisecond
-	slotBits           = 24
+	// A new leader is sent the calls that waited for it over at most maxResendTicks ticks, and at least
+	// minResendsPerTick in each. All at once, they would delay the other shards of its node (journal/failover.md).
+	minResendsPerTick = 128
+	maxResendTicks    = 24
+	slotBits          = 24
 )
 
 // leaderRecord is the newest known leader of a group. Its term is 0 if none is known.
@@ -55,6 +59,9 @@ type router struct {
 	sequence  uint64
 	sweepTime time.Duration
 	admission admission
+	// resendIDs lists the calls that are still to be sent to a new leader, resendsPerTick at a time.
+	resendIDs      []uint64
+	resendsPerTick int
 }
 
 func newRouter(host *Host) router {
@@ -122,6 +129,7 @@ func (r *router) finishCall(slot int, response *wire.Response) {
 func (r *router) handleTick() {
 	now := r.host.now
 	r.admission.updateLimit(now)
+	r.resendCalls()
 	if now < r.sweepTime || r.countPending() == 0 {
 		return
 	}
@@ -160,12 +168,24 @@ func (r *router) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 	}
 	for slot := range r.slots {
 		if call := &r.slots[slot]; call.id != 0 && call.shard == int(notice.Group) {
-			r.sendCall(call)
+			r.resendIDs = append(r.resendIDs, call.id)
 		}
 	}
+	r.resendsPerTick = max(minResendsPerTick, len(r.resendIDs)/maxResendTicks)
+	r.resendCalls()
 	for _, replica := range r.host.replicas {
 		replica.observeNewLeader(int(notice.Group))
 	}
+}
+
+func (r *router) resendCalls() {
+	count := min(len(r.resendIDs), r.resendsPerTick)
+	for _, id := range r.resendIDs[:count] {
+		if call := &r.slots[getCallSlot(id)]; call.id == id {
+			r.sendCall(call)
+		}
+	}
+	r.resendIDs = r.resendIDs[count:]
 }
 
 func (r *router) hasLeader(group int) bool {
