@@ -16,6 +16,9 @@ const (
 	tailDuration = 400 * time.Millisecond
 	// minTailStep is the least range of timestamps that a cut takes from them.
 	minTailStep = Timestamp(80 * time.Millisecond)
+	// A paced cut takes backlogStepIntervals cut intervals from a backlog of at most maxPacedBacklog.
+	backlogStepIntervals = 3
+	maxPacedBacklog      = Timestamp(2 * time.Second)
 )
 
 // progress is the maximum of everything that one shard has reported. Each field is a fact about committed state,
@@ -35,6 +38,10 @@ type progress struct {
 
 // Planner computes a region's next cut from its shards' reports. It is the volatile state of the coordinator's leader.
 type Planner struct {
+	// PacesBacklog divides the remote postings that a change of leader has held up among several cuts.
+	PacesBacklog bool
+	backlogStep  Timestamp
+
 	region int
 	shards []progress
 	clock  Timestamp
@@ -53,7 +60,7 @@ type Planner struct {
 func NewPlanner(region, regionCount, shardCount int, cutInterval time.Duration) *Planner {
 	planner := &Planner{
 		region: region, shards: make([]progress, shardCount), candidates: make([][]Cut, regionCount),
-		tailCutCount: uint64(tailDuration / cutInterval),
+		tailCutCount: uint64(tailDuration / cutInterval), backlogStep: Timestamp(backlogStepIntervals * cutInterval),
 	}
 	for shard := range planner.shards {
 		planner.shards[shard].stagedNets = make([]*wire.StagedNetReport, regionCount)
@@ -129,6 +136,9 @@ func (p *Planner) PlanCut(previous Cut, force bool) (Cut, bool) {
 		next.NetEpoch++
 	}
 	p.paceTails(&previous.Vector, &next.Vector)
+	if p.PacesBacklog && p.tailCutsLeft == 0 && !p.hasStagedNet(&previous.Vector) {
+		p.paceBacklog(&previous.Vector, &next.Vector)
+	}
 	next.Vector[p.region] = max(previous.Vector[p.region], closed)
 
 	for origin := range p.candidates {
@@ -199,6 +209,32 @@ func (p *Planner) paceTails(previous, adopted *Vector) {
 	for origin := 0; origin < len(p.candidates) && p.tailCutsLeft > 0; origin++ {
 		adopted[origin] = max(previous[origin], min(adopted[origin], p.tailLimit))
 	}
+}
+
+// paceBacklog lowers adopted to one limit, as paceTails does, so that no origin's postings advance by over backlogStep.
+func (p *Planner) paceBacklog(previous, adopted *Vector) {
+	limit := Timestamp(math.MaxUint64)
+	for origin := range p.candidates {
+		start, end := previous[origin], min(adopted[origin], p.latest[origin])
+		if origin != p.region && start+p.backlogStep < end && end <= start+maxPacedBacklog {
+			limit = min(limit, start+p.backlogStep)
+		}
+	}
+	for origin := range p.candidates {
+		adopted[origin] = max(previous[origin], min(adopted[origin], limit))
+	}
+}
+
+// hasStagedNet reports whether a shard has a net change that previous does not cover.
+func (p *Planner) hasStagedNet(previous *Vector) bool {
+	for index := range p.shards {
+		for origin, net := range p.shards[index].stagedNets {
+			if previous[origin] < net.GetFloor() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // addCandidate drops every second cut of a full list. A cut can be adopted only a while after it arrived, once its

@@ -70,6 +70,17 @@ func TestAdoptionWaitsForEveryShardAndDependency(t *testing.T) {
 	requirePlan(t, planner, Cut{}, 0, 10, 5)
 }
 
+func TestPacedBacklogTakesSeveralCuts(t *testing.T) {
+	planner := newTestPlanner()
+	step := planner.backlogStep
+	planner.PacesBacklog = true
+	observeMarkers(planner, newMarker(1, 0, 3*step, 0), newMarker(1, 0, 3*step, 3*step+1))
+	planner.Observe(&wire.ShardReport{Latest: []Timestamp{0, 3 * step, 3 * step}})
+	next := requirePlan(t, planner, Cut{Vector: Vector{0, 0, step + 1}}, 0, step, step+1)
+	next = requirePlan(t, planner, next, 0, 2*step, 2*step)
+	requirePlan(t, planner, next, 0, 3*step, 3*step+1)
+}
+
 // stageNet reports that shard 0 has a net change of origin 1 from timestamp 10 to 50, and a tail up to marker.
 func stageNet(planner *Planner, marker *wire.Cut, requestsDiscard bool) {
 	planner.Observe(&wire.ShardReport{

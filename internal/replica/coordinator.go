@@ -13,6 +13,9 @@ const (
 	idleCutInterval = time.Second
 	// cutResendInterval is how long the coordinator waits for a shard to report a cut before it sends it again.
 	cutResendInterval = 100 * time.Millisecond
+	// backlogPacingPeriod is how long after a change of leader the cuts are paced. In one cut, the remote postings that
+	// the change held up would stall every node of the region (journal/failover.md).
+	backlogPacingPeriod = 2 * time.Second
 )
 
 // coordinatorReplica is a replica of the region's coordinator. It implements raftgroup.StateMachine.
@@ -31,6 +34,7 @@ type coordinatorLeader struct {
 	proposing   bool
 	proposeTime time.Duration
 	noticeTime  time.Duration
+	pacingEnd   time.Duration
 	// sendTimes is, by shard, when cuts were last sent to it.
 	sendTimes []time.Duration
 }
@@ -72,7 +76,13 @@ func (c *coordinatorReplica) sendCuts(shard int) {
 }
 
 func (c *coordinatorReplica) observeNewLeader(group int) {
-	if c.leader != nil && group < len(c.host.shards) {
+	if c.leader == nil {
+		return
+	}
+	if c.GetLatest().Number > 0 { // The first leaders of a region find no backlog.
+		c.leader.pacingEnd = c.host.now + backlogPacingPeriod
+	}
+	if group < len(c.host.shards) {
 		c.sendCuts(group)
 	}
 }
@@ -89,7 +99,7 @@ func (c *coordinatorReplica) flush() {
 	if !leader.reported || leader.proposing || elapsed < host.Tuning.CutInterval {
 		return
 	}
-	leader.reported = false
+	leader.reported, leader.planner.PacesBacklog = false, host.now < leader.pacingEnd
 	if next, due := leader.planner.PlanCut(c.GetLatest(), elapsed >= idleCutInterval); due {
 		leader.proposing, leader.proposeTime = c.group.Propose(wire.Marshal(next.Encode(host.regionCount))), host.now
 	}
