@@ -49,6 +49,8 @@ type node struct {
 	expiry   expiryBound
 	// unsent is the subset of attempts that the sender has yet to take.
 	unsent sendQueue
+	// newestCallTime is the latest start time of a call that has had an attempt here.
+	newestCallTime time.Time
 	// unansweredCount is the number of operations sent on the stream without a result, abandoned ones included.
 	unansweredCount int
 	window          sendWindow
@@ -98,6 +100,9 @@ func (n *node) enqueueOperations(operations []*operation, now time.Time) bool {
 	}
 	for _, pending := range operations {
 		pending.dueTime = dueTime
+		if pending.call.startTime.After(n.newestCallTime) {
+			n.newestCallTime = pending.call.startTime
+		}
 		n.expiry.addOperation(pending)
 		n.unsent.addAttempt(n.attempts.add(pending), backlogTime)
 	}
@@ -108,8 +113,12 @@ func (n *node) enqueueOperations(operations []*operation, now time.Time) bool {
 func (n *node) takeUnsent(buffer []attempt, now time.Time) (attempts []attempt, needsProbe bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.unsent.moveToBacklog(n.getBacklogTime(now))
-	buffer = n.unsent.takeAttempts(buffer, n.window.getSize(now)-n.unansweredCount, n.window.getBacklogSize(now)-n.unansweredCount)
+	backlogTime, size, backlogSize := n.getBacklogTime(now), n.window.getSize(now), n.window.getBacklogSize(now)
+	if n.newestCallTime.Before(backlogTime) {
+		backlogSize = size
+	}
+	n.unsent.moveToBacklog(backlogTime)
+	buffer = n.unsent.takeAttempts(buffer, size-n.unansweredCount, backlogSize-n.unansweredCount)
 	n.unansweredCount += len(buffer)
 	needsProbe, n.isProbeUnsent = n.isProbeUnsent, false
 	return buffer, needsProbe

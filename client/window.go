@@ -14,9 +14,10 @@ const (
 	acceptedPerIncrease = 8
 	// windowDoublingTime is how fast the window opens after the last rejection.
 	windowDoublingTime = time.Second
-	// The backlog fills the window only up to its size at the last rejection over backlogWindowDivisor. That limit opens
-	// at the same rate.
-	backlogWindowDivisor = 4
+	// While there are recent calls, the backlog fills the window only up to its size at the last rejection over
+	// backlogWindowDivisor. That limit opens slowly, since a full window would keep the latency of the overload.
+	backlogWindowDivisor = 16
+	backlogDoublingTime  = 4 * time.Second
 )
 
 // sendWindow limits the unanswered operations on the stream to an overloaded node. Back-off alone leaves the node to
@@ -28,18 +29,18 @@ type sendWindow struct {
 }
 
 func (w *sendWindow) getSize(now time.Time) int {
-	return w.growSize(w.rejectionSize+w.acceptedCount/acceptedPerIncrease, now)
+	return w.growSize(w.rejectionSize+w.acceptedCount/acceptedPerIncrease, windowDoublingTime, now)
 }
 
 func (w *sendWindow) getBacklogSize(now time.Time) int {
-	return w.growSize(w.rejectionSize/backlogWindowDivisor, now)
+	return w.growSize(max(minWindowSize, w.rejectionSize/backlogWindowDivisor), backlogDoublingTime, now)
 }
 
-func (w *sendWindow) growSize(size int, now time.Time) int {
+func (w *sendWindow) growSize(size int, doublingTime time.Duration, now time.Time) int {
 	if w.rejectionSize == 0 {
 		return maxUnansweredOperations
 	}
-	return int(min(float64(size)*math.Exp2(float64(now.Sub(w.rejectionTime))/float64(windowDoublingTime)), maxUnansweredOperations))
+	return int(min(float64(size)*math.Exp2(float64(now.Sub(w.rejectionTime))/float64(doublingTime)), maxUnansweredOperations))
 }
 
 // observeResults takes the results of one message. unansweredCount includes them.
