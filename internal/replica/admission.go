@@ -11,6 +11,12 @@ const (
 	admissionPeriod  = 200 * time.Millisecond
 	targetLatency    = 200 * time.Millisecond
 	fastShareDivisor = 5
+	// overloadLatency is the target for overloadPeriod after a rejection, if the node's usual latency is below it. A cut
+	// takes a dozen commits, so at targetLatency an overload leaves seconds of replication to do after it.
+	overloadLatency = 120 * time.Millisecond
+	overloadPeriod  = time.Second
+	// usualLatencyPeriods is the length of the moving average that gives the usual latency.
+	usualLatencyPeriods = 32
 	// A call older than blockedCallAge most likely waits for another region or for an election, which takes no CPU. It
 	// does not count toward the limit, or such calls would fill it.
 	blockedCallAge = 3 * targetLatency
@@ -30,13 +36,27 @@ type admission struct {
 	peakCount int
 	// blockedCount is the number of calls in flight that have reached blockedCallAge.
 	blockedCount int
+	// usualLatency is the mean latency of the periods outside an overload.
+	usualLatency, overloadEnd time.Duration
+	usesOverloadLatency       bool
 }
 
 // admitRequest reports whether a request may join pendingCount calls in flight.
 func (a *admission) admitRequest(pendingCount int) bool {
 	activeCount := pendingCount - a.blockedCount
 	a.peakCount = max(a.peakCount, activeCount)
-	return activeCount < a.limit && pendingCount < maxPendingCalls
+	isAdmitted := activeCount < a.limit && pendingCount < maxPendingCalls
+	if !isAdmitted {
+		a.overloadEnd = a.periodEnd + overloadPeriod
+	}
+	return isAdmitted
+}
+
+func (a *admission) getTarget() time.Duration {
+	if a.usesOverloadLatency {
+		return overloadLatency
+	}
+	return targetLatency
 }
 
 func (a *admission) observeWrite(latency time.Duration) {
@@ -44,7 +64,7 @@ func (a *admission) observeWrite(latency time.Duration) {
 		a.leastLatency = latency
 	}
 	a.latencySum += latency
-	if a.writeCount++; latency < targetLatency {
+	if a.writeCount++; latency < a.getTarget() {
 		a.fastCount++
 	}
 }
@@ -54,15 +74,19 @@ func (a *admission) updateLimit(now time.Duration) {
 		return
 	}
 	// The limit doubles while it is far from causing a queue, so that it recovers quickly from a stall.
-	switch {
+	switch target := a.getTarget(); {
 	case a.fastCount*fastShareDivisor < a.writeCount:
-		factor := min(max(float64(targetLatency)/float64(a.leastLatency), 0.5), 0.875)
+		factor := min(max(float64(target)/float64(a.leastLatency), 0.5), 0.875)
 		a.limit = max(minPendingCalls, int(factor*float64(min(a.limit, a.peakCount))))
-	case a.writeCount == a.fastCount && (a.peakCount < a.limit/2 || a.writeCount > 0 && a.leastLatency < targetLatency/8):
+	case a.writeCount == a.fastCount && (a.peakCount < a.limit/2 || a.writeCount > 0 && a.leastLatency < target/8):
 		a.limit = min(maxPendingCalls, 2*a.limit)
-	case a.writeCount > 0:
-		factor := min(max(float64(targetLatency)*float64(a.writeCount)/float64(a.latencySum+1), 1.1), 2)
+	case 2*a.fastCount > a.writeCount:
+		factor := min(max(float64(target)*float64(a.writeCount)/float64(a.latencySum+1), 1.1), 2)
 		a.limit = min(maxPendingCalls, int(factor*float64(a.limit)))
 	}
+	if now >= a.overloadEnd && a.writeCount > 0 {
+		a.usualLatency += (a.latencySum/time.Duration(a.writeCount) - a.usualLatency) / usualLatencyPeriods
+	}
+	a.usesOverloadLatency = now < a.overloadEnd && a.usualLatency < overloadLatency
 	a.periodEnd, a.writeCount, a.fastCount, a.peakCount, a.latencySum = now+admissionPeriod, 0, 0, 0, 0
 }

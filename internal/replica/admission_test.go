@@ -41,7 +41,7 @@ func TestAdmissionFollowsCapacity(t *testing.T) {
 		pendingCount := min(a.limit, 40_000)
 		latency := time.Duration(pendingCount) * time.Second / capacityPerSecond
 		if period > 20 {
-			require.InEpsilon(t, targetLatency, latency, 0.25)
+			require.InEpsilon(t, overloadLatency, latency, 0.25)
 		}
 		a.observeWrite(latency)
 		a.admitRequest(pendingCount)
@@ -51,6 +51,21 @@ func TestAdmissionFollowsCapacity(t *testing.T) {
 		a.runPeriod(100, 0)
 	}
 	require.Equal(t, maxPendingCalls, a.limit)
+}
+
+func TestOverloadLowersTargetUnlessUsualLatencyIsHigh(t *testing.T) {
+	for slowCount, expectedTarget := range map[int]time.Duration{0: overloadLatency, 20: targetLatency} {
+		a := admission{limit: maxPendingCalls}
+		for range 100 {
+			a.runPeriod(100, slowCount)
+		}
+		a.runPeriod(maxPendingCalls, 100)
+		require.Equal(t, expectedTarget, a.getTarget())
+		for range overloadPeriod / admissionPeriod {
+			a.runPeriod(100, slowCount)
+		}
+		require.Equal(t, targetLatency, a.getTarget())
+	}
 }
 
 func TestAdmissionIgnoresBlockedCalls(t *testing.T) {
