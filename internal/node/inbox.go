@@ -12,8 +12,9 @@ const (
 	// frameOverhead makes the size limit bound the number of small frames too.
 	frameOverhead         = 64
 	maxQueuedRequestCount = 1 << 16
-	// maxRequestsPerIteration keeps a backlog of client requests from delaying Raft messages and ticks.
-	maxRequestsPerIteration = 1 << 12
+	// maxRequestsPerIteration keeps a backlog of client requests from delaying Raft messages and ticks. On a
+	// saturated node, iterations grow until they reach it, so it must keep them well below the election timeout.
+	maxRequestsPerIteration = 1 << 9
 	// maxQueueDelay is the wait after which a request is turned away, if more are queued than one iteration takes.
 	maxQueueDelay = 200 * time.Millisecond
 )
