@@ -1,16 +1,32 @@
 #!/usr/bin/env python3
 """Checks a record of record.py against docs/guarantees.md. Usage: check.py RECORD_FILE. Exits with 1 on a violation."""
+import itertools
 import json
+import re
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+Interval = tuple[str, float, float]
+Postings = dict[str, list[tuple[Json, int]]]
+Pages = dict[tuple[str, str, str | None], list[Json]]
+
+# These rules apply only to certain answers. A record without such answers would satisfy them vacuously.
+REQUIRED_RULES = """account_frozen account_unfrozen atomic_snapshot captures_within_hold conflict conservation exact_rights
+    final_balance_stable hold_expired hold_lifecycle hold_state invalid invalid_payee isolated_region_debits live_entries
+    local_only local_write_available lookup new_account_known no_false_refusal no_safety_alarm read_your_writes
+    refunds_within_payment unused_id""".split()
+REQUIRED_CATCH_UP_RULES = ["catch_up_balance", "catch_up_convergence", "net_changes_used"]
 
 record = json.loads(Path(sys.argv[1]).read_text())
 calls, faults = record["calls"], record["faults"]
-check_counts, violation_counts = Counter(), Counter()
+check_counts: Counter[str] = Counter()
+violation_counts: Counter[str] = Counter()
 
 
-def require(rule, condition, *details):
+def require(rule: str, condition: bool, *details: object) -> None:
     check_counts[rule] += 1
     if not condition:
         violation_counts[rule] += 1
@@ -18,22 +34,27 @@ def require(rule, condition, *details):
             print("VIOLATION", rule, str(details)[:900])
 
 
-def select_calls(label, statuses=(200,), phase=None):
+def select_calls(label: str, statuses: tuple[int, ...] = (200,), phase: str | None = None) -> list[Json]:
     return [call for call in calls if call["label"] == label and call["status"] in statuses and phase in (None, call.get("phase"))]
 
 
-def compute_seconds_since_heal(call):
+def compute_seconds_since_heal(call: Json) -> float:
     return call["end"] - max(fault["time"] for fault in faults if fault["arguments"] == ["heal"] and fault["time"] < call["start"])
 
 
-def find_intervals(actions, end_action):
+def find_intervals(actions: list[str], end_action: str, end_field: str = "time") -> list[Interval]:
     """Returns (target, start, end) for each fault of actions. A heal ends the faults of every target."""
     return [(fault["arguments"][1], fault["time"],
-             next(later["time"] for later in faults[index:] if later["arguments"] in ([end_action], [end_action, fault["arguments"][1]])))
+             next(later[end_field] for later in faults[index:] if later["arguments"] in ([end_action], [end_action, fault["arguments"][1]])))
             for index, fault in enumerate(faults) if fault["arguments"][0] in actions]
 
 
-def collect_writes():
+def find_node_outages() -> list[Interval]:
+    """Returns the intervals from the start of a command that stops a node to the end of the command that undoes it."""
+    return find_intervals(["kill", "stop"], "start", "end") + find_intervals(["pause"], "resume", "end")
+
+
+def collect_writes() -> dict[str, Json]:
     """Returns one write per ID, with its first attempt's start and its first final answer."""
     attempts_by_id, writes = defaultdict(list), {}
     for call in calls:
@@ -48,7 +69,7 @@ def collect_writes():
     return writes
 
 
-def compute_effects(write, writes):
+def compute_effects(write: Json, writes: dict[str, Json]) -> dict[str, int]:
     """Returns the change of each account's balance if write is confirmed."""
     body, account = write["body"], write["account"]
     match write["kind"]:
@@ -68,14 +89,18 @@ def compute_effects(write, writes):
     return {}
 
 
-def check_answers():
+def check_answers() -> None:
     pauses = find_intervals(["pause"], "resume")
     for call in calls:
-        expected = {"write": (200, 402), "drain": (200, 402), "conflict": (409,), "unused_id": (404,)}.get(call["label"], (200,))
-        rule = call["label"] if call["label"] in ("conflict", "unused_id") else "valid_answer"
+        expected = {"write": (200, 402), "drain": (200, 402), "conflict": (409,), "unused_id": (404,),
+                    "invalid": (call.get("expected"),)}.get(call["label"], (200,))
+        rule = call["label"] if call["label"] in ("conflict", "unused_id", "invalid") else "valid_answer"
         require(rule, call["status"] in expected + (0, 429, 503, 504), call)
         if not any(node == call["node"] and start < call["end"] and call["start"] < end + 0.2 for node, start, end in pauses):
-            require("deadline", call["end"] - call["start"] < 2.4, call["end"] - call["start"], call)
+            require("deadline", call["end"] - call["start"] < 2.4, call["end"] - call["start"], call.get("node_seconds"), call)
+            # The timeout of 2 s, the server's grace period of 100 ms, and 50 ms for scheduling.
+            if call.get("node_seconds") is not None:
+                require("node_deadline", call["node_seconds"] < 2.15, call["node_seconds"], call)
     for call in select_calls("own_read"):
         require("read_your_writes", int(call["response"]["balance"]) == call["expected"], call)
     for call in select_calls("snapshot"):
@@ -90,7 +115,27 @@ def check_answers():
         require("exact_rights", call["status"] == call["expected"] and call["response"]["reason"] in ("", "insufficient_funds"), call)
 
 
-def check_funds(writes, postings):
+def check_availability(writes: dict[str, Json]) -> None:
+    outages = find_node_outages()
+    for call in calls:
+        if call["status"] == 0:
+            require("running_node_answers", any(node == call["node"] and start < call["end"] and call["start"] < end
+                                                for node, start, end in outages), call)
+        # No link fault excuses an error on a write within the local share. A fault of one of the region's nodes does, for 3 s.
+        if call["label"] == "write" and re.fullmatch(rf"accounts/{call['region']}\.payer\d/(deposits|withdrawals)", call["path"]):
+            if not any(node[:2] == call["region"] and start < call["end"] and call["start"] < end + 3 for node, start, end in outages):
+                require("local_write_available", call["status"] == 200, call)
+    debits = [write for write in writes.values() if write["status"] == 200 and write["kind"] in ("withdrawals", "transfers", "holds")]
+    for region, start, end in find_intervals(["isolate"], "heal"):
+        isolation_time = next(fault["end"] for fault in faults if fault["time"] == start)
+        require("isolated_region_debits", any(debit["id"][:2] == region and isolation_time < debit["start"] and debit["end"] < end
+                                              for debit in debits), region, start, end)
+    for call in select_calls("alarms"):
+        alarms = call["response"]["alarms"]
+        require("no_safety_alarm", not re.search("conservation|differs|forked|malformed", str(alarms)), call["node"], call["start"], alarms)
+
+
+def check_funds(writes: dict[str, Json], postings: Postings) -> None:
     for account, changes in postings.items():
         # The most that the balance can have been: a credit counts from its first attempt, a debit from its answer.
         balance = 0
@@ -99,15 +144,23 @@ def check_funds(writes, postings):
             require("no_overdraft", balance >= 0, account, balance)
     # The fault of one node only causes an election. It explains a refusal only together with another in its region.
     node_faults = find_intervals(["kill", "stop"], "start") + find_intervals(["pause"], "resume")
-    outages = find_intervals(["isolate", "partition", "block", "loss"], "heal") + [
+    disconnections = find_intervals(["isolate", "partition"], "heal") + [
         (node, start, end) for node, start, end in node_faults
         if any(other != node and other[:2] == node[:2] and other_start < end and start < other_end
                for other, other_start, other_end in node_faults)]
+    outages = disconnections + find_intervals(["block", "loss"], "heal")
     for write in writes.values():
         reason = write["response"]["reason"]
-        if reason == "rights_unavailable":
+        if reason == "rights_unavailable" and not write["body"].get("local_only"):
             require("unavailable_needs_fault", any(start < write["end"] and write["start"] < end + 1 for _, start, end in outages), write)
-        if reason == "insufficient_funds" and ".ring" in write["account"]:
+            # A third region relays around a blocked link, and packet loss may only cause timeouts.
+            require("unavailable_needs_partition",
+                    any(start < write["end"] and write["start"] < end + 1 for _, start, end in disconnections), write)
+        if "rule" in write:
+            require(write["rule"], reason in write["reasons"], write)
+        if write["body"].get("local_only"):
+            require("local_only", not write["response"]["cross_region"], write)
+        if reason == "insufficient_funds" and write["account"][3:].startswith(("ring", "race")):
             least_balance = sum(amount for other, amount in postings[write["account"]]
                                 if (other["end"] < write["start"] if amount > 0 else other["start"] < write["end"]))
             require("no_false_refusal", least_balance < -compute_effects(write, writes)[write["account"]], least_balance, write)
@@ -120,11 +173,15 @@ def check_funds(writes, postings):
                                             for write in writes.values()), region, start, end)
 
 
-def check_follow_ups(writes):
-    captured, refunded = Counter(), Counter()
+def check_follow_ups(writes: dict[str, Json]) -> None:
+    for call in select_calls("voided_hold"):
+        state = [call["response"][field] for field in ("state", "amount", "captured", "released", "remaining")]
+        require("hold_state", state == ["voided", "10", "4", "6", "0"], call)
+    captured: Counter[str] = Counter()
+    refunded: Counter[str] = Counter()
     for write in writes.values():
         amount = write["body"].get("amount", 0) * (write["status"] == 200)
-        if write["kind"] == "captures" and "expected_reason" not in write:
+        if write["kind"] == "captures" and ".card" in write["account"]:
             captured[write["parts"][3]] += amount
         elif write["kind"] == "refunds":
             refunded[write["body"]["payment_id"]] += amount
@@ -134,7 +191,7 @@ def check_follow_ups(writes):
         require("refunds_within_payment", amount <= 400 * (writes[payment_id]["status"] == 200), payment_id, amount)
 
 
-def check_lookups(writes):
+def check_lookups(writes: dict[str, Json]) -> None:
     for call in select_calls("lookup"):
         write, payment = writes[call["path"].split("/")[-1]], call["response"]
         expected = {"id": write["id"], "status": write["response"]["status"], "reason": write["response"]["reason"]}
@@ -145,7 +202,7 @@ def check_lookups(writes):
         require("lookup", expected == {field: payment[field] for field in expected}, expected, call)
 
 
-def check_catch_up(postings):
+def check_catch_up(postings: Postings) -> None:
     for count in record["net_counts"]:
         require("net_changes_used", count > 0)
     for call in select_calls("bulk_balances"):
@@ -155,7 +212,7 @@ def check_catch_up(postings):
             require("catch_up_balance", int(account["balance"]) == expected, call["region"], call["start"], expected, account)
 
 
-def collect_postings(confirmed):
+def collect_postings(confirmed: list[Json]) -> Postings:
     postings = defaultdict(list)
     writes = {write["id"]: write for write in confirmed}
     for write in confirmed:
@@ -164,19 +221,72 @@ def collect_postings(confirmed):
     return postings
 
 
-def check_final_state(confirmed, phase):
+def normalize_time(text: str) -> str:
+    """Pads the fraction of an RFC 3339 time in UTC to nine digits, so that times compare as strings."""
+    seconds, _, fraction = text.removesuffix("Z").partition(".")
+    return f"{seconds}.{fraction:0<9}"
+
+
+def check_audit_totals(confirmed: list[Json], postings: Postings, phase: str) -> None:
+    kind_counts = Counter(write["kind"] for write in confirmed)
+    expected = (sum(amount for changes in postings.values() for _, amount in changes), kind_counts["accounts"],
+                sum(kind_counts[kind] for kind in ("deposits", "withdrawals", "transfers", "captures", "refunds")))
+    for call in select_calls("final_audit", phase=phase):
+        audit = call["response"]
+        actual = (sum(int(total["net_inflow"]) for total in audit["totals"]), int(audit["account_count"]), int(audit["payment_count"]))
+        require("audit_totals", actual == expected, expected, call)
+
+
+def check_statements(pages: Pages, phase: str) -> None:
+    for (label, region, account), entries in pages.items():
+        if label == "statement":
+            times = [normalize_time(entry["time"]) for entry in entries]
+            require("statement_order", times == sorted(times), phase, region, account)
+            balances = list(itertools.accumulate(int(entry["amount"]) for entry in entries))
+            require("running_balance", balances == [int(entry["balance"]) for entry in entries], phase, region, account)
+    for call in select_calls("live_statement") + select_calls("past_balance") + select_calls("statement", phase=phase):
+        response, is_inclusive = call["response"], call["label"] == "past_balance"
+        balance = int(response["balance" if is_inclusive else "closing_balance"])
+        end_time = normalize_time(response["time" if is_inclusive else "end_time"])
+        require("statement_not_negative", balance >= 0, call)
+        if response["final"]:
+            expected = sum(int(entry["amount"]) for entry in pages.get(("statement", call["region"], response["account_id"]), [])
+                           if (entry_time := normalize_time(entry["time"])) < end_time or is_inclusive and entry_time == end_time)
+            require("final_balance_stable", balance == expected, phase, expected, call)
+
+
+def check_live_reads(pages: Pages, region: str, phase: str) -> None:
+    """Compares what one feed cursor and one chain of page tokens returned during the faults with the history read in phase."""
+    end_time = max((call["end"] for call in select_calls("live_feed", phase=phase)), default=0)
+    live_feed = Counter(json.dumps(change, sort_keys=True) for call in select_calls("live_feed")
+                        if call["region"] == region and call["end"] <= end_time for change in call["response"]["changes"])
+    feed = Counter(json.dumps(change, sort_keys=True) for change in pages["feed", region, None])
+    require("live_feed_exactly_once", live_feed == feed, phase, region, live_feed - feed, feed - live_feed)
+    offset = 0
+    for call in (call for call in select_calls("live_entries") if call["region"] == region):
+        entries = call["response"]["entries"]
+        require("live_entries", entries == pages["entries", region, f"{region}.ring0"][offset:offset + len(entries)], phase, offset, call)
+        if call["response"]["next_page_token"]:
+            offset += len(entries)
+
+
+def check_final_state(confirmed: list[Json], phase: str) -> None:
     balance_reads = select_calls("final_balances", phase=phase)
     require("all_regions_read", len(balance_reads) == 5, phase)
     confirmed = [write for write in confirmed if any(write["start"] < call["start"] for call in balance_reads)]
     postings = collect_postings(confirmed)
     require("equal_digests", len({call["response"]["digest"] for call in select_calls("final_audit", phase=phase)}) == 1, phase)
-    pages = defaultdict(list)
+    check_audit_totals(confirmed, postings, phase)
+    pages: Pages = defaultdict(list)
     for call in (call for label in ("entries", "statement", "feed") for call in select_calls(label, phase=phase)):
         pages[call["label"], call["region"], call.get("account")] += call["response"].get("entries", call["response"].get("changes"))
     for call in select_calls("statement", phase=phase):
         require("statement_final", call["response"]["final"], call["path"])
+    check_statements(pages, phase)
     for call in balance_reads:
         region = call["region"]
+        if phase in ("healed", "restarted"):
+            check_live_reads(pages, region, phase)
         if phase == "healed":
             require("convergence", compute_seconds_since_heal(call) < 5, region)
         feed = Counter((change["account_id"], change["id"]) for change in pages["feed", region, None])
@@ -197,17 +307,22 @@ def check_final_state(confirmed, phase):
             require("statement_not_negative", all(int(entry["balance"]) >= 0 for entry in statement), region, account["id"])
 
 
-def main():
+def main() -> None:
     writes = collect_writes()
     confirmed = [write for write in writes.values() if write["status"] == 200]
     postings = collect_postings(confirmed)
     check_answers()
+    check_availability(writes)
     check_funds(writes, postings)
     check_follow_ups(writes)
     check_lookups(writes)
     check_catch_up(postings)
     for phase in ("healed", "restarted", "region_restored", "all_restored"):
         check_final_state(confirmed, phase)
+    for rule in REQUIRED_RULES + REQUIRED_CATCH_UP_RULES * (record["schedule"] == "catch-up"):
+        require("rule_exercised", check_counts[rule] > 0, rule)
+    print("longest delay in the recorder:",
+          max((call["end"] - call["start"] - call["node_seconds"] for call in calls if call.get("node_seconds") is not None), default=None))
     print("calls:", len(calls), "faults:", dict(Counter(fault["arguments"][0] for fault in faults)))
     print("outcomes:", dict(Counter(write["response"]["reason"] or "confirmed" for write in writes.values())))
     print("checks:", dict(check_counts))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Records the JSON requests and responses of clients while a dev cluster suffers random faults.
 
-Usage: record.py ESCROWDB_BINARY NEW_DIRECTORY SEED LOAD_SECONDS [mixed|catch-up].
+Usage: record.py ESCROWDB_BINARY NEW_DIRECTORY SEED LOAD_SECONDS [mixed|catch-up|maintenance].
 check.py checks the result, NEW_DIRECTORY/record.json.
 """
 import gc
@@ -10,12 +10,19 @@ import itertools
 import json
 import random
 import shutil
+import socket
 import string
+import struct
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
 
 REGIONS = ["us", "eu", "sa", "ap", "af"]
 # Money only circulates among the ring accounts, so every snapshot of them has the same sum.
@@ -26,24 +33,28 @@ CARDS = [f"{region}.card{index}" for region in REGIONS for index in range(3)]
 BULK = [f"us.bulk{index}" for index in range(32)]
 BASE62_DIGITS = string.digits + string.ascii_uppercase + string.ascii_lowercase
 CLIENT_COUNT = 40
-FINAL_STATUSES = (200, 400, 402, 404, 409)
+FINAL_STATUSES = (200, 400, 401, 402, 404, 409, 413)
 
 binary, directory, seed, load_seconds = sys.argv[1], Path(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4])
 schedule = sys.argv[5] if sys.argv[5:] else "mixed"
 data_directory = directory / "data"
-calls, faults, net_counts, endpoints = [], [], [], {}
+calls: list[Json] = []
+faults: list[Json] = []
+net_counts: list[int] = []
+endpoints: Json = {}
+feed_cursors = dict.fromkeys(REGIONS, "")
 id_counter = itertools.count()
 load_end = float("inf")
 
 
-def mint_ordered_name(rng, offset_seconds):
+def mint_ordered_name(rng: random.Random, offset_seconds: float) -> str:
     """Returns a name in the SDK's time-ordered format, whose time is offset_seconds after the present."""
     milliseconds = int((time.time() + offset_seconds) * 1000)
     time_digits = [BASE62_DIGITS[milliseconds // 62**power % 62] for power in reversed(range(8))]
     return "".join(time_digits + ["-"] + rng.choices(BASE62_DIGITS, k=13))
 
 
-def mint_id(region):
+def mint_id(region: str) -> str:
     """Returns a new ID in a random format. The stored encoding of a time-ordered name changes at offsets of -232 s and 30 s."""
     number = next(id_counter)
     rng = random.Random(f"{seed}/id/{number}")
@@ -51,7 +62,7 @@ def mint_id(region):
     return f"{region}." + rng.choice([f"p{number}", f"p{number}".ljust(64, "_"), *ordered_names])
 
 
-def generate_similar_names(rng):
+def generate_similar_names(rng: random.Random) -> list[str]:
     """Returns distinct names in random order: the shortest, the longest, and time-ordered ones with their one-character variants."""
     names = [*"0Aaz._-", "z" * 64, "z" * 63, "z" * 63 + "y"]
     for name in (mint_ordered_name(rng, 0), "00000000-" + "0" * 13, "zzzzzzzz-" + "z" * 13):
@@ -62,18 +73,27 @@ def generate_similar_names(rng):
     return rng.sample(names, len(names))
 
 
-def send_request(region, path, body=None, token="", node=None, **labels):
+def measure_node_seconds(connection: socket.socket | None) -> float | None:
+    """Returns the kernel's time from the request's last byte to the response's, which excludes this process's own delays."""
+    if connection is None or sys.platform != "linux":
+        return None
+    # tcpi_last_data_sent and tcpi_last_data_recv of struct tcp_info, in milliseconds before the present.
+    sent_age, received_age = struct.unpack_from("I4xI", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56), 44)
+    return (sent_age - received_age) / 1000
+
+
+def send_request(region: str, path: str, body: Json | None = None, token: str = "", node: Json | None = None, **labels: Any) -> Json:
     """Makes one attempt on node, by default a random node of region. Status 0 means no response."""
     node = node or random.choice(endpoints["regions"][region]["nodes"])
-    headers = {"Authorization": "Bearer " + endpoints["token"], "Request-Timeout": "2s"}
+    headers = {"Authorization": "Bearer " + (labels.get("bearer_token") or endpoints["token"]), "Request-Timeout": "2s"}
     if token:
         headers["Consistency-Token"] = token
-    call = dict(labels, region=region, node=node["name"], path=path, body=body, start=time.monotonic(), status=0, response={})
+    call: Json = dict(labels, region=region, node=node["name"], path=path, body=body, start=time.monotonic(), status=0, response={})
     connection = http.client.HTTPConnection(node["http"].removeprefix("http://"), timeout=3)
     try:
-        connection.request("POST" if body else "GET", "/v1/" + path, body and json.dumps(body), headers)
+        connection.request("POST" if body else "GET", "/v1/" + path, json.dumps(body) if body else None, headers)
         response = connection.getresponse()
-        call.update(response=json.loads(response.read()), status=response.status)
+        call.update(response=json.loads(response.read()), status=response.status, node_seconds=measure_node_seconds(connection.sock))
     except (OSError, http.client.HTTPException):
         pass
     finally:
@@ -83,7 +103,7 @@ def send_request(region, path, body=None, token="", node=None, **labels):
     return call
 
 
-def retry_request(region, path, body=None, token="", **labels):
+def retry_request(region: str, path: str, body: Json | None = None, token: str = "", **labels: Any) -> Json:
     deadline = time.monotonic() + 60
     while (call := send_request(region, path, body, token, **labels))["status"] not in FINAL_STATUSES:
         if time.monotonic() > deadline:
@@ -92,11 +112,11 @@ def retry_request(region, path, body=None, token="", **labels):
     return call
 
 
-def send_write(region, account, route, **body):
+def send_write(region: str, account: str, route: str, **body: Any) -> Json:
     return retry_request(region, f"accounts/{account}/{route}", {"id": mint_id(region), **body}, label="write")
 
 
-def pay_in_ring(rng, region):
+def pay_in_ring(rng: random.Random, region: str) -> None:
     payer, *payees = rng.sample(RING, rng.randint(2, 4))
     path = f"accounts/{payer}/transfers"
     body = {"id": mint_id(region), "payees": [{"to": payee, "amount": rng.randint(1, 2500)} for payee in payees]}
@@ -107,7 +127,7 @@ def pay_in_ring(rng, region):
         retry_request(rng.choice(REGIONS), path, {**body, "reference": "another body"}, label="conflict")
 
 
-def pay_by_card(rng, region):
+def pay_by_card(rng: random.Random, region: str) -> None:
     payer, payee = rng.sample(CARDS, 2)
     send_write(region, payer, rng.choice(["deposits", "withdrawals"]), amount=rng.randint(1, 2000))
     hold = send_write(region, payer, "holds", to=payee, amount=1000)
@@ -122,7 +142,7 @@ def pay_by_card(rng, region):
         list(pool.map(lambda _: send_write(region, payee, "refunds", payer=payer, payment_id=payment_id, amount=150), range(3)))
 
 
-def read_own_write(rng, region, payer, payee, state):
+def read_own_write(rng: random.Random, region: str, payer: str, payee: str, state: Json) -> None:
     """Pays between two accounts that no other client uses, so each read has exactly one correct answer."""
     write = retry_request(region, f"accounts/{payer}/transfers", {"id": mint_id(region), "to": payee, "amount": 7},
                           state["token"], label="write")
@@ -134,7 +154,7 @@ def read_own_write(rng, region, payer, payee, state):
         send_request(target, f"accounts/{account}", token=state["token"] * (target != region), label="own_read", expected=expected)
 
 
-def debit_while_frozen(rng, region, account):
+def debit_while_frozen(rng: random.Random, region: str, account: str) -> None:
     freeze = send_write(region, account, "freezes")
     target = rng.choice(freeze["response"]["regions"]["applied"])
     retry_request(target, f"accounts/{account}/withdrawals", {"id": mint_id(target), "amount": 1},
@@ -142,7 +162,7 @@ def debit_while_frozen(rng, region, account):
     send_write(region, account, "unfreezes")
 
 
-def pay_with_similar_names(region):
+def pay_with_similar_names(region: str) -> None:
     """Uses similar IDs on one account, each with another amount. An ID must be unknown before its write, and found after it."""
     rng, path = random.Random(f"{seed}/names/{region}"), f"accounts/{region}.names"
     for amount, name in enumerate(generate_similar_names(rng), 1):
@@ -152,7 +172,97 @@ def pay_with_similar_names(region):
         retry_request(rng.choice([region, rng.choice(REGIONS)]), f"{path}/payments/{payment_id}", label="lookup")
 
 
-def run_client(index):
+def expect_outcome(rule: str, reasons: list[str], region: str, account: str, route: str, **body: Any) -> Json:
+    """Sends a write whose reason must be one of reasons, where the empty reason means confirmed."""
+    return retry_request(region, f"accounts/{account}/{route}", {"id": mint_id(region), **body}, label="write", rule=rule, reasons=reasons)
+
+
+def race_for_new_account(rng: random.Random, region: str) -> str:
+    """Opens and returns an account, on which every region attempts a withdrawal at once. The balance covers two."""
+    account = f"{region}.race{next(id_counter)}"
+    opening = retry_request(region, "accounts", {"id": account, "currency": "USD", "opening_balance": 1000}, label="open")
+    expect_outcome("local_only", ["rights_unavailable"], region, account, "withdrawals", amount=1001, local_only=True)
+    send_request(rng.choice(REGIONS), f"accounts/{account}", token=rng.choice(["", opening["response"]["consistency_token"]]),
+                 label="own_read", expected=1000)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda target: expect_outcome("new_account_known", ["", "insufficient_funds", "rights_unavailable"],
+                                                    target, account, "withdrawals", amount=400), REGIONS))
+    return account
+
+
+def capture_closed_hold(rng: random.Random, region: str) -> None:
+    account = f"{region}.guard"
+    hold = expect_outcome("hold_lifecycle", [""], region, account, "holds", to=rng.choice(CARDS), amount=10)
+    route = f"holds/{hold['body']['id']}"
+    expect_outcome("hold_lifecycle", [""], region, account, route + "/captures", amount=4, keep_open=True)
+    void = send_write(region, account, route + "/voids")
+    expect_outcome("hold_lifecycle", ["hold_closed"], region, account, route + "/captures", amount=1)
+    send_request(rng.choice(REGIONS), f"accounts/{account}/{route}", token=void["response"]["consistency_token"], label="voided_hold")
+
+
+def debit_after_unfreeze(rng: random.Random, region: str) -> None:
+    account = f"{region}.guard"
+    target = rng.choice(send_write(region, account, "freezes")["response"]["regions"]["applied"])
+    expect_outcome("account_frozen", ["account_frozen"], target, account, rng.choice(["transfers", "holds"]), to=CARDS[0], amount=1)
+    send_write(target, account, "deposits", amount=1)
+    target = rng.choice(send_write(region, account, "unfreezes")["response"]["regions"]["applied"])
+    expect_outcome("account_unfrozen", ["", "rights_unavailable"], target, account, "withdrawals", amount=1)
+
+
+def send_invalid_writes(rng: random.Random, region: str) -> None:
+    account, body = f"{region}.guard", {"id": mint_id(region), "to": CARDS[0], "amount": 1}
+    path = f"accounts/{account}/transfers"
+    field, value, status = rng.choice([("amount", 0, 400), ("amount", -1, 400), ("amount", "2.5", 400), ("amount", 2**63, 400),
+                                       ("to", account, 400), ("unknown_field", 1, 400), ("reference", "r" * 2**18, 413)])
+    retry_request(region, path, {**body, field: value}, label="invalid", expected=status)
+    retry_request(region, path, body, label="invalid", expected=401, bearer_token="unknown")
+    retry_request(region, f"accounts/{account}/payments/{body['id']}", label="unused_id")
+    expect_outcome("invalid_payee", ["currency_mismatch"], region, account, "transfers", to="eu.euro", amount=1)
+    expect_outcome("invalid_payee", ["account_not_found"], region, account, "transfers",
+                   payees=[{"to": CARDS[0], "amount": 1}, {"to": f"{region}.missing", "amount": 1}])
+
+
+def run_guard_client(region: str) -> None:
+    rng = random.Random(f"{seed}/guard/{region}")
+    while time.monotonic() < load_end:
+        for scenario in (capture_closed_hold, debit_after_unfreeze, send_invalid_writes):
+            scenario(rng, region)
+
+
+def run_opening_client(region: str, accounts: list[str]) -> None:
+    """Appends at most 100 new accounts to accounts, so that one batchGet can still read them all."""
+    rng = random.Random(f"{seed}/opening/{region}")
+    while time.monotonic() < load_end:
+        accounts.append(race_for_new_account(rng, region))
+        time.sleep(load_seconds / 100)
+
+
+def advance_feed(region: str, **labels: Any) -> bool:
+    """Attempts to read the page at the stored cursor of region, and returns whether the feed has ended."""
+    call = send_request(region, "changes?cursor=" + feed_cursors[region], label="live_feed", **labels)
+    feed_cursors[region] = call["response"].get("next_cursor", feed_cursors[region])
+    return call["status"] == 200 and not call["response"]["has_more"]
+
+
+def run_reconciling_client(region: str) -> None:
+    """Reads the feed, statements, past balances, pages of entries and alarms while the faults occur."""
+    rng, page_token = random.Random(f"{seed}/reconcile/{region}"), ""
+    while time.monotonic() < load_end:
+        advance_feed(region)
+        account, end_time = rng.choice(RING), format_past_time(rng.uniform(0, 4))
+        send_request(region, f"accounts/{account}/statement?page_size=1&end_time={end_time}", label="live_statement")
+        send_request(region, f"accounts/{account}/balance?time={end_time}", label="past_balance")
+        page = send_request(region, f"accounts/{region}.ring0/entries?page_size=3&page_token={page_token}", label="live_entries")
+        page_token = page["response"].get("next_page_token") or page_token
+        send_request(region, "status", label="alarms")
+        time.sleep(0.25)
+
+
+def format_past_time(age_seconds: float) -> str:
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - age_seconds))
+
+
+def run_client(index: int) -> None:
     rng, region = random.Random(f"{seed}/{index}"), REGIONS[index % len(REGIONS)]
     state = {"paid": 0, "token": ""}
     while time.monotonic() < load_end:
@@ -172,16 +282,24 @@ def run_client(index):
             debit_while_frozen(rng, region, f"{region}.frozen{index}")
 
 
-def run_fault(*arguments):
-    faults.append({"time": time.monotonic(), "arguments": arguments})
+def record_fault(*arguments: str) -> Json:
+    """Records a fault that takes effect between its time and its end."""
+    fault = {"time": time.monotonic(), "end": time.monotonic(), "arguments": arguments}
+    faults.append(fault)
+    return fault
+
+
+def run_fault(*arguments: str) -> None:
+    fault = record_fault(*arguments)
     subprocess.run([binary, "fault", "--data-dir", data_directory, *arguments], check=True)
+    fault["end"] = time.monotonic()
 
 
-def list_nodes(regions):
+def list_nodes(regions: list[str]) -> list[str]:
     return [f"{region}-{suffix}" for region in regions for suffix in (1, 2, 3, "witness")]
 
 
-def inject_mixed_faults():
+def inject_mixed_faults() -> None:
     """Overlaps a fault of nodes with a fault of links. Every kind occurs before any repeats."""
     rng = random.Random(seed)
     node_faults = itertools.cycle(rng.sample(["kill", "pause", "wipe", "kill_region", "pause_majority", "stop", "kill_all"], 7))
@@ -201,7 +319,7 @@ def inject_mixed_faults():
         for node in nodes:
             run_fault(action, node)
         if is_wipe:
-            faults.append({"time": time.monotonic(), "arguments": ["wipe", nodes[0]]})
+            record_fault("wipe", nodes[0])
             shutil.rmtree(data_directory / nodes[0])
         time.sleep(rng.uniform(0.5, 2.5))
         for node in nodes:
@@ -211,20 +329,20 @@ def inject_mixed_faults():
         time.sleep(rng.uniform(0.5, 2))
 
 
-def kill_leader(region, shard):
+def kill_leader(region: str, shard: int) -> str:
     while not (leader := retry_request(region, "status", label="read")["response"]["shard_leaders"][shard]):
         time.sleep(0.05)
     run_fault("kill", leader)
     return leader
 
 
-def count_applied_nets(region):
+def count_applied_nets(region: str) -> dict[str, int]:
     """Returns nets_applied of each node of region that answers."""
     statuses = [send_request(region, "status", node=node, label="read") for node in endpoints["regions"][region]["nodes"]]
     return {call["node"]: int(call["response"]["counters"].get("nets_applied", 0)) for call in statuses if call["status"] == 200}
 
 
-def write_backlog(region):
+def write_backlog(region: str) -> None:
     """Writes about 8 MB of postings, since each credit repeats the metadata."""
     payees = [{"to": payee, "amount": 1} for payee in BULK]
     with ThreadPoolExecutor(4) as pool:
@@ -232,12 +350,19 @@ def write_backlog(region):
                                            metadata={"padding": random.randbytes(500).hex()}), range(200)))
 
 
-def call_at(start_time, function, *arguments, **keywords):
+def write_history(interval_seconds: float) -> None:
+    """Writes enough for a checkpoint of every shard. Without one, the history files stay empty and a restart only replays the log."""
+    for region in REGIONS:
+        write_backlog(region)
+        time.sleep(interval_seconds)
+
+
+def call_at(start_time: float, function: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
     time.sleep(max(0, start_time - time.monotonic()))
     return function(*arguments, **keywords)
 
 
-def inject_catch_up_faults():
+def inject_catch_up_faults() -> None:
     """Heals long partitions, killing a leader on one side just before the heal and on the other during the catch-up."""
     rng = random.Random(seed)
     while time.monotonic() < load_end:
@@ -269,7 +394,70 @@ def inject_catch_up_faults():
         time.sleep(1)
 
 
-def read_pages(region, path, **labels):
+def run_cluster_command(*arguments: str) -> None:
+    fault = record_fault(*arguments)
+    subprocess.run([binary, "cluster", *arguments, "--data-dir", data_directory], check=True, timeout=120)
+    fault["end"] = time.monotonic()
+
+
+def roll_back_disk(node: str) -> None:
+    """Restarts node from a copy of its disk that lacks 2 s of acknowledged writes."""
+    run_fault("pause", node)
+    shutil.copytree(data_directory / node, directory / "old-disk")
+    run_fault("resume", node)
+    time.sleep(2)
+    run_fault("kill", node)
+    record_fault("roll_back", node)
+    shutil.rmtree(data_directory / node)
+    (directory / "old-disk").rename(data_directory / node)
+    run_fault("start", node)
+
+
+def corrupt_disk(pattern: str, node: str) -> None:
+    """Restarts node with one inverted byte in the largest of its files that match pattern."""
+    run_fault("kill", node)
+    contents = {path: path.read_bytes().rstrip(b"\0") for path in (data_directory / node).glob(pattern)}
+    path, content = max(contents.items(), key=lambda item: len(item[1]))
+    record_fault("corrupt", node, path.name)
+    with path.open("r+b") as file:
+        file.seek(len(content) // 2)
+        file.write(bytes([content[len(content) // 2] ^ 0xFF]))
+    run_fault("start", node)
+
+
+def move_replicas(node: str) -> None:
+    """Moves every replica of node to a new node in its zone, and back."""
+    region, new_node = node[:2], f"{node}-{next(id_counter)}"
+    run_cluster_command("add", new_node, "--region", region, "--zone", f"{region}-{'abc'[int(node[-1]) - 1]}")
+    run_cluster_command("drain", node)
+    run_cluster_command("drain", node, "--undo")
+    run_cluster_command("remove", new_node)
+
+
+def inject_maintenance_faults() -> None:
+    """Overlaps damaged disks and membership changes with link faults that leave every region reachable."""
+    rng = random.Random(seed)
+    # Each region always loses the same disk, since a shard tolerates one loss and corruption may be detected much later.
+    nodes = itertools.cycle([f"{region}-{rng.randint(1, 3)}" for region in rng.sample(REGIONS, len(REGIONS))])
+    corruptions: list[Callable[[str], None]] = [partial(corrupt_disk, pattern) for pattern in ("wal.*", "shard-*.stream-*")]
+    operations = itertools.cycle(rng.sample([roll_back_disk, move_replicas, *corruptions], 4))
+    link_faults = itertools.cycle(rng.sample(["block_one_direction", "block_both_directions", "loss", None], 4))
+    while time.monotonic() < load_end:
+        node, link_fault = next(nodes), next(link_faults)
+        region, peer = node[:2], rng.choice([other for other in REGIONS if other != node[:2]])
+        if link_fault == "loss":
+            run_fault("loss", "5")
+        elif link_fault:
+            for direction in rng.sample([(region, peer), (peer, region)], 1 + (link_fault == "block_both_directions")):
+                run_fault("block", *direction)
+        time.sleep(3)
+        next(operations)(node)
+        run_cluster_command("wait", "--region", region)
+        run_fault("heal")
+        time.sleep(1.5)
+
+
+def read_pages(region: str, path: str, **labels: Any) -> None:
     page_token = ""
     while True:
         page = retry_request(region, f"{path}page_size=1000&page_token={page_token}", **labels)
@@ -277,18 +465,24 @@ def read_pages(region, path, **labels):
             return
 
 
-def read_final_state(region, accounts, end_time, phase):
+def read_final_state(region: str, accounts: list[str], end_time: str, phase: str) -> None:
     retry_request(region, "audit", label="final_audit", phase=phase)
     # Only two bulk accounts' histories are read, because of their size.
     for account in (account for account in accounts if account not in BULK[2:]):
         read_pages(region, f"accounts/{account}/entries?", label="entries", account=account, phase=phase)
         read_pages(region, f"accounts/{account}/statement?end_time={end_time}&", label="statement", account=account, phase=phase)
-    page = {"next_cursor": "", "has_more": True}
+    for node in endpoints["regions"][region]["nodes"]:
+        send_request(region, "status", node=node, label="alarms", phase=phase)
+    page: Json = {"next_cursor": "", "has_more": True}
     while page["has_more"]:
         page = retry_request(region, "changes?cursor=" + page["next_cursor"], label="feed", phase=phase)["response"]
+    # A cursor is valid until its region is restored.
+    deadline = time.monotonic() + 60
+    while phase in ("healed", "restarted") and not advance_feed(region, phase=phase) and time.monotonic() < deadline:
+        time.sleep(0.05)
 
 
-def repeat_write(write):
+def repeat_write(write: Json) -> None:
     """Looks up, retries and contradicts an answered write, each in a random region."""
     account = write["path"].split("/")[1]
     retry_request(random.choice(REGIONS), f"accounts/{account}/payments/{write['body']['id']}", label="lookup")
@@ -296,32 +490,33 @@ def repeat_write(write):
     retry_request(random.choice(REGIONS), write["path"], {**write["body"], "reference": "another body"}, label="conflict")
 
 
-def record_phase(pool, accounts, phase):
+def record_phase(pool: ThreadPoolExecutor, accounts: list[str], phase: str) -> None:
     """Reads every region's state 4.5 s after the last fault, and repeats the writes with similar IDs and 500 others."""
     time.sleep(4.5)
     list(pool.map(lambda region: retry_request(region, "accounts:batchGet", {"ids": accounts}, label="final_balances", phase=phase), REGIONS))
-    end_time = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 3))
+    end_time = format_past_time(3)
     list(pool.map(lambda region: read_final_state(region, accounts, end_time, phase), REGIONS))
     writes = list({call["body"]["id"]: call for call in calls if call["label"] == "write"}.values())
     list(pool.map(repeat_write, [write for write in writes if ".names/" in write["path"]] + random.sample(writes, 500)))
 
 
-def back_up_region(region):
+def back_up_region(region: str) -> Path:
     archive = directory / f"archive-{region}"
     subprocess.run([binary, "backup", "--data-dir", data_directory, "--region", region, archive], check=True)
     return archive
 
 
-def restore_regions(regions, archive):
+def restore_regions(regions: list[str], archive: Path) -> None:
     """Destroys the disks of regions, and restores them from archive and the other regions."""
     for node in list_nodes(regions):
         run_fault("kill", node)
         shutil.rmtree(data_directory / node)
     subprocess.run([binary, "restore", "--data-dir", data_directory, *regions, "--from", archive, "--accept-data-loss"], check=True)
-    faults.extend({"time": time.monotonic(), "arguments": ["start", node]} for node in list_nodes(regions))
+    for node in list_nodes(regions):
+        record_fault("start", node)
 
 
-def record_recovery(pool, accounts):
+def record_recovery(pool: ThreadPoolExecutor, accounts: list[str]) -> None:
     """Records a phase after each of a crash of all nodes, a restore of one region, and a restore of all regions."""
     restored_region, source_region = random.Random(seed).sample(REGIONS, 2)
     archive = back_up_region(restored_region)
@@ -338,7 +533,7 @@ def record_recovery(pool, accounts):
     list(pool.map(drain_account, [f"{region}.names" for region in REGIONS]))
 
 
-def drain_account(account):
+def drain_account(account: str) -> None:
     """Withdraws the whole balance in one region, and then one cent in each, to expose lost or duplicated rights."""
     region = random.choice(REGIONS)
     balance = int(retry_request(region, f"accounts/{account}", label="read")["response"]["balance"])
@@ -346,21 +541,30 @@ def drain_account(account):
         retry_request(target, f"accounts/{account}/withdrawals", {"id": mint_id(target), "amount": amount}, label="drain", expected=expected)
 
 
-def run_scenario(pool):
+def run_scenario(pool: ThreadPoolExecutor) -> None:
     global load_end
-    openings = dict.fromkeys(RING + CARDS, 10_000) | dict.fromkeys(BULK, 0)
-    openings |= {f"{region}.{name}": 1_000_000 for region in REGIONS for name in ("names", "payer-bulk")}
+    openings = dict.fromkeys(RING + CARDS, 10_000) | dict.fromkeys([*BULK, "eu.euro"], 0)
+    openings |= {f"{region}.{name}": 1_000_000 for region in REGIONS for name in ("names", "payer-bulk", "guard")}
     for index in range(CLIENT_COUNT):
         for name, amount in (("payer", 1_000_000), ("payee", 0), ("frozen", 1_000_000)):
             openings[f"{REGIONS[index % len(REGIONS)]}.{name}{index}"] = amount
     accounts = list(openings)
     for account, amount in openings.items():
-        retry_request(account[:2], "accounts", {"id": account, "currency": "USD", "opening_balance": amount}, label="open")
+        currency = "EUR" if account == "eu.euro" else "USD"
+        retry_request(account[:2], "accounts", {"id": account, "currency": currency, "opening_balance": amount}, label="open")
     for region in REGIONS:
         retry_request(region, "accounts:batchGet", {"ids": accounts}, label="read")
 
+    # The catch-up schedule writes its own backlogs, and needs constant bulk balances after each heal.
+    if schedule != "catch-up":
+        write_history(0)
     load_end = time.monotonic() + load_seconds
-    futures = [pool.submit({"mixed": inject_mixed_faults, "catch-up": inject_catch_up_faults}[schedule])]
+    schedules = {"mixed": inject_mixed_faults, "catch-up": inject_catch_up_faults, "maintenance": inject_maintenance_faults}
+    futures = [pool.submit(schedules[schedule])]
+    if schedule != "catch-up":
+        futures.append(pool.submit(write_history, load_seconds / 20))
+    futures += [pool.submit(client, region) for client in (run_guard_client, run_reconciling_client) for region in REGIONS]
+    futures += [pool.submit(run_opening_client, region, accounts) for region in REGIONS]
     futures += [pool.submit(run_client, index) for index in range(CLIENT_COUNT)]
     for future in futures + [pool.submit(pay_with_similar_names, region) for region in REGIONS]:
         future.result()
@@ -383,7 +587,7 @@ def run_scenario(pool):
     record_recovery(pool, accounts)
 
 
-def main():
+def main() -> None:
     # A full collection of the recorded calls stops every thread for seconds, which would look like missed deadlines.
     gc.disable()
     directory.mkdir(parents=True)
@@ -395,12 +599,13 @@ def main():
                 sys.exit(f"escrowdb dev exited; see {directory}/dev.log")
             time.sleep(0.1)
         endpoints.update(json.loads((data_directory / "endpoints.json").read_text()))
-        with ThreadPoolExecutor(CLIENT_COUNT + len(REGIONS) + 1) as pool:
+        with ThreadPoolExecutor(CLIENT_COUNT + 4 * len(REGIONS) + 2) as pool:
             run_scenario(pool)
     finally:
         cluster.terminate()
         cluster.wait()
-        (directory / "record.json").write_text(json.dumps({"calls": calls, "faults": faults, "net_counts": net_counts}))
+        record = {"schedule": schedule, "calls": calls, "faults": faults, "net_counts": net_counts}
+        (directory / "record.json").write_text(json.dumps(record))
 
 
 if __name__ == "__main__":
