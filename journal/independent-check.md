@@ -3,6 +3,7 @@
 A model that wrote none of the product checked the promises of the README and docs on real processes, at commit `dfce891`,
 built from a fresh clone, on 8 cores of a busy machine. **No run had a wrong answer or lost a write. Four runs failed timing
 rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645b`, had no violation.
+[A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
 
 ## Promises and evidence
 
@@ -56,7 +57,7 @@ No limit was changed.
 - Six `deadline`: all threads of the recorder stopped for 2.3 to 2.6 s. Python's garbage collector is the suspected cause, and
   is now disabled. No run above includes that change.
 - Two `deadline`: a 504 was recorded after 2.5 s for a 2 s timeout, while two clusters shared the cores. The record does not show
-  whether the node or the recorder was late.
+  whether the node or the recorder was late; see [The two late answers](#the-two-late-answers).
 
 ## Not covered
 
@@ -73,3 +74,63 @@ last read can precede convergence, and then lacks the withdrawal. The deployment
 
 At `dbeaede`, the product's author reran the unchanged `mixed` schedule with seed 40252: 50,409 calls and no violation.
 The `catch-up` schedule with seed 40255 had 78,684 calls, seven heals and no violation.
+
+## The check at `740c13e`
+
+Another model that wrote none of the product reviewed the scripts and ran them on 8 cores of a busy machine. The nodes' data was on
+tmpfs, so no result includes a disk's latency. **No run had a wrong answer or lost a write. Unary gRPC missed deadlines** in two runs.
+
+### Gaps in the earlier rules
+
+| Gap | Added |
+| --- | --- |
+| No response was always valid, so a node could crash unnoticed | `running_node_answers` |
+| So were 429, 503 and 504, also in a healthy region | `local_write_available` |
+| A deposit, or a write sent before the fault, satisfied `isolated_region_pays` | `isolated_region_debits` |
+| One blocked link or 5% loss excused `rights_unavailable`, although the docs promise a relay or a timeout | `unavailable_needs_partition` |
+| `conservation` compared two of the server's own numbers, and passed on an empty list | `audit_totals` |
+| A rule without a matching answer passed | `rule_exercised` |
+| History was read only after the faults, and a statement's order and running balance were not checked | `final_balance_stable`, `live_feed_exactly_once`, `live_entries`, `statement_order`, `running_balance` |
+| No opening during a fault, `local_only`, capture after a void, debit after an unfreeze, or invalid input | `new_account_known`, `local_only`, `hold_lifecycle`, `hold_state`, `account_unfrozen`, `invalid`, `invalid_payee` |
+| Alarms were not read | `no_safety_alarm` |
+| The load without backlogs left the history files empty, so a restart only replayed the write-ahead log | About 40 MB of postings before the faults, and as much during them |
+| No rolled-back or corrupt disk, and no membership change | The `maintenance` schedule |
+
+Each of the 20 new rules reported an error that was planted in a record. Run `catch-up` for at least 70 s, which gives three heals.
+
+### Runs
+
+| Seed | Run | Confirmed | Result |
+| --- | --- | --- | --- |
+| 91001, 91002 | The earlier scripts: `mixed`, 50 s; `catch-up`, 60 s | 6,325; 9,776 | No violation |
+| 91003 | `maintenance`, 50 s | 6,843 | 134 `captures_within_hold`: the checker expected the card holds' total of 800 from the new holds of 10. None once corrected. |
+| 91004, 91005 | `mixed`, 80 s; `catch-up`, 60 s | 9,572; 6,264 | No violation |
+| 91006, 91007 | `catch-up`, 100 s, two at once | 8,534; 8,297 | No violation |
+| 91008 | `maintenance`, 90 s | | The recorder failed while corrupting an empty history file. The next runs write history first. |
+| 91009, 91010 | `maintenance`, 80 s; `mixed`, 70 s | 12,287; 10,311 | No violation. All six damaged disks were quarantined. |
+| 91011 | `bench`, `peak`, unary gRPC, 5,000/s, with partitions and kills | 286,816 | 10,218 violations; the 100 listed are `deadline`. The digests agreed. The generator lagged. |
+| 91012, 91013 | The same at 5,000/s and 1,500/s, with two nodes of a region killed for 5 s | | 5,195 violations; none |
+| 91014, 91015 | At `96e82fa`: `catch-up`, 70 s; `mixed`, 50 s | 10,651; 13,313 | No violation |
+
+### The two late answers
+
+The recorder is very probably at fault. It now reads each connection's `TCP_INFO`, which gives the kernel's time from the request's
+last byte to the response's, and `node_deadline` limits that time to 2.15 s. The `deadline` rule is unchanged.
+
+- With two clusters on the same cores, as then, 203 answers of 504 took 1.976 to 2.036 s in the kernel and up to 2.36 s in the
+  recorder. It added up to 1.17 s to other calls; its threads share one interpreter lock. No call reached 2.4 s again.
+- Both old answers have the router's message, which is returned only if it precedes the handler's timer of 2.1 s, barring a stall
+  of the whole process. Both nodes answered other requests in 0.07 to 0.2 s around the deadline.
+
+### Findings
+
+- **Unary gRPC above 4,096 calls per connection.** While a region has no majority, each call stays for 2 s. The surviving node's
+  goroutine count stopped at 4,168, the limit on concurrent streams plus its own. Further calls wait in the client, where
+  `Request-Timeout` is not running, and never get the retryable error for overload. JSON probes of that node took at most 2.0 s.
+- **A false clock alarm after a pause.** A resumed node can raise `the wall clock is ahead of the other nodes`, although all nodes
+  share a clock. It probably takes the messages that queued during the pause as current samples. In five trials, a hold that
+  expired during the pause was still refused.
+- **A log line that is not JSON**: `ERROR: Failed to write response`, after a client had closed its connection.
+
+The recorder still makes only a few hundred JSON calls per second. It does not cover the SDK, `Execute`, token scopes, CSV
+statements, hints, full or slow disks, or a net change through a relay.
