@@ -148,7 +148,7 @@ subtracts an overlap by appending a run. `BenchmarkCatchUp`, 3 million transfers
 | Replay of the same 378 MB, as a measure of the machine's load | 5.2 s | 2.8 s | 3.9 s |
 
 A byte crosses the receiving leader's network three times and its disk twice after the heal, so size was preferred to the
-cost of summing. That cost falls on a relay too, which sums the whole backlog on demand.
+cost of summing. That cost falls on [a relay](#a-heal-through-a-relay) too.
 
 ### Elections at the heal
 
@@ -184,9 +184,40 @@ shard had applied. The model now records that cut with each posting and checks i
 The first two versions of this check passed 100,000 runs too, but so did the mutation for 20,000: limits were drawn only in
 the random phase, where few cuts adopt anything new. They are now drawn in the first half of the settling rounds as well.
 
+## A heal through a relay
+
+If only the link between `ap` and `eu` heals, `eu` relays three origins to `ap`, and `ap` to three regions. It summed all six on
+demand. In the first run below, the three backlogs took it 6.7 s, and each copy of `ap`'s net change another 0.6 s.
+
+```sh
+REMAINING_FAULT="partition ap us,sa,af" RATE=20000 PARTITION=150 AFTER=15 DEV_FLAGS="--shards 1" \
+  scripts/bench-catch-up.sh --accounts 3000000 --audit-interval 0 --settle-timeout 3m
+```
+
+This is the backlog of one full-size shard, made at four times its peak rate. The whole cluster ran on six cores of a shared 32-core
+machine, which it overloaded: every report was marked invalid, and `local_p99_ms` varied too much to compare. The versions
+alternated. No run had a violation or an unknown outcome.
+
+| | On demand | Kept ready |
+| --- | --- | --- |
+| Seconds until the balances agree | 10.55, 14.48, 12.69 | 2.34, 3.59, 1.61 |
+| `cpu_us_per_payment` | 209, 213, 213 | 206, 207, 210 |
+| `local_p99_ms` of the whole run | 297, 417, 432 | 340, 2,574, 115 |
+| `on_time_share` | 0.63, 0.54, 0.66 | 0.52, 0.38, 0.78 |
+
+Two changes, measured together; the phases above tell them apart roughly:
+
+- **The relay's leader sums during the partition.** I had assumed that this needs more replicated state. But once a peer's marker
+  shows a timestamp of an origin above the last marker here at some earlier time, the peer has all that this shard had then. Every replica
+  tracks that bound, so a leader elected in the partition knows where to start. In a 30 s profile of `eu`'s leader, the summing took
+  2.4% of a core, or 6.3% of its CPU time. Followers do not sum, because a one-core node has three replicas and would pay three times that.
+- **A stored net change is copied run by run.** It was decoded, sorted and encoded again for each peer.
+
+The simulator passed seeds 1 to 600 with both. They relayed 1,061 net changes, and used sums that were kept ready 459 times.
+
 ## Not done
 
-- Keeping a relay's net changes ready. It would need every peer's offset in every origin's stream in the replicated state.
+- Keeping a relay's net changes ready across a restart. It would need every peer's offset in every origin's stream in the replicated state.
 - Making backfill free on saturated one-core leaders. It doubles to quadruples their median latency while it runs.
 - Applying a net change's openings in steps.
 - Refusing entries only for the accounts that a net change touched. A net change omits accounts whose sums are zero, so it cannot tell.

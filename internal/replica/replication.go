@@ -80,7 +80,7 @@ func newReplication(leader *shardLeader) replication {
 }
 
 // healSpread is how much later than one link another may come up after a heal. Meanwhile a shard prefers the origin, which
-// has a net change ready, to a relay, which would have to build one.
+// has a net change ready, to a relay, which may have to build one.
 const healSpread = 600 * time.Millisecond
 
 func (r *replication) isHealing(peer int) bool {
