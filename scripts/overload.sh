@@ -4,7 +4,8 @@
 #
 #   [ESCROWDB=bin/escrowdb] [CLUSTER_CORES=0-2] [REPORT=report.json] scripts/overload.sh SUSTAINABLE_RATE [MULTIPLE [BENCH_FLAGS...]]
 #
-# MULTIPLE is 2 by default. The sustainable rate is the highest at which MULTIPLE 1 confirms all that it is offered.
+# MULTIPLE is 2 by default. The sustainable rate is the highest at which MULTIPLE 1 answers 99% of the payments of
+# those 10 s by their deadline; unknown_attempt_count counts the others.
 set -euo pipefail
 # shellcheck source=scripts/lib.sh
 source "$(dirname "$0")/lib.sh"
@@ -28,6 +29,7 @@ jq -r --argjson start $surge_start --argjson stop $((surge_start + surge_seconds
     local_p99_ms_before: (.per_second[1:$start - 1] | map(.local_p99_ms) | max),
     local_p99_ms_from_2s_after: (.per_second[$stop + 2:] | map(.local_p99_ms) | max),
     max_first_resident_mib: (.max_first_resident_bytes | mebibytes), max_last_resident_mib: (.max_last_resident_bytes | mebibytes),
-    elections: (.counters.elections // 0), false_refusal_count, unknown_count, violation_count, generator_lag_p99_ms, seed
+    elections: (.counters.elections // 0), unknown_attempt_count, false_refusal_count, unknown_count, violation_count,
+    generator_lag_p99_ms, seed
   } | tojson)' "$report"
 exit "$status"
