@@ -87,6 +87,30 @@ func TestUnaryCalls(t *testing.T) {
 	require.EqualValues(t, 7000, backend.getLastRequest().TimeoutMs)
 }
 
+func TestUnaryCallAboveTheLimitIsRejectedAndDoesNotWaitInTheClient(t *testing.T) {
+	backend := make(manualBackend, maxUnaryCalls+1)
+	f := startFixture(t, backend, nil)
+	ctx := metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.writeHeader), timeoutHeader, MaxTimeout.String())
+	results := make(chan codes.Code, maxUnaryCalls+1)
+	sendWithdrawal := func() {
+		_, err := f.client.Withdraw(ctx, &pb.WithdrawRequest{AccountId: "us.a", Id: "us.k", Amount: 1})
+		results <- status.Code(err)
+	}
+	for range maxUnaryCalls + 1 {
+		go sendWithdrawal()
+	}
+	require.Equal(t, codes.ResourceExhausted, <-results)
+	for range maxUnaryCalls {
+		(<-backend).confirmAll()
+	}
+	for range maxUnaryCalls {
+		require.Equal(t, codes.OK, <-results)
+	}
+	go sendWithdrawal()
+	(<-backend).confirmAll()
+	require.Equal(t, codes.OK, <-results)
+}
+
 func TestReflectionDescribesLedger(t *testing.T) {
 	f := startFixture(t, &fixedBackend{}, nil)
 	stream, err := reflectionpb.NewServerReflectionClient(f.connection).ServerReflectionInfo(withAuthorization(t.Context(), f.readHeader))
