@@ -14,6 +14,8 @@ const (
 	// clockSampleLifetime is how long a peer's wall time counts after its last message.
 	clockSampleLifetime = 10 * time.Second
 	clockUpdateInterval = 250 * time.Millisecond
+	// The alarm needs a lead that outlasts the samples, because messages that were queued during a pause carry old times.
+	alarmUpdateCount = int((clockSampleLifetime + 2*time.Second) / clockUpdateInterval)
 )
 
 // wallClock clamps the node's wall time to that of its peers. A hybrid logical clock never goes back, so one node's
@@ -27,6 +29,8 @@ type wallClock struct {
 	// epochLimit is the highest epoch that proposals may use.
 	epochLimit int64
 	updateTime time.Duration
+	// leadCount is the number of consecutive updates at which this node was ahead.
+	leadCount int
 }
 
 type clockSample struct {
@@ -67,8 +71,12 @@ func (c *wallClock) handleTick() {
 	}
 	c.epochLimit = min(getLowMedian(epochs[host.region]), getLowMedian(medians)) + int64(maxClockLead)
 	c.updateTime = host.now + clockUpdateInterval
-	if ownEpoch > c.epochLimit+int64(maxClockLead) {
-		host.counters["clock_clamps"]++
+	if ownEpoch <= c.epochLimit+int64(maxClockLead) {
+		c.leadCount = 0
+		return
+	}
+	host.counters["clock_clamps"]++
+	if c.leadCount++; c.leadCount >= alarmUpdateCount {
 		host.raiseAlarm("the wall clock is ahead of the other nodes, and is clamped")
 	}
 }
