@@ -127,13 +127,54 @@ One rate passes or fails by chance, so each option ran at eight, from 8,500 to 1
 | The same, and a fifth | 6; the others 229 and 846 ms |
 
 A quarter would shed load when four of five shards are slow. Restoring the capacity of 4,500/s with a higher cost per byte
-was wrong: reports and Raft headers did not shrink, and saturated that node at 2,000/s. The fifth has not run on real processes.
+was wrong: reports and Raft headers did not shrink, and saturated that node at 2,000/s.
+
+## Twice the sustainable rate
+
+Logs of the admission limit and of the cuts, on a shared machine, showed three things.
+
+| Finding | Change |
+| --- | --- |
+| The SDK's backlog filled the whole window 2 s after the last rejection | While new calls arrive it gets a sixteenth, doubling every 4 s. More old calls therefore time out. |
+| A fifth of the writes need only one commit, so the mean latency settled near 500 ms, and remote postings waited up to 3 s for a cut | The limit rises only while half are fast. For 1 s after a rejection the target is 120 ms, unless the node's usual latency is above that. `TestAdmissionFollowsCapacity` now expects that target. |
+| A node that lost its leadership at the start of the overload had missed a timer by 260 ms | A turn takes 512 requests instead of 4,096 |
+
+Two clusters at a time ran on four cores each, on tmpfs, with 80,000/s in the surge and no final verification. The load average was 50
+to 80, and the generator lagged by up to 240 ms, so only large differences count.
+
+| Code | Confirmed/s, thousands | Local p99 in the third second after, ms | Elections |
+| --- | --- | --- | --- |
+| Before | 40, 34, 32 | 2,454, 2,220, 2,296 | 0, 0, 0 |
+| Backlog limit, which the rows below include | 37, 29, 31 | 1,839, 809, 1,875 | 0, 0, 0 |
+| Ignore writes admitted before the last decrease, as TCP does | 30, 43 | 2,275, 839 | 0, 0 |
+| Rise only while half are fast | 31, 31 | 895, 574 | 2, 0 |
+| The last two together | 38, 32, 38 | 1,380, 1,987, 1,005 | 0, 4, 0 |
+| Half, and 120 ms | 38, 26 | 483, 1,700 | 0, 2 |
+| 512 requests | 34, 31 | 333, 872 | 0, 0 |
+| **Half, 120 ms and 512 requests** | 35, 33, 29 | 267, 773, 2,255 | 0, 0, 0 |
+
+Ignoring earlier writes raised the p50 during the overload from about 450 to 600 ms, and was dropped. A constant target of 120 ms would throttle
+one-core machines, whose p50 reached 129 ms without overload.
+
+On an idle machine, four cores sustain 48,000/s. At 96,000/s, alternating and verified:
+
+| Code | Confirmed/s | Worst local p99 before, ms | From 2 s after, ms | Local p50 in the first second after, ms |
+| --- | --- | --- | --- | --- |
+| Before | 67,466, 58,783, 55,827 | 111, 184, 196 | 120, 197, 287 | 272, 231, 272 |
+| **All changes** | 48,215, 63,585, 66,318 | 296, 126, 131 | 234, 165, 147 | 169, 164, 84 |
+
+So the earlier code also recovers in time there. The changes lower the p50 during the overload from about 340 to 220 ms. Throughput varies
+more between runs than between versions, and the slow runs are slow before the overload too. Five rounds of 66,000, 96,000 and
+128,000/s confirmed medians of 56,900, 60,500 and 61,400/s. None of the 22 runs with the changes had an election.
+
+`bulk` confirmed 400,000, 404,000 and 463,000/s before and 386,000, 57,000 and 429,000/s after, on a host whose other tenants took 395 CPU-seconds from
+the slow run. On 16 shared cores, its first four seconds averaged 388,000, 408,000 and 349,000/s before, and 398,000, 345,000 and 372,000/s
+after, and both versions recovered from a stall within 2 s. A loss of a few percent cannot be excluded.
 
 ## Open
 
-- Repeat on an idle machine. Every run with all changes whose p99 was under 250 ms before the overload was under 550 ms from
-  2 s after it, and none of the others was. The runs cannot exclude a loss of throughput on starved cores.
-- Replication lags by 1 to 5 s during the overload, and working that off takes CPU after it. Admission does not see the lag.
+- When other work slows the cores, recovery can still take over 2 s.
+- Admission does not see the replication lag.
 - A leader that stalls for over 230 ms without warning is still replaced. On two cores, a preferred leader still often loses
   the first election.
 - Where latency exceeds 200 ms at any load, as on starved cores or a very slow disk, the limit falls to 128 although

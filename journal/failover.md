@@ -1,0 +1,59 @@
+# Failover at peak
+
+## Goal and method
+
+When a leader is killed or paused at 60,000 payments/s, its shards should confirm again within 500 ms, and local payments on
+other shards should stay under 30 ms. `scripts/failover.sh` applies six faults per run. Unless stated otherwise, runs had an idle
+32-core virtual machine, and a latency is the p99 of those other payments in the second after a fault.
+
+Temporary logs found the causes: the worst latency per 25 ms after a fault, and the time by function of every turn of the event
+loop above 5 ms.
+
+## The stall at the fifth fault was in the test
+
+At 5,000/s, the fifth fault of every run had 53 to 109 ms, also in a region without a fault. The guesses were a simultaneous
+checkpoint, a new log segment or the restarted node's I/O. All were wrong. The test appended each confirmation to one slice, on the
+goroutine that sends the load. Timed on a shared machine, the append of element 168,488 took 141 ms, 34.7 s into the load.
+At 60,000/s, one fault showed almost 3 s in both regions. The record is now in chunks without pointers, and the test process has
+the garbage collector settings of `bench` and a thread limit. Limits, timing, workload and seeds are unchanged. The fifth fault
+then had 11 ms, in one run with all the changes below.
+
+That exposed a real miss at 60,000/s: 61 to 107 ms after a kill, and 23 to 48 ms after a pause.
+
+## Two bursts
+
+- **Calls.** About 5,000 calls wait for an election. The SDK and the routers resent them at once, in turns of up to 20 ms. Both now
+  spread them over at most 120 ms. New calls do not wait, but those that waited finish up to that much later.
+- **Cuts.** The region's cuts take no remote postings until the streams reach the new leader: about 0.5 s after a pause, and 0.95 s
+  after a kill. One cut then applied them all, in turns of 15 to 40 ms on every node, and a transfer crosses several turns. For 2 s
+  after a change of leader, a cut now advances no origin by more than three cut intervals. The backlog therefore takes half its own
+  length to apply, which delays debits that borrow.
+
+| Code | After a kill, ms | After a pause, ms |
+| --- | --- | --- |
+| Neither, three runs | 61 to 107 | 23 to 48 |
+| Calls spread, one run | 126, 73, 74 | 40, 35, 34 |
+| Cuts paced, one run | 27, 34, 27 | 40, 21, 32 |
+| **Both**, three runs alternating with the first row | 13 to 17, and once 31 | 14 to 28 |
+
+The host was busier during the two single runs. Because kills were worse, the first guess was the teardown of the process. The
+timeline showed no delay before the election.
+
+## Other causes
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A restarted replica took the 200 to 300 ms turns of its replay for load, and lengthened its election timeout | The next failover took 439 ms, and 483 ms on a shared machine | Its own stalls do not count for 3 s after a start or a pause |
+| A leader built one probe per queued heartbeat response of a resumed follower | On a shared machine, turns of 531 and 681 ms, elections, and then failovers of 1.0 and 1.3 s | See [transport.md](transport.md) |
+| The index touched a new memtable's pages at every flush | A turn of 26 ms with 768 page faults | The flushed memtable is reused, for 3 MiB per shard. Not measured alone. |
+
+With pacing also at a region's first election, `TestIncompleteHistoryNeverLooksComplete` failed: two regions applied their net changes
+in the same 10 ms poll, and the test sees only the first. That election has no backlog, so it is not paced.
+
+## Open
+
+- A page that the virtual machine has never used costs about 30 µs to touch. In the first run on a new machine, the first two faults had
+  62 and 58 ms, with hundreds of page faults per slow turn. The runs above came after 40 GiB had been touched once.
+- The streams resume 0.45 s later after a kill. Each kill is the first fault of its node, so the likely cause is that the other regions
+  must first connect to the new leader. That was not verified.
+- A leader's stall of over 100 ms still lengthens the election timeout for up to a minute, by design.
