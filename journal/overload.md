@@ -165,7 +165,7 @@ On an idle machine, four cores sustain 48,000/s. At 96,000/s, alternating and ve
 
 So the earlier code also recovers in time there. The changes lower the p50 during the overload from about 340 to 220 ms. Throughput varies
 more between runs than between versions, and the slow runs are slow before the overload too. Five rounds of 66,000, 96,000 and
-128,000/s confirmed medians of 56,900, 60,500 and 61,400/s. None of the 22 runs with the changes had an election.
+128,000/s confirmed medians of 56,900, 60,500 and 61,400/s. None of the 28 runs with the changes on the idle machine had an election.
 
 `bulk` confirmed 400,000, 404,000 and 463,000/s before and 386,000, 57,000 and 429,000/s after, on a host whose other tenants took 395 CPU-seconds from
 the slow run. On 16 shared cores, its first four seconds averaged 388,000, 408,000 and 349,000/s before, and 398,000, 345,000 and 372,000/s
