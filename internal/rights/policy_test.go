@@ -68,6 +68,26 @@ func TestUnusualDebitsDoNotEmptyReserves(t *testing.T) {
 	require.Greater(t, m.shares[m.openAccount(0, 150_000)][1], int64(5000))
 }
 
+func TestFirstDebitsOfABusyAccountLeaveRightsInEveryRegion(t *testing.T) {
+	const balance = 1_000_000
+	m := newModel(config.RightsDemand)
+	account := m.openAccount(0, balance)
+	for range busyScore - awayDebitScore {
+		m.post(account, 0, -10)
+	}
+	m.post(account, 2, -1)
+	m.advanceTo(time.Second)
+	require.NotNil(t, m.policies[0].(*demandPolicy).busy.find(account))
+	require.Greater(t, m.shares[account][0], int64(balance/2))
+	require.Greater(t, slices.Min(m.shares[account][:regionCount]), int64(balance/50))
+
+	for index := range 100 {
+		m.post(account, 2, -1)
+		m.advanceTo(time.Duration(2+index) * time.Second)
+	}
+	require.Greater(t, m.shares[account][2], int64(balance*3/4))
+}
+
 func TestCreditReturnsHomeLazily(t *testing.T) {
 	m := newModel(config.RightsDemand)
 	account := m.openAccount(0, 0)

@@ -37,6 +37,10 @@ const (
 	largeSurplusDebitCount = 32
 	// minSpreadDebitCount is the number of debits per region below which spreading a balance leaves useless shares.
 	minSpreadDebitCount = 2
+	// Estimates that rest on fewer than minEvidenceDebitCount debits are blended with a prior, which has
+	// priorHomeFraction of the demand at home and spreads the rest evenly.
+	minEvidenceDebitCount = 12
+	priorHomeFraction     = 0.5
 	// maxProjection bounds the time over which a remote share is extrapolated.
 	maxProjection = 500 * time.Millisecond
 )
@@ -99,6 +103,7 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 			weights[region] += min(marginDeviations*standardErrors[region], maxTolerance*rate)
 		}
 	}
+	blendWithPrior(&weights, countEffectiveDebits(&rates, &standardErrors), account.GetOwner(), view.Reachable[:p.RegionCount])
 	targets := spreadByRate(balance-claimed, floor, &weights, view.Reachable[:p.RegionCount])
 	targets.add(&claims)
 	for region := range busy.demand {
@@ -116,6 +121,32 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 			p.proposeGrant(account, p.divideSurplus(&shares, &targets, minFraction), &targets)
 			return
 		}
+	}
+}
+
+// countEffectiveDebits returns the number of equal debits that would give rates their standardErrors.
+func countEffectiveDebits(rates, standardErrors *vector) (count float64) {
+	for region, standardError := range standardErrors {
+		if standardError > 0 {
+			count += rates[region] * rates[region] / (standardError * standardError)
+		}
+	}
+	return count
+}
+
+// blendWithPrior keeps the first debits of a busy account from drawing its whole balance to their region, where a
+// partition could strand it.
+func blendWithPrior(weights *vector, debitCount float64, home int, reachable []bool) {
+	priorFraction := max(0, 1-debitCount/minEvidenceDebitCount)
+	priorWeight := priorFraction * weights.getSum()
+	weights.scale(1 - priorFraction)
+	for region, isReachable := range reachable {
+		if isReachable {
+			weights[region] += priorWeight * (1 - priorHomeFraction) / float64(len(reachable))
+		}
+	}
+	if reachable[home] {
+		weights[home] += priorWeight * priorHomeFraction
 	}
 }
 
