@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// maxConnectionsPerNode keeps a paused node from using up the file descriptors.
-	maxConnectionsPerNode = 1024
+	// maxConnectionsPerNode keeps a paused node from using up the file descriptors. A request above it waits here,
+	// and can miss its deadline, so it exceeds the 8,192 calls above which the node rejects requests.
+	maxConnectionsPerNode = 10_000
 	maxResponseSize       = 1 << 20
 )
 

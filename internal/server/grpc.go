@@ -3,18 +3,15 @@ package server
 import (
 	"context"
 	"crypto/tls"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -23,26 +20,6 @@ import (
 // MaxMessageSize is the limit on one gRPC request message, in bytes.
 const MaxMessageSize = 4 << 20
 
-const (
-	// maxUnaryCalls is the limit on a node's unary calls in flight.
-	maxUnaryCalls = 1 << 13
-	// maxStreamsPerConnection must stay out of their reach. A call above it waits in the client, where no deadline of
-	// the node applies.
-	maxStreamsPerConnection = 2 * maxUnaryCalls
-)
-
-// newCallLimiter returns an interceptor that rejects a call while limit calls are in flight.
-func newCallLimiter(limit int64) grpc.UnaryServerInterceptor {
-	var callCount atomic.Int64
-	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		defer callCount.Add(-1)
-		if callCount.Add(1) > limit {
-			return nil, status.Errorf(codes.ResourceExhausted, "the node has %d unary calls in flight; retry with the same ID", limit)
-		}
-		return handler(ctx, request)
-	}
-}
-
 func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(Codec{}),
@@ -50,7 +27,7 @@ func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
 			return service.parseHeaders(ctx, info.Header.Get)
 		}),
-		grpc.UnaryInterceptor(newCallLimiter(maxUnaryCalls)),
+		grpc.UnaryInterceptor(service.interceptUnary),
 		grpc.StreamInterceptor(service.interceptStream),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -100,6 +101,8 @@ func TestUnaryCallAboveTheLimitIsRejectedAndDoesNotWaitInTheClient(t *testing.T)
 		go sendWithdrawal()
 	}
 	require.Equal(t, codes.ResourceExhausted, <-results)
+	httpStatus, _ := f.sendHTTP(t, depositRoute, depositBody)
+	require.Equal(t, http.StatusTooManyRequests, httpStatus)
 	for range maxUnaryCalls {
 		(<-backend).confirmAll()
 	}

@@ -93,7 +93,9 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 		}
 		request = request.WithContext(ctx)
 		request.Body, request.Form = io.NopCloser(bytes.NewReader(body)), query
-		next(writer, request, pathParameters)
+		if err := s.runCall(func() { next(writer, request, pathParameters) }); err != nil {
+			writeError(writer, err)
+		}
 	}
 }
 

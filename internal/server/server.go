@@ -23,9 +23,6 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// maxConnections is the limit on open connections per listener. Further clients wait in the accept queue.
-const maxConnections = 8192
-
 // Backend executes validated requests.
 type Backend interface {
 	// Submit never blocks. It calls done exactly once per request, by that request's timeout_ms, usually on the node's

@@ -33,6 +33,7 @@ type service struct {
 	startTime    time.Time
 	metrics      *requestMetrics
 	reportClient *http.Client
+	callCount    atomic.Int64
 }
 
 func (s *service) getUptime() time.Duration { return time.Since(s.startTime) }
