@@ -4,6 +4,7 @@ A model that wrote none of the product checked the promises of the README and do
 built from a fresh clone, on 8 cores of a busy machine. **No run had a wrong answer or lost a write. Four runs failed timing
 rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645b`, had no violation.
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
+[The latest](#the-check-at-d35097b) has three new findings.
 
 ## Promises and evidence
 
@@ -134,3 +135,71 @@ last byte to the response's, and `node_deadline` limits that time to 2.15 s. The
 
 The recorder still makes only a few hundred JSON calls per second. It does not cover the SDK, `Execute`, token scopes, CSV
 statements, hints, full or slow disks, or a net change through a relay.
+
+## The check at `d35097b`
+
+A third model that wrote none of the product repeated the check after the last fix, with the data on a real disk. Seeds 92001 to 92010
+ran two clusters at a time on 7 cores each, and the others one cluster on 14. **No run had a wrong answer or lost a write. The
+`catch-up` run and three JSON runs failed**; see [New findings](#new-findings). No rule was changed, and every run is listed.
+
+| Seed | Run | Confirmed | Result |
+| --- | --- | --- | --- |
+| 92001 | `record.py`, `mixed`, 70 s | 8,485 | No violation |
+| 92002 | `catch-up`, 75 s | 8,263 | **26 violations**, all from six refused holds. The three heals converged in time. |
+| 92003 | `maintenance`, 80 s | 12,273 | No violation |
+| 92004, 92005 | `bench-faults.sh mixed`: SDK, 2,000/s; unary gRPC, 1,000/s | 67,911; 34,041 | No violation |
+| 92006 | The same with JSON, 1,000/s; again, to count connections | 34,361; 34,362 | **673 and 414 violations**; those listed are `deadline` |
+| 92006 | The same, with 20,000 connections per node allowed in the generator | 34,364 | No violation |
+| 92007, 92010 | `pauses`, `card`, SDK, 2,000/s; again, to read the alarms | 119,638; 119,163 | No violation |
+| 92008 | `full_disk` of one node and then of a region, unary gRPC, 1,000/s | 34,214 | No violation |
+| 92009 | `features.py`, 6,651 calls | | No violation |
+| 92011, 92013 | `majority`: unary gRPC, 5,000/s; SDK, 10,000/s | 171,152; 339,166 | No violation |
+| 92012 | `majority`, JSON, 5,000/s, with 20,000 connections allowed | 170,240 | **1,757 violations**; those listed are `deadline` |
+| 92014 | `bench-catch-up.sh` through a relay, 100 s at 10,000/s | 1,134,044 | No violation; 24 relayed net changes; balances in 1.45 s |
+| 92015 | The same on one shard, 150 s at 20,000/s | 3,240,870 | No violation; 6 relayed net changes; balances in 1.45 s |
+| 92016 | As 92014, for 70 s, with a client that polls 30 accounts in every region | 848,880 | No violation; it saw every deposit 0.8 to 1.6 s after the heal |
+
+- The generator's lag p99 exceeded 10 ms in every gRPC and JSON run, so their latencies are not measurements.
+- `convergence_seconds` was 5.9 for 92014 and 10.3 for 92015. It includes five audits in sequence, of 1 and 3 million accounts; one of
+  1 million took up to 1.0 s. The 1.45 s are from the nodes' own lag, which is why 92016 measured from a client.
+- `bench` does not check refusals of covered debits during faults. The `majority` runs had 114 to 196, and `full_disk` 19, without a
+  partition. The docs allow them once a shard has had no leader for 5 s, as in these runs; their times were not checked.
+- A temporary program called all 24 unary gRPC methods with an unknown token and one of each scope, and `Execute` with an unknown, a
+  read and a write token, which it then revoked. Every answer was as documented.
+
+### The earlier findings are addressed
+
+| Finding | Commit | Evidence |
+| --- | --- | --- |
+| Unary gRPC missed deadlines | `d18ed0a` | 92011, in which two regions in turn lost two nodes for 5 s |
+| A false clock alarm | `17a8247` | None after 12 pauses of up to 15 s |
+| A log line that is not JSON | `d35097b` | 40 reset connections logged that error 11 times, each as JSON |
+
+### New findings
+
+- **An account that has just become busy is split by a single debit.** Its estimators start empty, and `reviewBusy` runs 50 ms later. In
+  92002, `ap.guard` had made 22 holds of 10 at home, and 18 withdrawals of 1 elsewhere. The streams show that, 0.3 s after a withdrawal
+  of 1 in `sa`, `ap` granted 519,839 of its 519,855 to `sa`. It kept 16, the floor of 16 mean debits. A partition began about then, and `ap`
+  refused six holds of 10 on a balance of about 1,000,000. Its share was 8, so the refusals were correct. But `docs/rights.md` says that
+  the split follows each region's debit volume, so that it lasts through a partition.
+- **`bench --interface json` queues requests in the client**, above `maxConnectionsPerNode` of 1,024, and `--check-deadlines` attributes the
+  wait to the node. While its region had no majority, the surviving node stayed at 1,214 file descriptors. With the limit raised it reached
+  1,895, and the same seed passed.
+- **An HTTP request beyond a node's 8,192 connections gets no answer.** With 8,192 idle keep-alive connections, a read and `/healthz` each
+  got nothing in 4 s. `docs/api.md` lists the limit, but the promise of an answer by the deadline has no such exception. In 92012 the
+  surviving node had 8,041 descriptors in one sample. The generator also lagged by up to 279 ms, so that run's cause is not isolated.
+
+A resumed node can also log the alarm `the disk is stalled`, probably if it was paused during a sync.
+
+### Review of changed tests
+
+| Change | Result |
+| --- | --- |
+| `8f3ed3a`, the fault suite's record | As strict. The limit of 500 ms, the windows, filters, workload and seed are the same; `requireConfirmation` also accepts a payment scheduled in the very nanosecond of its start. Latency still runs from the scheduled start. The GC and thread settings apply to the test process alone, after the nodes' settings are fixed. `shardSet` holds at most 8 shards, and the suite has 4. |
+| `7c49387`, `TestAdmissionFollowsCapacity` | As strict: 90 to 150 ms instead of 150 to 250 ms, with the same load. No unit test now shows that the limit settles at 200 ms on a node whose usual latency exceeds 120 ms; the new one checks only the choice of target. |
+| Other tests since `740c13e` | Additions, one extracted helper and one comment |
+
+### Still not covered
+
+Power loss, slow disks, a real `ENOSPC` (a file size limit stood in), partitions within a region, clock steps, client TLS, several
+hosts, and the performance figures. No error was planted to test the rules of `features.py`.
