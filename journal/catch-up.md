@@ -169,7 +169,16 @@ The next runs took 3.6 s and 3.8 s. The second again had two elections at the he
 
 On 245 machines, with ten of them destroyed, the heal itself took 1.4 s and balances agreed 4.1 s after its end. Two of those
 seconds were a discard of all 64 net changes staged in `ap`. No relay or replacement appears in the logs, so most likely a
-stalled leader took its source for lost. The source must now be lost for 1.2 s. That was not measured again.
+stalled leader took its source for lost. The source must now be lost for 1.2 s.
+
+That guess was at best incomplete. The next run on 245 machines, at 300,000/s, took 5.4 s and discarded in three regions. Fourteen
+leaders were replaced within 1.2 s of the heal. A new leader at the origin sent its own net change before it heard that its predecessor's
+was staged. It then sent the tail, but a slow receiver needed 640 ms to commit that, and asked for the discard after 500.
+A receiver now waits up to 5 s if its link to the origin works and the tail fits the window. The simulator reproduced the discard
+at three disk delays, one of them through a relay's net change, which the first version of the fix missed.
+
+On 485 machines at 400,000/s, the links then healed over 2.3 s and balances agreed after 4.4 s, with no discard. That run had no
+election at the heal, so it does not test the fix. 93 of its net changes were sent by a relay whose links healed first.
 
 A review of these changes found that an error in staging could hang the event loop, and that a transfer whose origin had
 been restored would pause backfill indefinitely. Both are fixed and tested.

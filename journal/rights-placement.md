@@ -49,6 +49,17 @@ Over a whole `hot` run about 1% of funded debits are late. With 8 s cycles, each
 depletion 7 to 47. The former were waiting for their barrier when the deposit arrived. Refusing them would raise the figure,
 but would refuse payments that the balance covers, so I did not.
 
+## The first debits of a busy account
+
+The independent check found a home region that kept 16 of its 519,855 when a partition began. The account had just become busy, so its
+estimators held one debit, of 1, in another region, and the balance followed it. The estimates are now blended with a prior (half at
+home, the rest even) until they rest on 12 effective debits. The count comes from their standard errors, so it also falls when a
+window restarts. The constants are first choices.
+
+Seeds 201 to 203 of the policy comparison, before and after: `hot`, `thin`, `large`, `read_first` and `inflow` have the same figures.
+`busy` needs 0.079 grants per payment in place of 0.089, at the same `on_time_share`. `circular` went from 0.299 to 0.315 on time to
+0.308 to 0.316, and the others differ by at most 0.0001.
+
 ## How many grants
 
 A fixed threshold on the gain, with credits returning after 30 s:

@@ -60,3 +60,20 @@ A CPU and allocation profile of 1,000 nodes showed one quadratic step. At every 
 listed the witnesses of every node, and each listing walked three regions: 4 ms and about 3 MB of garbage per node.
 `witness.Assignment` now does it in linear time, with the same trace hash. The initial placement is also more than
 linear, but takes 1 ms. No work per turn stood out.
+
+## On real machines
+
+| Nodes, shards | Offered/s | p50 and p99 of the median second before any fault, ms | Opening 40 million accounts |
+| --- | --- | --- | --- |
+| 245, 16 | 200,000 | 129, 460 | 40 s |
+| 245, 16 | 300,000 | 149, 824 | 39 s |
+| 485, 32 | 400,000 | 124, 2,721 | 24 s |
+
+One run each, on different machines; the last two had 0.1% loss between regions. At the same load per node, doubling the cluster
+kept the median and the CPU per payment (234 and 248 µs). The tail did not hold: 1.7 million attempts were rejected as overload, and
+the slowest payment took 132 s. The candidates are the busiest payee's shard, whose load doubles with the cluster, the slowest of
+160 leaders' machines, and a generator that lagged by 92 ms. The report has no figures per shard, so they were not told apart.
+
+About three payments per second from before the partition were falsely refused. The report counts by scheduled second, and 400
+payments a second took over 36 s, so they were probably decided during the partition, which refused 0.6%. The times of those
+answers were not kept. The runs on 245 nodes, with a shorter tail, had none.
