@@ -203,3 +203,13 @@ A resumed node can also log the alarm `the disk is stalled`, probably if it was 
 
 Power loss, slow disks, a real `ENOSPC` (a file size limit stood in), partitions within a region, clock steps, client TLS, several
 hosts, and the performance figures. No error was planted to test the rules of `features.py`.
+
+### The failed seeds after `21011ed` and `be5d983`
+
+Those commits address the three new findings. Only the failed seeds were repeated, once each.
+
+| Seed | Confirmed | Result |
+| --- | --- | --- |
+| 92002 | 6,416 | No violation. The schedule reached only two partitions, and the failure was in the third, so this does not confirm the fix. |
+| 92006 | 34,360 | No violation |
+| 92012 | 170,159 | **7,449 violations**; those listed are `deadline`. The node's highest sample was 8,342 descriptors, below both new connection limits. The generator lagged by up to 513 ms, more than the rule's slack of 400 ms, so the cores were probably saturated. The node's own times were not measured. |
