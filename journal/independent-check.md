@@ -4,7 +4,7 @@ A model that wrote none of the product checked the promises of the README and do
 built from a fresh clone, on 8 cores of a busy machine. **No run had a wrong answer or lost a write. Four runs failed timing
 rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645b`, had no violation.
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
-[The latest](#the-check-at-d35097b) has three new findings.
+[The next](#the-check-at-d35097b) has three new findings, and [the latest](#the-check-at-c147d47) checks their fixes.
 
 ## Promises and evidence
 
@@ -213,3 +213,40 @@ Those commits address the three new findings. Only the failed seeds were repeate
 | 92002 | 6,416 | No violation. The schedule reached only two partitions, and the failure was in the third, so this does not confirm the fix. |
 | 92006 | 34,360 | No violation |
 | 92012 | 170,159 | **7,449 violations**; those listed are `deadline`. The node's highest sample was 8,342 descriptors, below both new connection limits. The generator lagged by up to 513 ms, more than the rule's slack of 400 ms, so the cores were probably saturated. The node's own times were not measured. |
+
+## The check at `c147d47`
+
+A fourth model that wrote none of the product checked `21011ed` and `be5d983`, on 10 cores and a real disk. The `majority` runs had the
+cores alone, as did the second run of 92002 after its first 20 s; the others ran two clusters at a time. **No listed violation is a wrong
+answer or a lost write. Five runs failed `deadline`, and the fix of the placement is incomplete.** No rule was changed, and every run is listed.
+
+| Seed | Run | Confirmed | Result |
+| --- | --- | --- | --- |
+| 92002 | `catch-up`, 75 s | 5,776 | No violation, but the load ended before the third partition, which had failed |
+| 92002 | The same, to reach that partition | 5,553 | **1 `deadline`**: 2.43 s in the recorder, 2.00 s in the kernel. Again only two partitions. |
+| 93001 | `catch-up`, 75 s; two partitions | 5,065 | **5 `deadline`**: 2.49 to 2.56 s in the recorder, 1.99 to 2.01 s in the kernel |
+| 93002, 93003 | `mixed`, 70 s; `maintenance`, 80 s | 6,917; 10,204 | No violation |
+| 92004 to 92006 | `bench-faults.sh mixed`: SDK, 2,000/s; unary gRPC and JSON, 1,000/s | 67,893; 34,250; 34,258 | No violation |
+| 92007, 92008 | `pauses` and `full_disk`, as before | 119,474; 34,215 | No violation |
+| 92009 | `features.py`, 6,618 calls; then the gRPC scopes and reset connections, as before | | No violation |
+| | `call_limit.py` | 10,000 | No violation |
+| 92012 | `majority`, JSON, 5,000/s; again, with a tracing generator | 169,170; 170,552 | **309,071 and 337,375 violations**; those listed are `deadline` |
+| 92011 | `majority`, unary gRPC, 5,000/s | 171,339 | **49 `deadline`**, of 2.40 to 2.49 s |
+| 92013 | `majority`, SDK, 10,000/s | 339,321 | No violation |
+
+### Findings at `c147d47`
+
+- **The call limit works.** Of 10,000 deposits, 8,192 blocked and 1,808 got 429 within 0.37 s. Meanwhile reads got 429 within 5 ms, and
+  `/healthz` 200 within 3 ms. The blocked ones got 504 within 20.38 s for a timeout of 20 s, and every retry was applied once.
+- **A busy account's home share still falls to 16, and oscillates.** `ap` opened 1,000,000 and made some withdrawals of 10, 50 ms apart.
+  Then `sa` withdrew 1 every 0.6 s. On 3 of 16 accounts, with 12 or 15 debits at home, `ap`'s share went like 442,882, 16, 404,988, 16.
+  Once isolated, `ap` refused a withdrawal of 20 from one. The probable cause, from reading the code: the regions' leaders start their
+  estimators at different debits. `ap`'s has seen no debit at home, so it keeps only the floor once 12 debits have removed the prior. `sa`'s
+  has seen one, and grants the rights back.
+- **JSON at 5,000/s overloads the generator.** Its lag p99 was 3.0 s, and a payment took up to 59 s. In the traced run, 9,530 round trips exceeded
+  2.4 s, after waiting a median of 0.43 s and up to 4.6 s for a connection. No response took over 2.22 s in the kernel, but 7,257 of those
+  round trips ended without one, so the nodes are not cleared. The earlier 1,757 violations were on 14 cores.
+- **Unary gRPC at 5,000/s** passed on 14 cores and failed on 10. The generator lagged by up to 166 ms; the cause is not isolated.
+
+The relayed catch-up runs, 92014 to 92016, were not repeated. [Still not covered](#still-not-covered) applies, and no error was planted to test
+`call_limit.py`.
