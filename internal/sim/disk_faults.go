@@ -14,7 +14,14 @@ func (i *injector) slowDownDisk() {
 	target.slowDiskUntil = i.s.now + duration
 	target.slowDiskDelay = drawLogUniform(i.s.random, 20*time.Millisecond, 4*time.Second)
 	i.s.logger.Info("slow disk", "node", target.name, "duration", duration, "delay", target.slowDiskDelay)
-	i.undoAfter(duration, func() { target.slowDiskUntil = 0 })
+	i.undoAfter(duration, func() {
+		target.slowDiskUntil = 0
+		for _, completeEarly := range target.delayedTasks {
+			if completeEarly != nil {
+				completeEarly()
+			}
+		}
+	})
 }
 
 func (i *injector) fillDisk() {

@@ -55,6 +55,8 @@ type node struct {
 	pausedUntil time.Duration
 	// slowDiskDelay is added to every disk operation until slowDiskUntil.
 	slowDiskDelay, slowDiskUntil time.Duration
+	// delayedTasks holds, by lane, a function that completes the latest such operation early.
+	delayedTasks [storage.LaneCount]func()
 	// isCorrupt means that the disk has a damaged byte, which the node may not have read yet.
 	isCorrupt bool
 }
@@ -274,11 +276,12 @@ func (p *process) Schedule(lane storage.Lane, work func() error, done func()) {
 func (p *process) scheduleDiskTask(lane storage.Lane) {
 	s := p.s
 	delay := s.scenario.diskDelay/2 + s.random.drawUniform(s.scenario.diskDelay/2)
-	delay += max(0, min(p.slowDiskDelay, p.slowDiskUntil-s.now))
-	s.scheduleAfter(delay, func() {
-		if !p.isAlive() {
+	isComplete := false
+	completeTask := func() {
+		if !p.isAlive() || isComplete {
 			return
 		}
+		isComplete = true
 		task := p.lanes[lane][0]
 		if err := task.work(); err != nil {
 			p.handleError(err)
@@ -290,7 +293,11 @@ func (p *process) scheduleDiskTask(lane storage.Lane) {
 		if p.lanes[lane] = slices.Delete(p.lanes[lane], 0, 1); len(p.lanes[lane]) > 0 {
 			p.scheduleDiskTask(lane)
 		}
-	})
+	}
+	extraDelay := max(0, min(p.slowDiskDelay, p.slowDiskUntil-s.now))
+	if s.scheduleAfter(delay+extraDelay, completeTask); extraDelay > 0 {
+		p.delayedTasks[lane] = func() { s.scheduleAfter(delay, completeTask) }
+	}
 }
 
 // Send implements replica.Network.
