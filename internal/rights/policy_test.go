@@ -86,6 +86,7 @@ func TestFirstDebitsOfABusyAccountLeaveRightsInEveryRegion(t *testing.T) {
 		m.advanceTo(time.Duration(2+index) * time.Second)
 	}
 	require.Greater(t, m.shares[account][2], int64(balance*3/4))
+	require.Greater(t, slices.Min(m.shares[account][:regionCount]), int64(balance/100))
 }
 
 func TestCreditReturnsHomeLazily(t *testing.T) {

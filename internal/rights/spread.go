@@ -18,6 +18,10 @@ const (
 	// regions run dry together.
 	fullFloorSeconds = 4.0
 	noFloorSeconds   = 1.0
+	// No partition needs the balance beyond spareSeconds of demand, so the floors take at least spareFloorFraction of
+	// that. It serves a region whose demand the estimates have missed.
+	spareSeconds       = 3600.0
+	spareFloorFraction = 0.1
 
 	// A region gets rights when it lacks a part of its target: toleranceDeviations standard errors of its demand,
 	// but within minTolerance and maxTolerance.
@@ -96,6 +100,7 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 	}
 	fade := min(max((balance/totalRate-noFloorSeconds)/(fullFloorSeconds-noFloorSeconds), 0), 1)
 	floor := min(max(floorSeconds*totalRate, floorDebitCount*busy.amount.value), fade*maxFloorFraction*(balance-claimed)/reachableCount)
+	floor = max(floor, spareFloorFraction*(balance-claimed-spareSeconds*totalRate)/reachableCount)
 	weights, deviations := rates, float64(toleranceDeviations)
 	if balance > marginSeconds*totalRate {
 		deviations = marginToleranceDeviations
