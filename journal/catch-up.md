@@ -227,6 +227,6 @@ The simulator passed seeds 1 to 600 with both. They relayed 1,061 net changes, a
 ## Not done
 
 - Keeping a relay's net changes ready across a restart. It would need every peer's offset in every origin's stream in the replicated state.
-- Making backfill free on saturated one-core leaders. It doubles to quadruples their median latency while it runs.
+- Making backfill free on saturated one-core leaders. It is only [throttled](backfill-pacing.md).
 - Applying a net change's openings in steps.
 - Refusing entries only for the accounts that a net change touched. A net change omits accounts whose sums are zero, so it cannot tell.

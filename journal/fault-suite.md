@@ -92,4 +92,15 @@ machines, 5% packet loss and partitions.
 - At `dfce891` the run failed with 594 violations. The 100 listed were all `final_rights`. A partition had been scheduled too
   late, and was in force during the final withdrawals, which require healed links.
 - At `dbeaede`, 5.4 million payments ended with no violation or unknown outcome. Faults covered only about 13 of the 30
-  minutes, and one machine was replaced, so a run with faults throughout is still due.
+  minutes, and one machine was replaced.
+
+Two further runs had a random fault about 8 s after each other one ended, throughout, and 5% loss on one link between regions all the
+time. Neither had a violation or an unknown outcome.
+
+| | `7d2f6c8`, 31 minutes | `be5d983`, 30 minutes |
+| --- | --- | --- |
+| Payments | 5,582,958 | 5,404,006 |
+| Power loss of a node; of a region | 16; 16 | 16; 11 |
+| Pauses; replaced machines | 14; 8 | 13; 12 |
+| Periods of 5% loss on every node; partitions | 11; 14 | 11; 10 |
+| Share of false refusals, which partitions and lost regions allow | 0.33% | 0.25% |

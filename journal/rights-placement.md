@@ -60,6 +60,11 @@ Seeds 201 to 203 of the policy comparison, before and after: `hot`, `thin`, `lar
 `busy` needs 0.079 grants per payment in place of 0.089, at the same `on_time_share`. `circular` went from 0.299 to 0.315 on time to
 0.308 to 0.316, and the others differ by at most 0.0001.
 
+That fix was incomplete. A second check made 12 debits at home and then small ones elsewhere. The home region's estimators started after its
+own debits, so once the prior had faded, it again kept 16. Another region had counted one of them, and granted rights back, so the share
+alternated. The floors now also hold a tenth of the balance beyond an hour of demand. That bounds the harm for accounts with money to
+spare. The alternation remains; removing it needs the regions to agree on where an estimate starts.
+
 ## How many grants
 
 A fixed threshold on the gain, with credits returning after 30 s:

@@ -126,3 +126,10 @@ Either change gives the seed other faults, so its passing shows nothing by itsel
 At `dbeaede`, **all 10,000 seeds passed**. The first 9,565 to finish made 138 million grants, installed 41,317 snapshots, detected
 1,641 stale disks and applied 234,026 net changes. Seeds 3336 to 3480, 5076 to 5220 and 6816 to 6960 printed nothing on their
 4 GiB machines, probably for lack of memory, and passed on a larger one.
+
+At `21011ed`, **seed 4676 took 5.14 s**, the only failure in the 8,000 seeds that were run. The heal had not ended every fault: a disk
+operation that began before it stayed stalled for another 1.7 s, and its region, which had also lost a disk, had no majority until then.
+So the simulator was changed, not the system: a heal now completes such operations. With the same faults the seed converges in 2.9 s.
+
+At `44fa3e9`, **all 10,000 seeds passed**. They made 145 million grants, installed 44,571 snapshots, detected 1,788 stale
+disks, applied 245,107 net changes and discarded 7,175.
