@@ -250,3 +250,43 @@ answer or a lost write. Five runs failed `deadline`, and the fix of the placemen
 
 The relayed catch-up runs, 92014 to 92016, were not repeated. [Still not covered](#still-not-covered) applies, and no error was planted to test
 `call_limit.py`.
+
+## The check at `44fa3e9`
+
+A fifth model that wrote none of the product gave every client its own cores. The recorder had 2, and its cluster 8 or 10. In the `majority`
+runs the generator had 10, the nodes 21, and a probe 1; the probe sent 60 reads/s to each surviving node. **No run had a wrong answer or
+a lost write. One of three JSON runs at 5,000/s failed `deadline`, and a node stayed overloaded for 42 s.** Every run is listed.
+
+| Seed | Run | Confirmed | Result |
+| --- | --- | --- | --- |
+| 92002, 93001 | `catch-up`, 115 s and 75 s; seven and five partitions | 29,300; 20,652 | No violation |
+| 94002, 94003 | `mixed`, 70 s; `maintenance`, 80 s | 16,567; 17,971 | No violation |
+| 92011 | `majority`, unary gRPC, 5,000/s | 171,157 | No violation; the slowest probe took 2.01 s |
+| 92012, 94013 | `majority`, JSON, 5,000/s | 170,073; 169,731 | No violation; the slowest probes took 2.36 s and 2.19 s, against a limit of 2.4 s |
+| 94012 | The same | 169,832 | **59 violations**; those listed are `deadline`, of up to 2.56 s |
+| 94009 | `features.py`, 6,606 calls | | No violation |
+| | `call_limit.py` | 10,000 | **1 `deadline`**: 20.435 s against a limit of 20.4 s |
+| | The same with tracing; then without garbage collection | 10,000 each | No violation: 20.393 s; 20.035 s |
+
+### Findings at `44fa3e9`
+
+- **JSON overload can outlast the fault.** In 94012, `eu` had its majority back by 24 s. From then until 66 s, `eu-3` rejected 828 of 840
+  gRPC probes, although new payments ended at 35 s. A rejection took up to 1.6 s, so the node itself was slow. A payment took up to 49 s, and
+  1.9 million attempts had no final answer, against 8.5 s and 0.1 million in the runs that passed. The probable cause, not profiled: the generator retries
+  after 20 ms, and rejecting those retries uses up the node's CPU. The node probably caused the late answers too: the generator lagged by at most 110 ms,
+  but no probe exceeded 2.4 s. The generator's lag p99 was 14 ms in 92012 and 39 ms in 94012, above the 10 ms of a valid latency measurement.
+- **`call_limit.py` measured its own garbage collection.** In the traced run, a collection of 335 ms preceded the sending of the slowest request, and no
+  response took over 20.012 s in the kernel. The script now disables collection, as `record.py` does. Its limits are the same; nobody else has reviewed that change.
+- **The floor holds.** On the same 16 accounts, the lowest home share was 19,869 of 1,000,000 instead of 16, and the isolated home confirmed all
+  8 withdrawals. Nine accounts oscillated, by up to 550,000 per debit.
+
+### Review of `dcbe03a`
+
+The simulator was wrong. In seed 4676, `eu-3` had a corrupt disk, and an operation on the disk of `eu-2` stalled from 4.94 s for 3.29 s. The
+5 s of convergence started at the heal, at 6.58 s, but `eu` could elect no leader until 8.29 s. The seed converges 5.14 s after the heal with the old
+simulator and 2.91 s with the new one, with or without the new floor. Counted from the end of the stall, the old run took 3.5 s.
+
+The limit and the rules are the same, and all 18 planted bugs are caught. The fault is slightly milder: a heal, or the end of an overlapping
+`slow_disk` on that node, now shortens a stall. Waiting for the stall to end, as `healAll` does for pauses, would have kept its length.
+
+The other schedules of `bench-faults.sh`, and so the SDK, were not repeated. [Still not covered](#still-not-covered) applies.

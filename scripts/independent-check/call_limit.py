@@ -4,6 +4,7 @@
 Usage: call_limit.py ESCROWDB_BINARY NEW_DIRECTORY. `ulimit -n` must exceed 11,000.
 """
 import asyncio
+import gc
 import json
 import subprocess
 import sys
@@ -94,6 +95,8 @@ async def check_call_limit() -> None:
 
 
 def main() -> None:
+    # A full garbage collection blocks the event loop for over 0.3 s, which the response times would include.
+    gc.disable()
     directory.mkdir(parents=True)
     with open(directory / "dev.log", "w") as log:
         cluster = subprocess.Popen([binary, "dev", "--data-dir", data_directory, "--base-port", "0"], stdout=log, stderr=log)
