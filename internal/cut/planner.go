@@ -184,7 +184,7 @@ func (p *Planner) adoptReceivedCuts(previous *Vector) Vector {
 }
 
 // paceTails lowers adopted, so that the postings made during the transfer of a net change do not stall the shards in
-// one cut. Timestamps respect causality, so a cut stays causally closed when all its components get the same limit.
+// one cut.
 func (p *Planner) paceTails(previous, adopted *Vector) {
 	var newest Timestamp
 	for origin := range p.candidates {
@@ -206,12 +206,12 @@ func (p *Planner) paceTails(previous, adopted *Vector) {
 	if newest <= p.tailLimit {
 		p.tailCutsLeft = 0
 	}
-	for origin := 0; origin < len(p.candidates) && p.tailCutsLeft > 0; origin++ {
-		adopted[origin] = max(previous[origin], min(adopted[origin], p.tailLimit))
+	if p.tailCutsLeft > 0 {
+		p.limitVector(previous, adopted, p.tailLimit)
 	}
 }
 
-// paceBacklog lowers adopted to one limit, as paceTails does, so that no origin's postings advance by over backlogStep.
+// paceBacklog lowers adopted, so that no origin's postings advance by over backlogStep.
 func (p *Planner) paceBacklog(previous, adopted *Vector) {
 	limit := Timestamp(math.MaxUint64)
 	for origin := range p.candidates {
@@ -220,6 +220,12 @@ func (p *Planner) paceBacklog(previous, adopted *Vector) {
 			limit = min(limit, start+p.backlogStep)
 		}
 	}
+	p.limitVector(previous, adopted, limit)
+}
+
+// limitVector lowers every component of adopted to limit, but not below previous. Timestamps respect causality, so a
+// cut stays causally closed when all its components get the same limit.
+func (p *Planner) limitVector(previous, adopted *Vector, limit Timestamp) {
 	for origin := range p.candidates {
 		adopted[origin] = max(previous[origin], min(adopted[origin], limit))
 	}
