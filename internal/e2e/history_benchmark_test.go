@@ -18,14 +18,18 @@ import (
 
 // The benchmarks in this file run once each, on the cluster that scripts/bench-history.sh starts.
 
-func openBenchmarkClient(b *testing.B) *client.Client {
+func loadBenchmarkEndpoints(b *testing.B) *client.Endpoints {
 	path := os.Getenv("ESCROWDB_ENDPOINTS")
 	if path == "" {
 		b.Skip("ESCROWDB_ENDPOINTS is not set")
 	}
 	endpoints, err := client.LoadEndpoints(path)
 	require.NoError(b, err)
-	ledger, err := client.New(endpoints, client.Options{Region: "us", Timeout: 5 * time.Minute})
+	return endpoints
+}
+
+func openBenchmarkClient(b *testing.B) *client.Client {
+	ledger, err := client.New(loadBenchmarkEndpoints(b), client.Options{Region: "us", Timeout: 5 * time.Minute})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, ledger.Close()) })
 	return ledger
