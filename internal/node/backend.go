@@ -11,8 +11,15 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// expiryInterval is the longest that a TIMEOUT answer is late while the event loop is blocked.
-const expiryInterval = 20 * time.Millisecond
+const (
+	// expiryInterval is the longest that a TIMEOUT answer is late while the event loop is blocked.
+	expiryInterval = 20 * time.Millisecond
+	// Each pending submission makes requests time out earlier by marginPerSubmission, up to their timeout over
+	// maxMarginDivisor. An answer waits for a CPU behind the other callers' goroutines, and behind the garbage
+	// collector's scan of their stacks (journal/retry-storms.md).
+	marginPerSubmission = 100 * time.Microsecond
+	maxMarginDivisor    = 4
+)
 
 // backend implements server.Backend. It queues requests for the event loop, and answers them itself when the queue
 // is full, there is no host, or the host misses a deadline, as it does while it opens or reads from a stalled disk.
@@ -102,11 +109,13 @@ func (s *submission) rejectAll(code wire.Code, message string) {
 	}
 }
 
-// expireRequests answers the requests whose timeout has passed, and reports whether all requests are answered.
-func (s *submission) expireRequests(now time.Time) bool {
-	if elapsed := now.Sub(s.startTime); elapsed >= s.shortestTimeout {
+// expireRequests answers the requests whose timeout ends within margin, and reports whether all requests are answered.
+func (s *submission) expireRequests(now time.Time, margin time.Duration) bool {
+	elapsed := now.Sub(s.startTime)
+	isExpired := func(timeout time.Duration) bool { return elapsed >= timeout-min(margin, timeout/maxMarginDivisor) }
+	if isExpired(s.shortestTimeout) {
 		for index := range s.states {
-			if state := &s.states[index]; elapsed >= state.timeout && !state.answered.Load() {
+			if state := &s.states[index]; isExpired(state.timeout) && !state.answered.Load() {
 				s.answerRequest(index, &wire.Response{
 					Code: wire.Code_TIMEOUT, Message: "no outcome within the timeout of " + state.timeout.String(),
 				})
@@ -132,7 +141,7 @@ func (b *backend) expireRequests(ctx context.Context) {
 		clear(b.accepted)
 		b.accepted = b.accepted[:0]
 		b.mutex.Unlock()
-		now := time.Now()
-		pending = slices.DeleteFunc(pending, func(s *submission) bool { return s.expireRequests(now) })
+		now, margin := time.Now(), time.Duration(len(pending))*marginPerSubmission
+		pending = slices.DeleteFunc(pending, func(s *submission) bool { return s.expireRequests(now, margin) })
 	}
 }

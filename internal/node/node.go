@@ -146,7 +146,7 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 	}, listeners[0])
 	reloader := newReloader(options.ConfigPath, options.Cluster, options.Logger)
 	reloader.subscribers = append(reloader.subscribers, network.SetCluster)
-	loop, stopAPI = newEventLoop(options, id, directory, inbox, network, reloader), func() {}
+	loop, stopAPI = newEventLoop(ctx, options, id, directory, inbox, network, reloader), func() {}
 	if !self.Witness {
 		api, err := server.Start(server.Options{
 			Cluster: options.Cluster, Node: id, Backend: loop.backend, ApplyCluster: reloader.applyCluster,
@@ -172,10 +172,10 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 	return loop, stopAPI, network.Close, nil
 }
 
-func newEventLoop(options Options, id config.NodeID, directory *dataDirectory, inbox *inbox, network *transport.Transport,
-	reloader *reloader,
+func newEventLoop(ctx context.Context, options Options, id config.NodeID, directory *dataDirectory, inbox *inbox,
+	network *transport.Transport, reloader *reloader,
 ) *eventLoop {
-	ballast, clock := configureGC(), systemClock{startTime: time.Now()}
+	ballast, clock := configureGC(ctx), systemClock{startTime: time.Now()}
 	var tuning replica.Tuning
 	if runtime.NumCPU() == 1 {
 		tuning = replica.NewSingleCoreTuning()

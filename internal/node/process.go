@@ -3,32 +3,12 @@ package node
 import (
 	"fmt"
 	"os"
-	"runtime/debug"
 	"runtime/metrics"
 	"syscall"
 )
 
-const (
-	// Account state is pointer-free, so a collection is cheap however large the heap is. A low percentage therefore
-	// saves memory at little CPU cost.
-	gcPercent = 10
-	// ballastSize keeps a small heap from being collected constantly. The ballast's pages are never resident.
-	ballastSize = 768 << 20
-	// rusageBlockSize is the unit of Rusage.Oublock on Linux.
-	rusageBlockSize = 512
-)
-
-// configureGC sets the collector's pacing unless GOGC is set. The caller keeps the returned ballast alive.
-func configureGC() (ballast []byte) {
-	if os.Getenv("GOGC") != "" {
-		return nil
-	}
-	debug.SetGCPercent(gcPercent)
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return nil // A ballast would count against the limit.
-	}
-	return make([]byte, ballastSize)
-}
+// rusageBlockSize is the unit of Rusage.Oublock on Linux.
+const rusageBlockSize = 512
 
 // addProcessCounters sets cpu_microseconds, disk_bytes_written, heap_bytes and, on Linux, resident_bytes.
 func addProcessCounters(counters map[string]uint64, ballast []byte) {

@@ -2,10 +2,9 @@ package server
 
 import (
 	"context"
+	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
@@ -13,25 +12,42 @@ const (
 	maxUnaryCalls = 1 << 13
 	// The limits on a connection's gRPC streams and on a listener's connections must stay out of their reach. A call
 	// above those waits in the client or in the accept queue, where no deadline of the node applies.
-	maxStreamsPerConnection = 2 * maxUnaryCalls
+	maxStreamsPerConnection = 2*maxUnaryCalls + maxDelayedRejections
 	maxConnections          = 2 * maxUnaryCalls
+	// rejectionInterval is the delay of a rejection for each one that is being delayed.
+	rejectionInterval = 500 * time.Microsecond
+	// maxRejectionDelayShare leaves the rest of a call's timeout for its waits in the socket and the run queue.
+	maxRejectionDelayShare = 0.4
+	// maxDelayedRejections bounds their memory. Further rejections are sent at once.
+	maxDelayedRejections = maxConnections
 )
 
-// runCall runs call, or returns a retryable error if maxUnaryCalls are in flight.
-func (s *service) runCall(call func()) error {
+var callLimitFailure = wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of calls in flight; retry with the same ID")
+
+// submitWithinLimit is submitAndWait, unless maxUnaryCalls are in flight.
+func (s *service) submitWithinLimit(ctx context.Context, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
 	defer s.callCount.Add(-1)
 	if s.callCount.Add(1) > maxUnaryCalls {
-		return status.Errorf(codes.ResourceExhausted, "the node has %d calls in flight; retry with the same ID", maxUnaryCalls)
+		return callLimitFailure, ConvertError(callLimitFailure)
 	}
-	call()
-	return nil
+	return s.submitAndWait(ctx, request, timeout)
 }
 
-func (s *service) interceptUnary(
-	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
-) (response any, err error) {
-	if rejection := s.runCall(func() { response, err = handler(ctx, request) }); rejection != nil {
-		return nil, rejection
+// delayRejection blocks so that the node sends about one rejection per rejectionInterval, but not beyond
+// maxRejectionDelayShare of the timeout of the call that began at startTime.
+//
+// Rejecting a unary call costs most of the CPU time of executing it. Clients that retry without back-off would
+// otherwise keep the node saturated with rejections alone (journal/retry-storms.md).
+func (s *service) delayRejection(ctx context.Context, startTime time.Time, timeout time.Duration) {
+	defer s.delayedRejectionCount.Add(-1)
+	delayedCount := s.delayedRejectionCount.Add(1)
+	if delayedCount > maxDelayedRejections {
+		return
 	}
-	return response, err
+	maxDelay := time.Duration(maxRejectionDelayShare*float64(timeout)) - time.Since(startTime)
+	select {
+	case <-time.After(min(time.Duration(delayedCount)*rejectionInterval, maxDelay)):
+	case <-ctx.Done():
+	case <-s.stopping.Done():
+	}
 }

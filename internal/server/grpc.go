@@ -27,7 +27,6 @@ func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
 			return service.parseHeaders(ctx, info.Header.Get)
 		}),
-		grpc.UnaryInterceptor(service.interceptUnary),
 		grpc.StreamInterceptor(service.interceptStream),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),

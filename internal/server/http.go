@@ -93,9 +93,7 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 		}
 		request = request.WithContext(ctx)
 		request.Body, request.Form = io.NopCloser(bytes.NewReader(body)), query
-		if err := s.runCall(func() { next(writer, request, pathParameters) }); err != nil {
-			writeError(writer, err)
-		}
+		next(writer, request, pathParameters)
 	}
 }
 

@@ -33,7 +33,8 @@ type service struct {
 	startTime    time.Time
 	metrics      *requestMetrics
 	reportClient *http.Client
-	callCount    atomic.Int64
+
+	callCount, delayedRejectionCount atomic.Int64
 }
 
 func (s *service) getUptime() time.Duration { return time.Since(s.startTime) }
@@ -93,13 +94,16 @@ func executeUnary[Message, Result any](
 	if err := convert(message, request); err != nil {
 		return nil, s.metrics.countRejection(err)
 	}
-	startTime := time.Now()
-	response, err := s.submitAndWait(ctx, request, options.selectTimeout(ctx))
+	startTime, timeout := time.Now(), options.selectTimeout(ctx)
+	response, err := s.submitWithinLimit(ctx, request, timeout)
 	class := requestClass{operation: request.Operation, code: wire.Code_TIMEOUT}
 	if response != nil {
 		class = classifyRequest(request, response)
 	}
 	s.metrics.observeRequests(class, time.Since(startTime), 1)
+	if class.code == wire.Code_OVERLOADED || class.code == wire.Code_UNAVAILABLE {
+		s.delayRejection(ctx, startTime, timeout)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// Account state is pointer-free, so a collection is cheap however large the heap is. A low percentage therefore
+	// saves memory at little CPU cost.
+	minGCPercent = 10
+	// ballastSize keeps a small heap from being collected constantly. The ballast's pages are never resident.
+	ballastSize = 768 << 20
+	// Thousands of client connections do make a collection expensive, and the size of the goroutine stacks measures
+	// them. The heap may grow by that size times stackHeadroomFactor in addition (journal/retry-storms.md).
+	stackHeadroomFactor = 8
+	maxStackHeadroom    = 256 << 20
+	gcAdjustInterval    = 200 * time.Millisecond
+)
+
+// configureGC sets the collector's pacing until ctx ends, unless GOGC is set. The caller keeps the returned ballast
+// alive.
+func configureGC(ctx context.Context) (ballast []byte) {
+	if os.Getenv("GOGC") != "" {
+		return nil
+	}
+	debug.SetGCPercent(minGCPercent)
+	go adjustGCPercent(ctx)
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return nil // A ballast would count against the limit.
+	}
+	return make([]byte, ballastSize)
+}
+
+func adjustGCPercent(ctx context.Context) {
+	ticker := time.NewTicker(gcAdjustInterval)
+	defer ticker.Stop()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	for current := minGCPercent; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(samples)
+		// SetGCPercent stops the world.
+		if percent := computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()); percent != current {
+			current = percent
+			debug.SetGCPercent(percent)
+		}
+	}
+}
+
+func computeGCPercent(liveHeapSize, stackSize uint64) int {
+	headroom := min(stackSize*stackHeadroomFactor, maxStackHeadroom)
+	return minGCPercent + int(100*headroom/max(1, liveHeapSize+stackSize))
+}
