@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -20,11 +22,16 @@ import (
 )
 
 const (
-	// maxConnectionsPerNode keeps a paused node from using up the file descriptors. A request above it waits here,
-	// and can miss its deadline, so it exceeds the 8,192 calls above which the node rejects requests.
+	// maxConnectionsPerNode keeps a paused node from using up the file descriptors. It exceeds the 8,192 calls above
+	// which the node rejects requests. An attempt above it fails unsent, since a wait here would count against the
+	// node's deadline.
 	maxConnectionsPerNode = 10_000
+	// idleConnectionTimeout frees the file descriptors that an outage took, for connections to other nodes.
+	idleConnectionTimeout = 2 * time.Second
 	maxResponseSize       = 1 << 20
 )
+
+var errNoFreeConnection = fmt.Errorf("all %d connections to the node are in use", maxConnectionsPerNode)
 
 // httpErrorCodes converts the API's error statuses. Any other is not a valid answer.
 var httpErrorCodes = map[int]codes.Code{
@@ -35,6 +42,7 @@ var httpErrorCodes = map[int]codes.Code{
 type jsonConnection struct {
 	transport                *http.Transport
 	accountsURL, bearerToken string
+	inFlightCount            atomic.Int64
 }
 
 type paymentBody struct {
@@ -55,6 +63,7 @@ func dialJSON(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Confi
 	return &jsonConnection{
 		transport: &http.Transport{
 			TLSClientConfig: tlsConfig, MaxConnsPerHost: maxConnectionsPerNode, MaxIdleConnsPerHost: maxConnectionsPerNode,
+			IdleConnTimeout: idleConnectionTimeout,
 		},
 		accountsURL: strings.TrimSuffix(node.HTTP, "/") + "/v1/accounts/", bearerToken: bearerToken,
 	}, nil
@@ -93,6 +102,10 @@ func (c *jsonConnection) buildRequest(ctx context.Context, operation *pb.Operati
 }
 
 func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Operation, consistencyToken string) *pb.Result {
+	defer c.inFlightCount.Add(-1)
+	if c.inFlightCount.Add(1) > int64(c.transport.MaxConnsPerHost) {
+		return newErrorResult(codes.Unavailable, errNoFreeConnection)
+	}
 	request, err := c.buildRequest(ctx, operation)
 	if err != nil {
 		return newErrorResult(codes.InvalidArgument, err)
