@@ -276,6 +276,9 @@ func (d *dispatcher) sendDueRetries() {
 
 func (d *dispatcher) handleAnswer(item *request) {
 	d.inFlightCount--
+	if item.result == unsentResult {
+		d.metrics.unsentAttemptCount++
+	}
 	outcome := checker.ParseResult(item.result)
 	if item.schedule.Kind == workload.Read {
 		state := item.result.GetAccount()

@@ -5,12 +5,14 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -31,7 +33,8 @@ const (
 	maxResponseSize       = 1 << 20
 )
 
-var errNoFreeConnection = fmt.Errorf("all %d connections to the node are in use", maxConnectionsPerNode)
+// unsentResult ends an attempt that the generator could not send.
+var unsentResult = newErrorResult(codes.Unavailable, errors.New("the generator has no free connection or file descriptor"))
 
 // httpErrorCodes converts the API's error statuses. Any other is not a valid answer.
 var httpErrorCodes = map[int]codes.Code{
@@ -104,7 +107,7 @@ func (c *jsonConnection) buildRequest(ctx context.Context, operation *pb.Operati
 func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Operation, consistencyToken string) *pb.Result {
 	defer c.inFlightCount.Add(-1)
 	if c.inFlightCount.Add(1) > int64(c.transport.MaxConnsPerHost) {
-		return newErrorResult(codes.Unavailable, errNoFreeConnection)
+		return unsentResult
 	}
 	request, err := c.buildRequest(ctx, operation)
 	if err != nil {
@@ -116,6 +119,9 @@ func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Ope
 		request.Header.Set("Consistency-Token", consistencyToken)
 	}
 	response, err := c.transport.RoundTrip(request)
+	if errors.Is(err, syscall.EMFILE) {
+		return unsentResult
+	}
 	if err != nil {
 		return newErrorResult(codes.Unavailable, err)
 	}

@@ -38,6 +38,7 @@ func TestJSONAttemptDoesNotWaitForAConnectionAndIdleConnectionsClose(t *testing.
 	<-received
 	second := connection.executeOperation(t.Context(), read, "")
 	close(release)
+	require.Same(t, unsentResult, second)
 	require.Equal(t, checker.Unknown, checker.ParseResult(second))
 	require.Equal(t, "us.a", (<-first).GetAccount().GetId())
 	select {

@@ -47,6 +47,7 @@ type loadMetrics struct {
 	paymentCount                             int
 	answeredCount, onTimeCount, refusedCount int
 	unknownAttemptCount, readErrorCount      int
+	unsentAttemptCount                       int
 	generatorLag, readLatency                latencyHistogram
 	// cpuTime is what the generator's process used.
 	cpuTime time.Duration

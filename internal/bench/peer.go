@@ -94,6 +94,7 @@ type assignment struct {
 type measurements struct {
 	FirstWrite                          checker.WriteIndex
 	UnknownAttemptCount, ReadErrorCount int
+	UnsentAttemptCount                  int
 	GeneratorLag, ReadLatency           *hdrhistogram.Snapshot
 	CPUTime                             time.Duration
 }
@@ -173,6 +174,7 @@ func (p *peerConnection) sendMetrics(metrics *loadMetrics) error {
 	err := p.sendMessage(measurements{
 		FirstWrite: metrics.firstWrite, UnknownAttemptCount: metrics.unknownAttemptCount, ReadErrorCount: metrics.readErrorCount,
 		GeneratorLag: metrics.generatorLag.Export(), ReadLatency: metrics.readLatency.Export(), CPUTime: metrics.cpuTime,
+		UnsentAttemptCount: metrics.unsentAttemptCount,
 	})
 	var packed []uint64
 	for index := 0; index < len(metrics.seconds) && err == nil; index++ {
@@ -193,6 +195,7 @@ func (p *peerConnection) receiveMetrics(duration time.Duration, importer *checke
 	metrics := newLoadMetrics(0, duration)
 	metrics.firstWrite, metrics.cpuTime = importer.TranslateIndex(received.FirstWrite), received.CPUTime
 	metrics.unknownAttemptCount, metrics.readErrorCount = received.UnknownAttemptCount, received.ReadErrorCount
+	metrics.unsentAttemptCount = received.UnsentAttemptCount
 	metrics.generatorLag.Merge(hdrhistogram.Import(received.GeneratorLag))
 	metrics.readLatency.Merge(hdrhistogram.Import(received.ReadLatency))
 	for index := range metrics.seconds {

@@ -79,6 +79,7 @@ type Report struct {
 	AuditErrorCount     int     `json:"audit_error_count"`
 	MaxAuditSeconds     float64 `json:"max_audit_seconds"`
 	UnknownAttemptCount int     `json:"unknown_attempt_count"`
+	UnsentAttemptCount  int     `json:"unsent_attempt_count"`
 	ReadCount           int     `json:"read_count"`
 	ReadErrorCount      int     `json:"read_error_count"`
 	ReadP50Ms           float64 `json:"read_p50_ms"`
@@ -170,6 +171,7 @@ func (r *run) buildReport(parts []*loadMetrics, findings checker.Report) *Report
 	for _, part := range parts {
 		readLatency.Merge(part.readLatency.Histogram)
 		report.UnknownAttemptCount += part.unknownAttemptCount
+		report.UnsentAttemptCount += part.unsentAttemptCount
 		report.ReadErrorCount += part.readErrorCount
 		report.GeneratorCPUMicrosecondsPerPayment += computeRatio(float64(part.cpuTime.Microseconds()), float64(report.PaymentCount))
 		if !r.Spec.ClosedLoop {
