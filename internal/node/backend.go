@@ -49,8 +49,10 @@ type submission struct {
 }
 
 type requestState struct {
-	timeout  time.Duration
-	answered atomic.Bool
+	timeout time.Duration
+	// isMarginExempt marks a freeze or unfreeze, whose confirmation the host withholds until shortly before the timeout.
+	isMarginExempt bool
+	answered       atomic.Bool
 }
 
 // Submit implements server.Backend.
@@ -69,6 +71,7 @@ func (b *backend) Submit(requests []*wire.Request, done func(index int, response
 			timeout = server.DefaultTimeout
 		}
 		s.states[index].timeout, s.shortestTimeout = timeout, min(s.shortestTimeout, timeout)
+		s.states[index].isMarginExempt = request.Operation == wire.Operation_FREEZE || request.Operation == wire.Operation_UNFREEZE
 	}
 	if reason := b.unavailableReason.Load(); reason != nil {
 		s.rejectAll(wire.Code_UNAVAILABLE, *reason)
@@ -115,11 +118,12 @@ func (s *submission) expireRequests(now time.Time, margin time.Duration) bool {
 	isExpired := func(timeout time.Duration) bool { return elapsed >= timeout-min(margin, timeout/maxMarginDivisor) }
 	if isExpired(s.shortestTimeout) {
 		for index := range s.states {
-			if state := &s.states[index]; isExpired(state.timeout) && !state.answered.Load() {
-				s.answerRequest(index, &wire.Response{
-					Code: wire.Code_TIMEOUT, Message: "no outcome within the timeout of " + state.timeout.String(),
-				})
+			state := &s.states[index]
+			if !isExpired(state.timeout) || state.answered.Load() || state.isMarginExempt && elapsed < state.timeout {
+				continue
 			}
+			message := "no outcome after " + elapsed.Truncate(time.Millisecond).String() + ", with a timeout of " + state.timeout.String()
+			s.answerRequest(index, wire.NewFailure(wire.Code_TIMEOUT, message))
 		}
 	}
 	return s.unansweredCount.Load() == 0

@@ -12,14 +12,16 @@ const (
 	maxUnaryCalls = 1 << 13
 	// The limits on a connection's gRPC streams and on a listener's connections must stay out of their reach. A call
 	// above those waits in the client or in the accept queue, where no deadline of the node applies.
-	maxStreamsPerConnection = 2*maxUnaryCalls + maxDelayedRejections
+	maxStreamsPerConnection = 2 * maxUnaryCalls
 	maxConnections          = 2 * maxUnaryCalls
 	// rejectionInterval is the delay of a rejection for each one that is being delayed.
 	rejectionInterval = 500 * time.Microsecond
-	// maxRejectionDelayShare leaves the rest of a call's timeout for its waits in the socket and the run queue.
+	// maxRejectionDelayShare leaves the rest of a call's timeout for its waits in the socket and the run queue. A timeout
+	// above DefaultTimeout does not lengthen the delay.
 	maxRejectionDelayShare = 0.4
-	// maxDelayedRejections bounds their memory. Further rejections are sent at once.
-	maxDelayedRejections = maxConnections
+	// maxOpenCalls bounds the calls in flight plus the delayed rejections, which each hold a connection or a stream.
+	// Further rejections are sent at once.
+	maxOpenCalls = maxConnections * 3 / 4
 )
 
 var callLimitFailure = wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of calls in flight; retry with the same ID")
@@ -41,10 +43,10 @@ func (s *service) submitWithinLimit(ctx context.Context, request *wire.Request, 
 func (s *service) delayRejection(ctx context.Context, startTime time.Time, timeout time.Duration) {
 	defer s.delayedRejectionCount.Add(-1)
 	delayedCount := s.delayedRejectionCount.Add(1)
-	if delayedCount > maxDelayedRejections {
+	if delayedCount+s.callCount.Load() > maxOpenCalls {
 		return
 	}
-	maxDelay := time.Duration(maxRejectionDelayShare*float64(timeout)) - time.Since(startTime)
+	maxDelay := time.Duration(maxRejectionDelayShare*float64(min(timeout, DefaultTimeout))) - time.Since(startTime)
 	select {
 	case <-time.After(min(time.Duration(delayedCount)*rejectionInterval, maxDelay)):
 	case <-ctx.Done():

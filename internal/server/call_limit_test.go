@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -51,33 +53,66 @@ func TestRejectionRateDoesNotGrowWithClientsThatRetryAtOnce(t *testing.T) {
 }
 
 func TestRejectionDelay(t *testing.T) {
+	const ok, overloaded, millisecond = wire.Code_OK, wire.Code_OVERLOADED, time.Millisecond
 	for name, c := range map[string]struct {
 		code                    wire.Code
 		callCount, delayedCount int64
-		isStopping              bool
-		expected                time.Duration
+		timeout, expected       time.Duration
 	}{
-		"confirmation":       {code: wire.Code_OK, delayedCount: 99},
-		"conflict":           {code: wire.Code_CONFLICT, delayedCount: 99},
-		"only rejection":     {code: wire.Code_OVERLOADED, expected: rejectionInterval},
-		"unavailable":        {code: wire.Code_UNAVAILABLE, delayedCount: 99, expected: 100 * rejectionInterval},
-		"call limit":         {code: wire.Code_OK, callCount: maxUnaryCalls, delayedCount: 99, expected: 100 * rejectionInterval},
-		"share of timeout":   {code: wire.Code_OVERLOADED, delayedCount: 10_000, expected: 400 * time.Millisecond},
-		"too many delayed":   {code: wire.Code_OVERLOADED, delayedCount: maxDelayedRejections},
-		"server is stopping": {code: wire.Code_OVERLOADED, delayedCount: 99, isStopping: true},
+		"confirmation":        {code: ok, delayedCount: 99},
+		"conflict":            {code: wire.Code_CONFLICT, delayedCount: 99},
+		"only rejection":      {code: overloaded, expected: rejectionInterval},
+		"unavailable":         {code: wire.Code_UNAVAILABLE, delayedCount: 99, expected: 100 * rejectionInterval},
+		"call limit":          {code: ok, callCount: maxUnaryCalls, delayedCount: 99, expected: 100 * rejectionInterval},
+		"short timeout":       {code: overloaded, delayedCount: 10_000, timeout: time.Second, expected: 400 * millisecond},
+		"long timeout":        {code: overloaded, delayedCount: 10_000, timeout: MaxTimeout, expected: 800 * millisecond},
+		"too many open calls": {code: ok, callCount: maxUnaryCalls, delayedCount: maxOpenCalls - maxUnaryCalls},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			stopping, stop := context.WithCancel(t.Context())
-			defer stop()
-			if c.isStopping {
-				stop()
-			}
-			s := newFixedService(stopping, c.code)
+			s := newFixedService(t.Context(), c.code)
 			s.callCount.Store(c.callCount)
 			s.delayedRejectionCount.Store(c.delayedCount)
-			require.Equal(t, c.expected, measureDeposit(t.Context(), s, time.Second), name)
+			require.Equal(t, c.expected, measureDeposit(t.Context(), s, c.timeout), name)
 			require.Equal(t, c.callCount, s.callCount.Load(), name)
 			require.Equal(t, c.delayedCount, s.delayedRejectionCount.Load(), name)
 		})
 	}
+}
+
+func TestRejectionIsNotDelayedWhenLateCanceledOrStopping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel()
+		s, startTime := &service{stopping: t.Context()}, time.Now()
+		s.delayRejection(t.Context(), startTime.Add(-DefaultTimeout/2), DefaultTimeout)
+		s.delayRejection(canceled, startTime, DefaultTimeout)
+		s.stopping = canceled
+		s.delayRejection(t.Context(), startTime, DefaultTimeout)
+		require.Zero(t, time.Since(startTime))
+	})
+}
+
+func TestWaitingCallDoesNotRetainItsBody(t *testing.T) {
+	const callCount, paddingSize = 100, 200 << 10
+	backend := make(manualBackend, callCount)
+	f, body := startFixture(t, backend, nil), depositBody+strings.Repeat(" ", paddingSize)
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second collection empties every sync.Pool.
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	initialSize, submissions := measureHeap(), make([]submission, callCount)
+	var clients sync.WaitGroup
+	for index := range submissions {
+		clients.Go(func() { f.sendHTTP(t, depositRoute, body, timeoutHeader, MaxTimeout.String()) })
+		submissions[index] = <-backend
+	}
+	growth := measureHeap() - initialSize
+	for _, submission := range submissions {
+		submission.confirmAll()
+	}
+	clients.Wait()
+	require.Less(t, growth, int64(callCount*paddingSize/2))
 }

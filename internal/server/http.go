@@ -92,7 +92,8 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			return
 		}
 		request = request.WithContext(ctx)
-		request.Body, request.Form = io.NopCloser(bytes.NewReader(body)), query
+		// MultiReader drops its reference at EOF, so a waiting call does not retain the body.
+		request.Body, request.Form = io.NopCloser(io.MultiReader(bytes.NewReader(body))), query
 		next(writer, request, pathParameters)
 	}
 }

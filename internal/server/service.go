@@ -100,10 +100,10 @@ func executeUnary[Message, Result any](
 	if response != nil {
 		class = classifyRequest(request, response)
 	}
-	s.metrics.observeRequests(class, time.Since(startTime), 1)
 	if class.code == wire.Code_OVERLOADED || class.code == wire.Code_UNAVAILABLE {
 		s.delayRejection(ctx, startTime, timeout)
 	}
+	s.metrics.observeRequests(class, time.Since(startTime), 1)
 	if err != nil {
 		return nil, err
 	}
