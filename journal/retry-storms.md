@@ -1,0 +1,84 @@
+# Thousands of waiting unary calls, and retries without back-off
+
+## Problem
+
+The [independent check](independent-check.md#the-check-at-44fa3e9) kills two nodes of a region for 5 s, under 5,000 JSON payments/s. One of three
+runs had 59 answers later than 2.4 s for a timeout of 2 s, and the surviving node stayed overloaded for 42 s. At 8,000/s, the test failed every time.
+All runs here have the nodes on 21 cores with two threads each, the generator on 10, and a probe of 60 reads/s per surviving node on one.
+
+The first guess was the parsing that precedes a rejection. Authentication and the first pass over the body were 5% of the profile. The causes were:
+
+| Cause | Evidence |
+| --- | --- |
+| A timeout was sent at the deadline, so any wait for a CPU made it late | The probe's 504s took 2.0 to 2.6 s |
+| With 18,000 goroutines, a collection took 0.25 to 0.45 s, and one began every 0.7 s. The pacing of 10% assumed a pointer-free heap. | `GODEBUG=gctrace=1` |
+| A rejection costs nearly as much as a payment. Retries then keep the run queue long, so admission falls to its minimum, which causes more retries. | 300 closed-loop clients got 12,900 confirmations/s from one node; 12,000 got 360, and 10,800 rejections/s |
+| The generator kept 10,000 idle connections from the first outage, and ran out of file descriptors in the second. It could not dial the restarted nodes, so one node took the region's load until the end. | 20,000 descriptors; no request in the restarted nodes' metrics |
+
+## Changes to the node
+
+1. **Margin.** Each pending submission makes requests time out 0.1 ms earlier, up to a quarter of their timeout.
+2. **Headroom.** The heap may also grow by a multiple of the goroutine stacks' size.
+3. **Pacing.** A rejection waits 0.5 ms for each one that is waiting.
+
+`bench-faults.sh majority --interface json --rate 8000 --seed 94012`, with the unchanged generator, in three alternating rounds:
+
+| Code | `deadline` violations | Slowest probe, s | Largest node at the end, MiB |
+| --- | --- | --- | --- |
+| Before | 3,892; 1,252; 4,565 | 2.68, 2.59, 2.74 | 484 to 508 |
+| Margin alone | 253; 1,679; 12 | 2.41, 2.43, 2.32 | 501 to 518 |
+| Headroom alone, 16 times the stacks, up to 512 MiB | 1,803; 485; 1,502 | 2.43, 2.29, 2.49 | 790 to 1,040 |
+| Pacing alone | 6,205; 3,194; 8,991 | 2.83, 2.65, 2.82 | 473 to 499 |
+| All three | 0; 0; 23 | 1.87, 1.88, 1.88 | 844 to 866 |
+| **All three, with 8 times the stacks, up to 256 MiB** | 0; 0; 17 | 1.93, 1.94, 1.92 | 657 to 670 |
+
+Pacing alone makes this test worse. Its gain is throughput under sustained retries. With 12,000 closed-loop clients:
+
+| Code | Confirmed/s | Slowest answer, s |
+| --- | --- | --- |
+| Before | 360 | 3.03 |
+| Margin and headroom | 1,010 | 2.61 |
+| Pacing alone, up to half the timeout | 720; 780 | 2.20, 2.80 |
+| All three, up to a quarter | 530; 600 | 1.69, 1.53 |
+| Up to a third | 1,990; 11,690 | 1.83, 1.59 |
+| Up to a half | 11,650; 6,440; 8,510 | 1.87, 2.23, 2.06 |
+| Up to three quarters | 8,320; 10,140 | 2.62, 2.52 |
+
+A longer delay protects throughput and costs deadlines. 40% lies between the two rows that nearly keep both.
+
+### What failed
+
+- The first pacing counted only the preceding rejections. The first one then never waited, so the count stayed near zero.
+- The second allowed 16,384 delayed rejections, each for 40% of the client's timeout. A review and the independent check both found that these
+  could hold every connection: at 4,000 rejections/s with a timeout of 20 s, a healthy node took up to 10.5 s for a deposit. The delay is now at most
+  0.8 s, and none begins above 12,288 open calls. That costs throughput with 16,000 clients: 5,100 to 6,100/s became 800 to 8,000/s.
+- The margin could end every attempt of a committed freeze before its withheld confirmation. Freezes are exempt.
+
+### Result
+
+`scripts/retry-storm.sh`, `79d9ed0` and `c4a72bf` alternately, on another, idle machine:
+
+| Clients | Confirmed/s before | After | Slowest answer before, s | After |
+| --- | --- | --- | --- | --- |
+| 300 | 19,200; 16,900; 17,200 | 17,100; 15,800; 18,500 | 0.06, 0.06, 0.06 | 0.05, 0.07, 0.06 |
+| 9,000 | 5,300; 13,800; 2,600 | 17,300; 16,200; 17,200 | 1.37, 1.29, 1.30 | 1.43, 1.27, 0.95 |
+| 12,000 | 1,300; 1,900; 1,400 | 12,700; 14,000; 11,300 | 2.70, 1.93, 2.72 | 1.51, 1.46, 1.90 |
+| 16,000 | 1,100; 1,100; 1,000 | 800; 8,000; 1,100 | 2.13, 2.21, 2.16 | 1.76, 1.87, 1.82 |
+
+## Changes to the generator
+
+They came after the node's, so that the failed test could be repeated unchanged. In a traced run at 9,000/s, 1,820 of the 1,821 attempts above
+2.2 s had begun while the generator's 10,000 connections to the node were busy, and waited up to 0.84 s for one. Such an attempt now fails
+unsent, and is counted and retried. Idle connections close after 2 s. There is still no back-off.
+
+A model that wrote neither change reviewed this one and the earlier rise from 1,024 to 10,000 connections. It found the test wrong before each, and as strict
+for every request that is sent. The load is slightly milder: unsent reads are dropped, and a node keeps fewer idle connections.
+
+## Open
+
+- Above about 12,000 clients that retry at once, a node's throughput still collapses until they stop. Rejecting before the body is decoded was not tried.
+- The generator itself saturates at 10,000 JSON payments/s with this fault, and at 25,000 unary gRPC payments/s (lag p99 23 s), and then reports `deadline`
+  violations. The probe took at most 1.92 and 2.00 s in those runs.
+- With 5,000 calls waiting, the default timeout ends at 1.5 s, just before a refusal for a silent peer. The refusal still commits, and the retry returns it.
+- The call limit applies to each page of a CSV statement, so an overload can break a download, as admission already could.
+- Unit tests cover the computation of the headroom, but only the runs above show that it is applied.
