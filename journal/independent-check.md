@@ -4,7 +4,8 @@ A model that wrote none of the product checked the promises of the README and do
 built from a fresh clone, on 8 cores of a busy machine. **No run had a wrong answer or lost a write. Four runs failed timing
 rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645b`, had no violation.
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
-[The next](#the-check-at-d35097b) has three new findings, and [the latest](#the-check-at-c147d47) checks their fixes.
+[The next](#the-check-at-d35097b) has three new findings, and [another](#the-check-at-c147d47) checks their fixes.
+[The latest](#the-check-at-ecaf6ad-and-c4a72bf) has one open finding.
 
 ## Promises and evidence
 
@@ -296,3 +297,48 @@ limits and load are the same.
 
 Adding back-off to the generator would probably make seed 94012 pass, but it would weaken the workload, so it was not done. The cost of
 rejecting a JSON request is the next thing to profile.
+
+## The check at `ecaf6ad` and `c4a72bf`
+
+A sixth model that wrote none of the product checked the [fix for retry storms](retry-storms.md), and then `c4a72bf`, which fixes the first finding below.
+Clients had their own cores. The `majority` runs, `call_limit.py` and `rejections.py` ran one at a time, on the same cores as at `44fa3e9`; the others ran two or
+three at a time. **No listed violation is a wrong answer or a lost write, and seed 94012 passes unchanged. At 10,000 JSON payments/s a node still
+misses deadlines.** No rule was changed, and every run is listed. The old generator is `bench` of `280a331`.
+
+| Run | Seeds at `ecaf6ad` | Seeds at `c4a72bf` | Result |
+| --- | --- | --- | --- |
+| `majority`, JSON, 5,000/s, old generator | 94012 three times, 92012, 94013 | 94012 three times | No violation; the slowest probe took 1.72 s |
+| The same, new generator | 94012, 92012, 94013 | | No violation; 1.80 s |
+| `majority`, JSON, 8,000/s: new generator; old one, traced | 95015; 94012, 95023 | | No violation |
+| `majority`, JSON, 10,000/s, traced | 95021, 95022 | | **607 and 78 violations**; those listed are `deadline` |
+| The same with `GOGC=1000 GOMAXPROCS=10` in the generator, untraced | 95021 | | **526 violations**; those listed are `deadline` |
+| The same with those settings, traced | 95021 | 95021 three times | **14 `deadline`** in the last run, none in the others |
+| `majority`, unary gRPC: 5,000/s; 12,000/s | 95011; 95016 | 96011 | No violation |
+| `majority`, SDK, 10,000/s | 95013 | 96013 | No violation |
+| `mixed`: SDK, 2,000/s; unary gRPC and JSON, 1,000/s | 95004; 95005, 95006 | 96006 (JSON) twice | No violation |
+| `full_disk`, with the same interfaces and rates | 95014; 95008, 95010 | 96008 (gRPC) | No violation |
+| `pauses`, `card`, SDK, 2,000/s | 95007 | 96007 twice | No violation |
+| `record.py`: `mixed`, 70 s; `catch-up`, 115 s and then 75 s; `maintenance`, 80 s | 95001 to 95003 | 96001 to 96003 | No violation in 549,400 calls |
+| `features.py` | 95009 | 96009 | No violation |
+| `call_limit.py` | Once | Once | No violation |
+| `rejections.py`, by timeout | 2 s; 20 s twice | 20 s; 60 s | **Both runs with 20 s failed at `ecaf6ad`** |
+
+The generator's lag p99 exceeded 10 ms in most JSON runs above 5,000/s and in three others, so their latencies are not measurements.
+
+### Findings at `ecaf6ad` and `c4a72bf`
+
+- **Delayed rejections filled a healthy node's listener; fixed.** The new `rejections.py` sends 4,000 writes/s with the IDs of an isolated region. With a timeout of
+  20 s, each 503 held its connection for up to 8 s, and the node's descriptors rose by 2,000/s to 16,543. Local deposits then took up to 11.4 s, and `/healthz`
+  9.2 s. The slowest deposit took 0.014 s at `280a331`, and 0.13 s both at `c4a72bf` and in a build that only capped the delay at 0.8 s.
+- **With its default settings, the generator causes the late answers at 10,000/s.** A traced copy read `TCP_INFO` for each slow response, and waited 15 s instead of
+  2.5 s. Its 672 late attempts took at most 2.008 s in the kernel. It added up to 0.66 s before sending and 0.90 s after the arrival, with all 8 threads busy.
+- **With a faster generator, a node is late; not fixed.** The 14 late answers came from the region without a majority, and took 2.400 to 2.416 s in the kernel, on
+  reused connections without retransmissions. The generator added at most 7 ms. Each reported a timeout after 1.51 to 1.52 s, so 0.9 s passed in the node, which had two
+  threads, before the submission or after the expiry. The other three traced runs' maxima were 2.02 to 2.20 s. The 100 listed of the 526 were also all in the region
+  without a majority, so the node probably caused them too.
+- **Early timeouts stay within their limit.** No probe with a timeout of 2 s got that error before 1.501 s.
+- **The machine's disk very probably filled** with the directories of earlier runs during the first runs of 96006 and 96007. Both clusters logged `storage failed` and
+  truncated lines, and payments took up to 46 s. They recovered without a violation. Both were repeated, to test the intended faults alone.
+
+The relayed catch-up runs, the gRPC token scopes and the fault suite were not repeated. Freezes under early timeouts and the limit of 12,288 open calls were not probed.
+[Still not covered](#still-not-covered) otherwise applies.
