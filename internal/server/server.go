@@ -86,7 +86,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	}
 	s := &Server{service: service, httpServer: httpServer, grpcServer: newGRPCServer(service, o.TLS), stopStreams: stopStreams}
 	s.serving.Go(func() {
-		listener := netutil.LimitListener(httpListener, maxConnections)
+		listener := netutil.LimitListener(exposeSockets(httpListener), maxConnections)
 		var err error
 		if o.TLS == nil {
 			err = s.httpServer.Serve(listener)
