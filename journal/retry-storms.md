@@ -65,6 +65,22 @@ A longer delay protects throughput and costs deadlines. 40% lies between the two
 | 12,000 | 1,300; 1,900; 1,400 | 12,700; 14,000; 11,300 | 2.70, 1.93, 2.72 | 1.51, 1.46, 1.90 |
 | 16,000 | 1,100; 1,100; 1,000 | 800; 8,000; 1,100 | 2.13, 2.21, 2.16 | 1.76, 1.87, 1.82 |
 
+### Twice the rate
+
+At 10,000/s, with more threads and memory for the generator, the independent check found 14 answers that a node sent after 2.42 s, in one of three
+runs. They had expired after 1.52 s. The profile was flat, and the node was saturated by timeouts, rejections and their retries. Times below are
+from the generator's `TCP_INFO`, so they exclude its own delays.
+
+| Code | Slowest answer at 10,000/s, s | At 12,000/s | `deadline` violations, in that order |
+| --- | --- | --- | --- |
+| `c4a72bf` | 2.11, 2.02, 2.42 | 2.58 | 0; 0; 14; 137 |
+| A margin of up to half the timeout | 2.33, 2.14, 2.30 | 2.08 | 159,907; 0; 0; 12,297 |
+| **The wait in the socket is deducted from the timeout** | 2.09, 2.13 | 2.09 | 0; 0; 0 |
+
+The larger margin made every client retry sooner, which loaded the node further and twice saturated the generator. The deduction shortens only the
+requests that have already waited. The node reads that wait from `TCP_INFO`, because a busy Go process leaves ready sockets in the kernel, where no
+goroutine can time them. The remaining 0.5 s passes between a request's expiry and the writing of its answer.
+
 ## Changes to the generator
 
 They came after the node's, so that the failed test could be repeated unchanged. In a traced run at 9,000/s, 1,820 of the 1,821 attempts above
@@ -77,8 +93,9 @@ for every request that is sent. The load is slightly milder: unsent reads are dr
 ## Open
 
 - Above about 12,000 clients that retry at once, a node's throughput still collapses until they stop. Rejecting before the body is decoded was not tried.
-- The generator itself saturates at 10,000 JSON payments/s with this fault, and at 25,000 unary gRPC payments/s (lag p99 23 s), and then reports `deadline`
-  violations. The probe took at most 1.92 and 2.00 s in those runs.
+- With its default settings, the generator itself saturates at 10,000 JSON payments/s with this fault, and at 25,000 unary gRPC payments/s
+  (lag p99 23 s). It then reports `deadline` violations that are its own.
+- The wait of a unary gRPC call to be read is not deducted.
 - With 5,000 calls waiting, the default timeout ends at 1.5 s, just before a refusal for a silent peer. The refusal still commits, and the retry returns it.
 - The call limit applies to each page of a CSV statement, so an overload can break a download, as admission already could.
 - Unit tests cover the computation of the headroom, but only the runs above show that it is applied.
