@@ -5,7 +5,7 @@ built from a fresh clone, on 8 cores of a busy machine. **No run had a wrong ans
 rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645b`, had no violation.
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
 [The next](#the-check-at-d35097b) has three new findings, and [another](#the-check-at-c147d47) checks their fixes.
-[The latest](#the-check-at-ecaf6ad-and-c4a72bf) has one open finding.
+[The latest](#the-check-at-fd24e0b) has one open finding: a saturated node misses deadlines.
 
 ## Promises and evidence
 
@@ -341,4 +341,57 @@ The generator's lag p99 exceeded 10 ms in most JSON runs above 5,000/s and in th
   truncated lines, and payments took up to 46 s. They recovered without a violation. Both were repeated, to test the intended faults alone.
 
 The relayed catch-up runs, the gRPC token scopes and the fault suite were not repeated. Freezes under early timeouts and the limit of 12,288 open calls were not probed.
+[Still not covered](#still-not-covered) otherwise applies.
+
+## The check at `fd24e0b`
+
+A seventh model that wrote none of the product repeated the check of [every promise](../docs/guarantees.md#promises), with the cores and the concurrency of the
+previous one. **It failed: at 10,000 JSON payments/s a node still misses deadlines. No listed violation is a wrong answer or a lost write.**
+The number of runs was fixed beforehand, no rule was changed, and every run is listed.
+
+The failed test, unchanged: `majority`, JSON, 10,000/s, seed 95021, traced, with `GOGC=1000 GOMAXPROCS=10` in the generator. The limit is 2.4 s.
+
+| Run | Violations | Slowest answer in the kernel | Slowest probe |
+| --- | --- | --- | --- |
+| 1 | **1 `deadline`** | 2.244 s | 2.04 s |
+| 2 | 0 | 2.332 s | **2.98 s** |
+| 3 | **137**; those listed are `deadline` | **2.500 s** | **2.97 s** |
+| 4 | 0 | 2.012 s | 1.83 s |
+| 5 | 0 | 2.036 s | 1.75 s |
+| 6 | 0 | 2.156 s | 1.84 s |
+
+| Other runs | Seeds | Result |
+| --- | --- | --- |
+| `majority`, JSON, 5,000/s, old generator | 94012 three times | No violation; the slowest probe took 1.69 s |
+| `majority`: JSON, 8,000/s; unary gRPC, 5,000/s; SDK, 10,000/s | 97015; 97011; 97013 | No violation; 1.90 s |
+| `mixed`: SDK, 2,000/s; unary gRPC and JSON, 1,000/s | 97004; 97005, 97006 | No violation |
+| `full_disk`, with the same interfaces and rates | 97014; 97008, 97010 | No violation |
+| `pauses`, `card`, SDK, 2,000/s | 97007 | No violation |
+| `record.py`, `mixed`, 70 s | 97001 | **1 `unavailable_needs_partition`** |
+| `record.py`: `catch-up`, 75 s; `maintenance`, 80 s | 97002; 97003 | No violation |
+| `features.py` | 97009 | No violation |
+| `call_limit.py`; `rejections.py` with 20 s and 60 s | | No violation |
+| The new `open_calls.py`, twice | | No violation |
+| The same at `ecaf6ad`, as a control | | Fails as expected: freezes time out, and 13,796 calls are open |
+
+The generator's lag p99 exceeded 10 ms in the JSON runs above 5,000/s, so their latencies are not measurements.
+
+### Findings at `fd24e0b`
+
+- **The node was late in run 3; not fixed.** The 134 traced late answers took 2.424 to 2.500 s in the kernel, on reused connections without retransmissions.
+  The deduction worked: 111 of them lost 0.38 to 0.46 s of their timeout and expired after about 1.2 s, and the other 23 lost at most 0.04 s. In both groups about 0.9 s
+  more passed in the node, as at `c4a72bf`. So that time is not the wait in the socket. It is probably the wait for a CPU between the expiry and the write; it was not profiled.
+- **Unary gRPC calls to the same node are late too.** In runs 2 and 3, 17 probes took 2.43 to 2.98 s, while the same process got another region's answers within 0.12 s.
+  The checker does not see the probes, so run 2 passed it. Eleven calls that were sent over 0.55 s completed together, and later calls overtook them.
+- **The generator was late in run 1.** The answer took 1.992 s in the kernel, and the generator added 0.41 s after its arrival.
+- **In 97001 the rule is wrong.** All of `ap` restarted while its link to `af` was blocked, so its nodes waited the documented 1 s for a silent witness. `af` refused a transfer
+  with `rights_unavailable` 60 ms before `ap` elected its first leader, which the guarantees allow. The rule assumes that a region serves 1 s after its last start command; `ap` took 1.5 s.
+  The rule is unchanged and the run was not repeated. A replacement should end the outage when the region has its leaders.
+- **Freezes and the limit on open calls work.** With 4,096 blocked reads, a freeze and an unfreeze with a timeout of 1 s were confirmed after 0.9 s, with the right pending regions.
+  With 8,192 blocked reads and a burst of 7,000 more, the runs' samples were 12,019 and 11,661 open calls, and every 429 arrived within 1.08 s.
+
+A review of `c4a72bf` and `fd24e0b` found no safety bug. From reading the code, the deduction has three limits. Its threshold of 1,024 calls does not count delayed rejections.
+On a busy HTTP/2 connection, later data resets the measured wait. Together with the early expiry, a request can time out after 3/8 of its timeout, and the error names the reduced timeout.
+
+The relayed catch-up runs, the gRPC token scopes and the fault suite were not repeated, and nobody else has reviewed `open_calls.py`.
 [Still not covered](#still-not-covered) otherwise applies.
