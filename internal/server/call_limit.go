@@ -22,19 +22,9 @@ const (
 	// maxOpenCalls bounds the calls in flight plus the delayed rejections, which each hold a connection or a stream.
 	// Further rejections are sent at once.
 	maxOpenCalls = maxConnections * 3 / 4
-	// minBusyCallCount is the number of calls in flight from which a request's wait to be read is worth a system call.
-	minBusyCallCount = 1 << 10
 )
 
 var callLimitFailure = wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of calls in flight; retry with the same ID")
-
-// deductReadDelay returns timeout less the time for which the request waited to be read, but at least half of it.
-func (s *service) deductReadDelay(ctx context.Context, timeout time.Duration) time.Duration {
-	if s.callCount.Load() < minBusyCallCount {
-		return timeout
-	}
-	return timeout - min(measureReadDelay(ctx), timeout/2)
-}
 
 // submitWithinLimit is submitAndWait, unless maxUnaryCalls are in flight.
 func (s *service) submitWithinLimit(ctx context.Context, request *wire.Request, timeout time.Duration) (*wire.Response, error) {

@@ -12,7 +12,7 @@ import (
 func TestBusyNodeDeductsTheWaitToBeReadFromTheTimeout(t *testing.T) {
 	backend := make(manualBackend, 1)
 	f := startFixture(t, backend, nil)
-	f.server.service.callCount.Store(minBusyCallCount)
+	f.server.httpListener.connectionCount.Store(minBusyConnectionCount)
 	connection, err := net.Dial("tcp", f.httpAddress)
 	require.NoError(t, err)
 	defer connection.Close()
@@ -30,5 +30,5 @@ func TestBusyNodeDeductsTheWaitToBeReadFromTheTimeout(t *testing.T) {
 	second := <-backend
 	require.Less(t, second.requests[0].TimeoutMs, uint32(59_900))
 	second.confirmAll()
-	require.EqualValues(t, 50, (<-backend).requests[0].TimeoutMs)
+	require.EqualValues(t, 25, (<-backend).requests[0].TimeoutMs)
 }

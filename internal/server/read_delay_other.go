@@ -3,13 +3,9 @@
 package server
 
 import (
-	"context"
 	"net"
 	"time"
 )
 
-// Only Linux reports when a socket last received data.
-
-func exposeSockets(listener net.Listener) net.Listener { return listener }
-
-func measureReadDelay(context.Context) time.Duration { return 0 }
+// measureTimeSinceReceive returns 0, for unknown.
+func measureTimeSinceReceive(net.Conn) time.Duration { return 0 }

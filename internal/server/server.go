@@ -47,12 +47,13 @@ type Options struct {
 
 // Server is a running pair of HTTP and gRPC servers.
 type Server struct {
-	service     *service
-	httpServer  *http.Server
-	grpcServer  *grpc.Server
-	stopStreams context.CancelFunc
-	stopOnce    sync.Once
-	serving     sync.WaitGroup
+	service      *service
+	httpServer   *http.Server
+	httpListener *queueingListener
+	grpcServer   *grpc.Server
+	stopStreams  context.CancelFunc
+	stopOnce     sync.Once
+	serving      sync.WaitGroup
 }
 
 // Start serves the API on both listeners until Stop, which closes them.
@@ -84,9 +85,12 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		stopStreams()
 		return nil, err
 	}
-	s := &Server{service: service, httpServer: httpServer, grpcServer: newGRPCServer(service, o.TLS), stopStreams: stopStreams}
+	s := &Server{
+		service: service, httpServer: httpServer, httpListener: newQueueingListener(httpListener),
+		grpcServer: newGRPCServer(service, o.TLS), stopStreams: stopStreams,
+	}
 	s.serving.Go(func() {
-		listener := netutil.LimitListener(exposeSockets(httpListener), maxConnections)
+		listener := netutil.LimitListener(s.httpListener, maxConnections)
 		var err error
 		if o.TLS == nil {
 			err = s.httpServer.Serve(listener)

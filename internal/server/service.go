@@ -94,7 +94,7 @@ func executeUnary[Message, Result any](
 	if err := convert(message, request); err != nil {
 		return nil, s.metrics.countRejection(err)
 	}
-	startTime, timeout := time.Now(), s.deductReadDelay(ctx, options.selectTimeout(ctx))
+	startTime, timeout := time.Now(), deductReadDelay(ctx, options.selectTimeout(ctx))
 	response, err := s.submitWithinLimit(ctx, request, timeout)
 	class := requestClass{operation: request.Operation, code: wire.Code_TIMEOUT}
 	if response != nil {
