@@ -79,7 +79,23 @@ from the generator's `TCP_INFO`, so they exclude its own delays.
 
 The larger margin made every client retry sooner, which loaded the node further and twice saturated the generator. The deduction shortens only the
 requests that have already waited. The node reads that wait from `TCP_INFO`, because a busy Go process leaves ready sockets in the kernel, where no
-goroutine can time them. The remaining 0.5 s passes between a request's expiry and the writing of its answer.
+goroutine can time them.
+
+Three passes proved too little. In six runs, the independent check again found answers of 2.5 s, and gRPC probes of 3.0 s. Another 0.9 s passed inside
+the node, probably while an answer waited in the run queue behind new requests. So with 1,024 open connections, a request now takes one of 64 semaphore
+slots after its first read, and yields once. New requests then queue at the semaphore, where their wait is deducted. Alternating runs on another machine:
+
+| Load | Code | `deadline` violations | Slowest JSON answer, s | Slowest probe, s |
+| --- | --- | --- | --- | --- |
+| 12,000/s, two threads per node | `fd24e0b` | 10,158 (on a busy host); 0; 0 | 3.32, 2.00, 2.00 | 2.89, 1.75, 1.74 |
+| | **Semaphore** | 0; 0; 0 | 2.00, 2.02, under 2 | 1.73, 1.58, 1.66 |
+| 9,000/s, one thread per node | `fd24e0b` | 4,701; 0; 110 | 2.54, 2.00, 2.47 | 3.31, 2.34, 2.81 |
+| | **Semaphore** | 0; 0; 0 | 2.08, under 2, 2.00 | 2.08, 1.77, 2.11 |
+
+In `scripts/retry-storm.sh` with 16,000 clients, it lowered the slowest answers from 2.30, 1.87 and 1.83 s to 1.59, 1.47 and 1.46 s. With 9,000 clients,
+throughput was 15,900 to 16,200/s without it and 12,400 to 17,500/s with it.
+
+The changes up to `fd24e0b` cost the SDK nothing: `peak` at 60,000/s took 209 to 219 µs of CPU per payment before them, and 205 to 208 after.
 
 ## Changes to the generator
 
