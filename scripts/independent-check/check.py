@@ -54,6 +54,19 @@ def find_node_outages() -> list[Interval]:
     return find_intervals(["kill", "stop"], "start", "end") + find_intervals(["pause"], "resume", "end")
 
 
+def find_witness_wait_end(region: str, restart_time: float) -> float:
+    """Returns when a node of region that starts at restart_time must have stopped waiting for its witnesses.
+
+    A blocked link can silence a witness. The wait then lasts at most 1 s, and has ended once region confirms a write.
+    """
+    blocks = [fault for fault in faults if fault["arguments"][0] == "block"]
+    if not any(region in block["arguments"] and start < restart_time < end
+               for block, (_, start, end) in zip(blocks, find_intervals(["block"], "heal"))):
+        return restart_time
+    confirmation_times = [call["end"] for call in select_calls("write") if call["region"] == region and call["end"] > restart_time]
+    return min([restart_time + 1, *confirmation_times])
+
+
 def collect_writes() -> dict[str, Json]:
     """Returns one write per ID, with its first attempt's start and its first final answer."""
     attempts_by_id, writes = defaultdict(list), {}
@@ -143,9 +156,10 @@ def check_funds(writes: dict[str, Json], postings: Postings) -> None:
             balance += amount
             require("no_overdraft", balance >= 0, account, balance)
     # The fault of one node only causes an election. It explains a refusal only together with another in its region.
-    node_faults = find_intervals(["kill", "stop"], "start") + find_intervals(["pause"], "resume")
+    restarts = find_intervals(["kill", "stop"], "start")
+    node_faults = restarts + find_intervals(["pause"], "resume")
     disconnections = find_intervals(["isolate", "partition"], "heal") + [
-        (node, start, end) for node, start, end in node_faults
+        (node, start, find_witness_wait_end(node[:2], end) if (node, start, end) in restarts else end) for node, start, end in node_faults
         if any(other != node and other[:2] == node[:2] and other_start < end and start < other_end
                for other, other_start, other_end in node_faults)]
     outages = disconnections + find_intervals(["block", "loss"], "heal")
