@@ -5,7 +5,7 @@ built from a fresh clone, on 8 cores of a busy machine. **No run had a wrong ans
 rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645b`, had no violation.
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
 [The next](#the-check-at-d35097b) has three new findings, and [another](#the-check-at-c147d47) checks their fixes.
-[The latest](#the-check-at-fd24e0b) has one open finding: a saturated node misses deadlines.
+[The latest](#the-check-at-be6d849) has one open finding: at 10,000 JSON payments/s, the generator makes attempts miss their deadlines.
 
 ## Promises and evidence
 
@@ -394,4 +394,54 @@ A review of `c4a72bf` and `fd24e0b` found no safety bug. From reading the code, 
 On a busy HTTP/2 connection, later data resets the measured wait. Together with the early expiry, a request can time out after 3/8 of its timeout, and the error names the reduced timeout.
 
 The relayed catch-up runs, the gRPC token scopes and the fault suite were not repeated, and nobody else has reviewed `open_calls.py`.
+[Still not covered](#still-not-covered) otherwise applies.
+
+## The check at `be6d849`
+
+An eighth model that wrote none of the product repeated the check of [every promise](../docs/guarantees.md#promises), with the cores, generators and concurrency
+of the previous one. **It failed: three of six runs of seed 95021 have `deadline` violations. The traces show a late generator, and no late node. No listed
+violation is a wrong answer or a lost write.** The runs were fixed beforehand, and every run is listed.
+
+| Run of 95021, unchanged | Violations | Slowest answer in the kernel | Slowest probe | Generator's lag p99 |
+| --- | --- | --- | --- | --- |
+| 1 | 0 | 2.016 s | 1.66 s | 19 ms |
+| 2 | 0 | 2.128 s | 1.82 s | 13 ms |
+| 3 | **6,360**; those listed are `deadline` | 2.016 s | 1.89 s | 51 ms |
+| 4 | **7,739**; those listed are `deadline` | 2.216 s | 2.21 s | 101 ms |
+| 5 | **27 `deadline`** | 2.008 s | 1.83 s | 18 ms |
+| 6 | 0 | 2.156 s | 1.91 s | 15 ms |
+
+| Other runs | Seeds | Result |
+| --- | --- | --- |
+| `majority`, JSON, 5,000/s, old generator | 94012 three times | No violation; the slowest probe took 1.61 s |
+| `majority`: JSON, 8,000/s; unary gRPC, 5,000/s; SDK, 10,000/s | 98015; 98011; 98013 | No violation; 1.90 s |
+| `mixed`: SDK, 2,000/s; unary gRPC and JSON, 1,000/s | 98004; 98005, 98006 | No violation |
+| `full_disk`, with the same interfaces and rates | 98014; 98008, 98010 | No violation |
+| `pauses`, `card`, SDK, 2,000/s | 98007 | No violation |
+| `record.py`, `mixed`, 70 s | 97001 | **1 `unavailable_needs_partition`**; none with the replaced rule |
+| `record.py`: `catch-up`, 75 s; `maintenance`, 80 s | 98002; 98003 | No violation |
+| `features.py` | 98009 | No violation |
+| `call_limit.py`; `rejections.py` with 20 s and 60 s; `open_calls.py` | | No violation |
+
+The generator's lag p99 exceeded 10 ms in the JSON runs above 5,000/s and in one of 94012, so their latencies are not measurements.
+
+### Findings at `be6d849`
+
+- **The generator was late; not fixed.** The 11,329 traced late answers took at most 2.004 s in the kernel, without retransmissions. They were sent up to 1.7 s late,
+  and handled up to 1.7 s after their arrival. Another 30 late attempts went to killed nodes. In runs 3 and 4 the generator fell behind before the first fault:
+  36,000 to 43,000 sockets were open, against at most 6,300 in the other runs, while probes took at most 0.15 s. Why it did so in those runs is not isolated.
+  At `fd24e0b` it caused one violation in six runs; the commits were not alternated, so an effect of `be6d849` is not excluded.
+- **The rule of most violations is unknown.** `bench` lists 100, and has no count per rule. The traces have 6,277 late attempts for the 6,360 of run 3, but only 5,055
+  for the 7,739 of run 4. The rest are probably `deadline` too: the checker's interval contains the traced one, and 8,683 attempts of run 4 took at least 2.2 s.
+- **`unavailable_needs_partition` was wrong, and is replaced.** Seed 97001 failed at the same fault as before. The logs of both runs show `ap` opening its disks for 0.4 s
+  and waiting 1 s for a witness. The refusals preceded its first leader by 60 and 9 ms, after about 4 s of silence, which the guarantees allow.
+  If a region restarts while one of its links is blocked, its outage now lasts until it confirms a write, but at most 1 s longer than before. Both records pass that rule.
+- **The new rule catches planted refusals.** In the earlier record, both rules caught the same five of six: without a fault, with packet loss and one node down, and three with a
+  blocked link, one of them 0.57 s after `ap`'s first leader. The sixth fell within an isolation, where it is allowed. The real refusal is still a violation if the record is edited
+  so that another link is blocked, or so that `ap` confirms a write right after its start.
+
+A review of `be6d849` found no bug. From reading the code: idle connections count toward its threshold, health probes wait in its queue, and that wait has no limit,
+although at most three quarters of a timeout are deducted. Together with the early expiry, the node can give a request 3/16 of its timeout.
+
+The relayed catch-up runs, the gRPC token scopes and the fault suite were not repeated, and the queue was not loaded over TLS or HTTP/2.
 [Still not covered](#still-not-covered) otherwise applies.
