@@ -445,3 +445,9 @@ although at most three quarters of a timeout are deducted. Together with the ear
 
 The relayed catch-up runs, the gRPC token scopes and the fault suite were not repeated, and the queue was not loaded over TLS or HTTP/2.
 [Still not covered](#still-not-covered) otherwise applies.
+
+### Review of `0bbb994`
+
+A model that did not write the replacement rule agreed that the old one was wrong, and accepted the new one. It is milder by at most 1 s after a region restarts
+with a blocked link: false refusals that were planted 0.5 and 0.85 s after the recorded one now pass, and one at 1 s is still caught. The allowance also
+applies when the blocked link leads to no witness of the region, which is wider than needed.

@@ -108,6 +108,9 @@ for every request that is sent. The load is slightly milder: unsent reads are dr
 
 ## Open
 
+- At `be6d849`, three of the [independent check](independent-check.md)'s six runs at 10,000/s still report `deadline` violations. The traced ones are
+  the generator's. In two it fell behind before the first fault, for an unknown reason. `bench` needs a count of violations per rule, and a
+  way to tell its own delay from a node's.
 - Above about 12,000 clients that retry at once, a node's throughput still collapses until they stop. Rejecting before the body is decoded was not tried.
 - With its default settings, the generator itself saturates at 10,000 JSON payments/s with this fault, and at 25,000 unary gRPC payments/s
   (lag p99 23 s). It then reports `deadline` violations that are its own.
