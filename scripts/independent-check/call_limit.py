@@ -6,37 +6,20 @@ Usage: call_limit.py ESCROWDB_BINARY NEW_DIRECTORY. `ulimit -n` must exceed 11,0
 import asyncio
 import gc
 import json
-import subprocess
-import sys
 import time
 from collections import Counter
-from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
+
+from harness import DEADLINE_SLACK_SECONDS, Response, apply_fault, endpoints_path, require, run_on_new_cluster
 
 CALL_LIMIT = 8192
 REQUEST_COUNT = 10_000
 BATCH_SIZE = 100
 REQUEST_TIMEOUT_SECONDS = 20
-DEADLINE_SLACK_SECONDS = 0.4
 MAX_REJECTION_SECONDS = 0.5
 ACCOUNT_PATH = "/v1/accounts/us.limit"
 
-binary, directory = sys.argv[1], Path(sys.argv[2])
-data_directory = directory / "data"
 endpoints: dict[str, Any] = {}
-violations: list[str] = []
-
-
-class Response(NamedTuple):
-    status: int
-    seconds: float
-    body: bytes
-
-
-def require(rule: str, condition: bool, evidence: object) -> None:
-    print("ok" if condition else "VIOLATION", rule, evidence)
-    if not condition:
-        violations.append(rule)
 
 
 def require_responses(rule: str, responses: list[Response], expected_statuses: set[int], max_seconds: float) -> None:
@@ -44,10 +27,6 @@ def require_responses(rule: str, responses: list[Response], expected_statuses: s
     seconds = max((response.seconds for response in responses), default=0)
     require(rule, bool(responses) and set(statuses) <= expected_statuses and seconds < max_seconds,
             (dict(statuses), round(seconds, 3), Counter(response.body[:160] for response in responses).most_common(2)))
-
-
-def apply_fault(*arguments: str) -> None:
-    subprocess.run([binary, "fault", "--data-dir", data_directory, *arguments], check=True, stdout=subprocess.DEVNULL)
 
 
 async def send_request(path: str, body: dict[str, Any] | None = None) -> Response:
@@ -97,22 +76,9 @@ async def check_call_limit() -> None:
 def main() -> None:
     # A full garbage collection blocks the event loop for over 0.3 s, which the response times would include.
     gc.disable()
-    directory.mkdir(parents=True)
-    with open(directory / "dev.log", "w") as log:
-        cluster = subprocess.Popen([binary, "dev", "--data-dir", data_directory, "--base-port", "0"], stdout=log, stderr=log)
-    try:
-        deadline = time.monotonic() + 60
-        while not (data_directory / "endpoints.json").exists():
-            if time.monotonic() > deadline:
-                sys.exit(f"escrowdb dev was not ready within 60 s; see {directory}/dev.log")
-            time.sleep(0.1)
-        endpoints.update(json.loads((data_directory / "endpoints.json").read_text()))
-        asyncio.run(check_call_limit())
-    finally:
-        cluster.terminate()
-        cluster.wait()
-    sys.exit(bool(violations))
+    endpoints.update(json.loads(endpoints_path.read_text()))
+    asyncio.run(check_call_limit())
 
 
 if __name__ == "__main__":
-    main()
+    run_on_new_cluster(main)

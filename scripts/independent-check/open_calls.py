@@ -7,12 +7,11 @@ import asyncio
 import gc
 import json
 import re
-import subprocess
-import sys
 import time
 from collections import Counter
-from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
+
+from harness import DEADLINE_SLACK_SECONDS, Response, apply_fault, endpoints_path, require, run_on_new_cluster
 
 CALL_LIMIT = 8192
 OPEN_CALL_LIMIT = 12_288
@@ -22,37 +21,17 @@ BLOCKED_TIMEOUT_SECONDS = 30
 DEFAULT_TIMEOUT_SECONDS = 2
 FREEZE_TIMEOUT_SECONDS = 1
 MAX_REJECTION_DELAY_SECONDS = 0.8
-DEADLINE_SLACK_SECONDS = 0.4
 ACCOUNT_PATH = "/v1/accounts/us.open"
 
-binary, directory = sys.argv[1], Path(sys.argv[2])
-data_directory = directory / "data"
 endpoints: dict[str, Any] = {}
-violations: list[str] = []
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
-
-
-class Response(NamedTuple):
-    status: int
-    seconds: float
-    body: bytes
-
-
-def require(rule: str, condition: bool, evidence: object) -> None:
-    print("ok" if condition else "VIOLATION", rule, evidence)
-    if not condition:
-        violations.append(rule)
 
 
 def require_responses(rule: str, responses: list[Response], expected_status: int, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
     statuses, seconds = Counter(response.status for response in responses), [response.seconds for response in responses]
     require(rule, set(statuses) == {expected_status} and max(seconds) < timeout_seconds + DEADLINE_SLACK_SECONDS,
             f"{dict(statuses)} min_seconds={min(seconds):.3f} max_seconds={max(seconds):.3f}")
-
-
-def apply_fault(*arguments: str) -> None:
-    subprocess.run([binary, "fault", "--data-dir", data_directory, *arguments], check=True, stdout=subprocess.DEVNULL)
 
 
 async def open_connection(region: str = "us") -> Connection:
@@ -117,22 +96,9 @@ async def check_open_calls() -> None:
 def main() -> None:
     # A garbage collection blocks the event loop, which the response times would include.
     gc.disable()
-    directory.mkdir(parents=True)
-    with open(directory / "dev.log", "w") as log:
-        cluster = subprocess.Popen([binary, "dev", "--data-dir", data_directory, "--base-port", "0"], stdout=log, stderr=log)
-    try:
-        deadline = time.monotonic() + 60
-        while not (data_directory / "endpoints.json").exists():
-            if time.monotonic() > deadline:
-                sys.exit(f"escrowdb dev was not ready within 60 s; see {directory}/dev.log")
-            time.sleep(0.1)
-        endpoints.update(json.loads((data_directory / "endpoints.json").read_text()))
-        asyncio.run(asyncio.wait_for(check_open_calls(), 3 * BLOCKED_TIMEOUT_SECONDS))
-    finally:
-        cluster.terminate()
-        cluster.wait()
-    sys.exit(bool(violations))
+    endpoints.update(json.loads(endpoints_path.read_text()))
+    asyncio.run(asyncio.wait_for(check_open_calls(), 3 * BLOCKED_TIMEOUT_SECONDS))
 
 
 if __name__ == "__main__":
-    main()
+    run_on_new_cluster(main)

@@ -7,33 +7,23 @@ It needs Linux, and `ulimit -n` must exceed 16,500.
 import asyncio
 import gc
 import json
-import subprocess
 import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
+
+from harness import DEADLINE_SLACK_SECONDS, Response, apply_fault, endpoints_path, require, run_on_new_cluster
 
 WORKER_COUNT = 4
 RATE_PER_WORKER = 1000
 PROBE_RATE = 20
 LOAD_SECONDS = 15
 DEFAULT_TIMEOUT_SECONDS = 2
-DEADLINE_SLACK_SECONDS = 0.4
 CLIENT_TIMEOUT_SECONDS = 65
 ACCOUNT_PATH = "/v1/accounts/us.rejections"
 
-binary, directory, rejected_timeout_seconds = sys.argv[1], Path(sys.argv[2]), int(sys.argv[3])
-data_directory = directory / "data"
-endpoints_path = data_directory / "endpoints.json"
-violations: list[str] = []
-
-
-class Response(NamedTuple):
-    status: int
-    seconds: float
-    body: bytes
+rejected_timeout_seconds = int(sys.argv[3])
 
 
 class Client:
@@ -74,12 +64,6 @@ class Client:
         return asyncio.run(self.send_load(rate, owner_region))
 
 
-def require(rule: str, condition: bool, evidence: object) -> None:
-    print("ok" if condition else "VIOLATION", rule, evidence, flush=True)
-    if not condition:
-        violations.append(rule)
-
-
 def require_responses(rule: str, responses: list[Response], expected_statuses: set[int], timeout_seconds: int) -> None:
     statuses = Counter(response.status for response in responses)
     late_count = sum(response.seconds > timeout_seconds + DEADLINE_SLACK_SECONDS for response in responses)
@@ -91,7 +75,7 @@ def check_rejections() -> None:
     client = Client(0)
     opening = asyncio.run(client.send_request("/v1/accounts", {"id": "us.rejections", "currency": "USD"}))
     require_responses("account_opened", [opening], {200}, DEFAULT_TIMEOUT_SECONDS)
-    subprocess.run([binary, "fault", "--data-dir", data_directory, "isolate", "ap"], check=True, stdout=subprocess.DEVNULL)
+    apply_fault("isolate", "ap")
     time.sleep(3)  # A peer counts as unreachable after 1.5 s of silence.
     with ProcessPoolExecutor(WORKER_COUNT + 2) as pool:
         deposits, probes = pool.submit(client.run_load, PROBE_RATE, "us"), pool.submit(client.run_load, PROBE_RATE, None)
@@ -103,22 +87,5 @@ def check_rejections() -> None:
     require("exactly_once", int(balance) == PROBE_RATE * LOAD_SECONDS, balance)
 
 
-def main() -> None:
-    directory.mkdir(parents=True)
-    with open(directory / "dev.log", "w") as log:
-        cluster = subprocess.Popen([binary, "dev", "--data-dir", data_directory, "--base-port", "0"], stdout=log, stderr=log)
-    try:
-        deadline = time.monotonic() + 60
-        while not endpoints_path.exists():
-            if time.monotonic() > deadline:
-                sys.exit(f"escrowdb dev was not ready within 60 s; see {directory}/dev.log")
-            time.sleep(0.1)
-        check_rejections()
-    finally:
-        cluster.terminate()
-        cluster.wait()
-    sys.exit(bool(violations))
-
-
 if __name__ == "__main__":
-    main()
+    run_on_new_cluster(check_rejections)
