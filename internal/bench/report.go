@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -89,13 +90,14 @@ type Report struct {
 	// CatchUpSeconds is nil unless a heal and the catch-up after it were both observed.
 	CatchUpSeconds *float64 `json:"catch_up_seconds"`
 	// HistoryCatchUpSeconds is CatchUpSeconds for the history, which follows the balances.
-	HistoryCatchUpSeconds *float64            `json:"history_catch_up_seconds"`
-	ViolationCount        int                 `json:"violation_count"`
-	Violations            []checker.Violation `json:"violations"`
-	Counters              map[string]uint64   `json:"counters"`
-	PerClass              map[string]Summary  `json:"per_class"`
-	PerNode               []NodeUsage         `json:"per_node"`
-	PerSecond             []SecondReport      `json:"per_second"`
+	HistoryCatchUpSeconds *float64             `json:"history_catch_up_seconds"`
+	ViolationCount        int                  `json:"violation_count"`
+	ViolationCountByRule  map[checker.Rule]int `json:"violation_count_by_rule"`
+	Violations            []checker.Violation  `json:"violations"`
+	Counters              map[string]uint64    `json:"counters"`
+	PerClass              map[string]Summary   `json:"per_class"`
+	PerNode               []NodeUsage          `json:"per_node"`
+	PerSecond             []SecondReport       `json:"per_second"`
 
 	classNames []string
 }
@@ -164,7 +166,7 @@ func (r *run) buildReport(parts []*loadMetrics, findings checker.Report) *Report
 		OpenSeconds: r.openDuration.Seconds(), AuditCount: len(r.auditSeconds), AuditErrorCount: r.auditErrorCount,
 		MaxAuditSeconds: slices.Max(append(r.auditSeconds, 0)),
 		ViolationCount:  findings.ViolationCount, Violations: append([]checker.Violation{}, findings.Violations...),
-		PerClass: map[string]Summary{}, classNames: r.workload.ListClassNames(),
+		ViolationCountByRule: findings.ViolationCountByRule, PerClass: map[string]Summary{}, classNames: r.workload.ListClassNames(),
 	}
 	r.summarizePayments(report, parts)
 	readLatency := newLatencyHistogram()
@@ -266,6 +268,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 		text += fmt.Sprintf("catch-up\t%.2f s for the balances, %.2f s for the history\n", *r.CatchUpSeconds, *r.HistoryCatchUpSeconds)
 	}
 	text += fmt.Sprintf("valid\t%t (generator lag p99 %.2f ms)\nviolations\t%d\n", r.Valid, r.GeneratorLagP99Ms, r.ViolationCount)
+	for _, rule := range slices.Sorted(maps.Keys(r.ViolationCountByRule)) {
+		text += fmt.Sprintf("  %s\t%d\n", rule, r.ViolationCountByRule[rule])
+	}
 	for _, violation := range r.Violations {
 		text += violation.String() + "\n"
 	}

@@ -12,7 +12,8 @@ import (
 
 // Check checks the whole record, in O(n log n). It may be called again after more recording.
 func (c *Checker) Check() Report {
-	pass := checkPass{Checker: c, found: violationList{c.violations.count, slices.Clone(c.violations.examples)}}
+	pass := checkPass{Checker: c, found: newViolationList()}
+	pass.found.merge(c.violations)
 	slices.SortFunc(c.repeats, func(a, b repeatRecord) int { return cmp.Compare(a.write, b.write) })
 	for index := range c.writes.length {
 		c.writes.get(index).flags &^= flagFalseRefusal
@@ -45,7 +46,7 @@ func (c *Checker) Check() Report {
 		}
 	}
 	return Report{
-		ViolationCount: pass.found.count, Violations: pass.found.examples,
+		ViolationCount: pass.found.getTotalCount(), ViolationCountByRule: pass.found.counts, Violations: pass.found.examples,
 		ConfirmedCount: counts[ClassConfirmed], JustifiedRefusalCount: counts[ClassJustifiedRefusal],
 		FalseRefusalCount: counts[ClassFalseRefusal], UnknownCount: counts[ClassUnknown],
 	}
@@ -69,6 +70,7 @@ func (p *checkPass) runSteps(stepCount int, step func(worker *checkPass, index i
 	for index := range workers {
 		workers[index] = &checkPass{
 			Checker: p.Checker, writesByAccount: p.writesByAccount, readsByAccount: p.readsByAccount, followUps: p.followUps,
+			found: newViolationList(),
 		}
 	}
 	runWorker := func(first int) {

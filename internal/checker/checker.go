@@ -10,6 +10,7 @@ package checker
 
 import (
 	"fmt"
+	"maps"
 	"time"
 )
 
@@ -76,7 +77,7 @@ func New(options Options) *Checker {
 		panic(fmt.Sprintf("checker: Regions has %d entries, expected 1 to %d", len(options.Regions), maxRegionCount))
 	}
 	return &Checker{
-		options: options, pendingIDs: pendingIDs{},
+		options: options, pendingIDs: pendingIDs{}, violations: newViolationList(),
 		terms: map[WriteIndex]Terms{}, finalBalances: map[AccountIndex][]finalBalance{},
 	}
 }
@@ -123,25 +124,47 @@ type Violation struct {
 // String returns the rule and the message.
 func (v Violation) String() string { return string(v.Rule) + ": " + v.Message }
 
-// maxViolationExamples bounds the memory of a run in which everything fails.
-const maxViolationExamples = 100
+// maxExamplesPerRule bounds the memory of a run in which everything fails. One rule's examples never displace another's.
+const maxExamplesPerRule = 100
 
 type violationList struct {
-	count    int
+	counts   map[Rule]int
 	examples []Violation
 }
 
 func (l *violationList) addViolation(rule Rule, format string, arguments ...any) {
-	l.count++
-	if len(l.examples) < maxViolationExamples {
+	if l.counts[rule] < maxExamplesPerRule {
 		l.examples = append(l.examples, Violation{rule, fmt.Sprintf(format, arguments...)})
 	}
+	l.counts[rule]++
+}
+
+func newViolationList() violationList { return violationList{counts: map[Rule]int{}} }
+
+func (l *violationList) merge(other violationList) {
+	exampleCounts := maps.Clone(l.counts)
+	for _, example := range other.examples {
+		if exampleCounts[example.Rule]++; exampleCounts[example.Rule] <= maxExamplesPerRule {
+			l.examples = append(l.examples, example)
+		}
+	}
+	for rule, count := range other.counts {
+		l.counts[rule] += count
+	}
+}
+
+func (l *violationList) getTotalCount() (total int) {
+	for _, count := range l.counts {
+		total += count
+	}
+	return total
 }
 
 // Report is the result of Check.
 type Report struct {
-	ViolationCount int
-	// Violations holds the first 100.
+	ViolationCount       int
+	ViolationCountByRule map[Rule]int
+	// Violations holds the first 100 of each rule.
 	Violations []Violation
 	// The counts below are of all writes but openings, by Class.
 	ConfirmedCount, JustifiedRefusalCount, FalseRefusalCount, UnknownCount int

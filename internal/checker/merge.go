@@ -23,7 +23,7 @@ type RecordHeader struct {
 	Repeats                             []Repeat
 	PendingIDs                          map[WriteIndex]string
 	Terms                               map[WriteIndex]Terms
-	ViolationCount                      int
+	ViolationCountByRule                map[Rule]int
 	Violations                          []Violation
 }
 
@@ -39,7 +39,7 @@ type Repeat struct {
 func (c *Checker) ExportHeader() RecordHeader {
 	header := RecordHeader{
 		AccountCount: len(c.openings), WriteCount: c.writes.length, ReadCount: c.reads.length, Legs: c.legs, Terms: c.terms,
-		PendingIDs: map[WriteIndex]string{}, ViolationCount: c.violations.count, Violations: c.violations.examples,
+		PendingIDs: map[WriteIndex]string{}, ViolationCountByRule: c.violations.counts, Violations: c.violations.examples,
 	}
 	for _, index := range c.pendingIDs.listIndexes() {
 		header.PendingIDs[index] = c.pendingIDs.get(index)
@@ -126,7 +126,7 @@ func (c *Checker) StartImport(header RecordHeader, offset ClockOffset) (*Importe
 		terms.Related = i.TranslateIndex(terms.Related)
 		c.terms[i.TranslateIndex(index)] = terms
 	}
-	c.violations.merge(violationList{header.ViolationCount, header.Violations})
+	c.violations.merge(violationList{header.ViolationCountByRule, header.Violations})
 	return i, nil
 }
 
@@ -227,9 +227,4 @@ func (l *chunkedList[T]) extend(count int) {
 	for l.length += count; len(l.chunks)<<chunkBits < l.length; {
 		l.chunks = append(l.chunks, new([1 << chunkBits]T))
 	}
-}
-
-func (l *violationList) merge(other violationList) {
-	l.count += other.count
-	l.examples = append(l.examples, other.examples[:min(len(other.examples), maxViolationExamples-len(l.examples))]...)
 }

@@ -42,6 +42,28 @@ func TestExportCoversEveryRecordField(t *testing.T) {
 	require.Equal(t, 6, reflect.TypeFor[readRecord]().NumField(), message)
 }
 
+func TestFrequentViolationsDoNotHideAnotherRule(t *testing.T) {
+	const lateCount = maxExamplesPerRule + 50
+	part := newFixture()
+	for range lateCount {
+		part.RecordReadError(alice, Attempt{SentAt: 10, AnsweredAt: 100, Timeout: 20}, Unknown)
+	}
+	collector := newFixture()
+	collector.recordPayment(newTransfer(alice, bob, 101), newAttempt(us, 10, 20), Confirmed)
+	for range 2 {
+		header := part.ExportHeader()
+		_, err := collector.StartImport(RecordHeader{ViolationCountByRule: header.ViolationCountByRule, Violations: header.Violations}, ClockOffset{})
+		require.NoError(t, err)
+	}
+	for range 2 {
+		report := collector.Check()
+		require.Equal(t, map[Rule]int{RuleDeadline: 2 * lateCount, RuleOverdraft: 1}, report.ViolationCountByRule)
+		require.Equal(t, 2*lateCount+1, report.ViolationCount)
+		require.Len(t, report.Violations, maxExamplesPerRule+1)
+		require.Equal(t, []Rule{RuleDeadline, RuleOverdraft}, getRules(report))
+	}
+}
+
 func TestParallelCheckFindsTheSameViolations(t *testing.T) {
 	record := newExportedFixture()
 	refusal := record.recordPayment(newTransfer(bob, alice, 5), newAttempt(us, 50, 60), InsufficientFunds)
