@@ -1,20 +1,19 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/valyala/fasthttp"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -42,10 +41,11 @@ var httpErrorCodes = map[int]codes.Code{
 	http.StatusServiceUnavailable: codes.Unavailable, http.StatusGatewayTimeout: codes.DeadlineExceeded,
 }
 
+// jsonConnection uses fasthttp, because net/http's two goroutines per connection saturate the generator while thousands
+// of calls wait. See journal/retry-storms.md.
 type jsonConnection struct {
-	transport                *http.Transport
-	accountsURL, bearerToken string
-	inFlightCount            atomic.Int64
+	client                     *fasthttp.HostClient
+	accountsURL, authorization string
 }
 
 type paymentBody struct {
@@ -60,21 +60,28 @@ type messageBody struct{ proto.Message }
 func (m messageBody) MarshalJSON() ([]byte, error) { return protojson.Marshal(m.Message) }
 
 func dialJSON(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Config) (unaryConnection, error) {
-	if parsed, err := url.Parse(node.HTTP); err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+	parsed, err := url.Parse(node.HTTP)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("http is %q, expected an http or https URL", node.HTTP)
 	}
+	isTLS := parsed.Scheme == "https"
 	return &jsonConnection{
-		transport: &http.Transport{
-			TLSClientConfig: tlsConfig, MaxConnsPerHost: maxConnectionsPerNode, MaxIdleConnsPerHost: maxConnectionsPerNode,
-			IdleConnTimeout: idleConnectionTimeout,
+		client: &fasthttp.HostClient{
+			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: tlsConfig,
+			DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
+				return net.DialTimeout("tcp", address, timeout)
+			},
+			MaxConns: maxConnectionsPerNode, MaxIdleConnDuration: idleConnectionTimeout, ConnPoolStrategy: fasthttp.LIFO,
+			MaxResponseBodySize: maxResponseSize,
 		},
-		accountsURL: strings.TrimSuffix(node.HTTP, "/") + "/v1/accounts/", bearerToken: bearerToken,
+		accountsURL: strings.TrimSuffix(node.HTTP, "/") + "/v1/accounts/", authorization: "Bearer " + bearerToken,
 	}, nil
 }
 
-func (c *jsonConnection) closeConnection() { c.transport.CloseIdleConnections() }
+func (c *jsonConnection) closeConnection() { c.client.CloseIdleConnections() }
 
-func (c *jsonConnection) buildRequest(ctx context.Context, operation *pb.Operation) (*http.Request, error) {
+// fillRequest sets the method, URL and body of httpRequest.
+func (c *jsonConnection) fillRequest(httpRequest *fasthttp.Request, operation *pb.Operation) error {
 	var path string
 	var body any
 	switch request := operation.GetRequest().(type) {
@@ -95,42 +102,38 @@ func (c *jsonConnection) buildRequest(ctx context.Context, operation *pb.Operati
 	case *pb.Operation_Refund:
 		path, body = request.Refund.GetAccountId()+"/refunds", messageBody{request.Refund}
 	default:
-		return http.NewRequestWithContext(ctx, http.MethodGet, c.accountsURL+operation.GetGetAccount().GetId(), nil)
+		httpRequest.SetRequestURI(c.accountsURL + operation.GetGetAccount().GetId())
+		return nil
 	}
 	content, err := json.Marshal(body)
-	if err != nil {
-		return nil, err
-	}
-	return http.NewRequestWithContext(ctx, http.MethodPost, c.accountsURL+path, bytes.NewReader(content))
+	httpRequest.SetRequestURI(c.accountsURL + path)
+	httpRequest.Header.SetMethod(http.MethodPost)
+	httpRequest.Header.SetContentType("application/json")
+	httpRequest.SetBodyRaw(content)
+	return err
 }
 
+// executeOperation ends at the deadline of ctx, but not when ctx is cancelled.
 func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Operation, consistencyToken string) *pb.Result {
-	defer c.inFlightCount.Add(-1)
-	if c.inFlightCount.Add(1) > int64(c.transport.MaxConnsPerHost) {
-		return unsentResult
-	}
-	request, err := c.buildRequest(ctx, operation)
-	if err != nil {
+	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(request)
+	defer fasthttp.ReleaseResponse(response)
+	if err := c.fillRequest(request, operation); err != nil {
 		return newErrorResult(codes.InvalidArgument, err)
 	}
-	request.Header.Set("Authorization", "Bearer "+c.bearerToken)
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Authorization", c.authorization)
 	if consistencyToken != "" {
 		request.Header.Set("Consistency-Token", consistencyToken)
 	}
-	response, err := c.transport.RoundTrip(request)
-	if errors.Is(err, syscall.EMFILE) {
+	deadline, _ := ctx.Deadline()
+	switch err := c.client.DoDeadline(request, response, deadline); {
+	case errors.Is(err, fasthttp.ErrNoFreeConns) || errors.Is(err, syscall.EMFILE):
 		return unsentResult
-	}
-	if err != nil {
+	case err != nil:
 		return newErrorResult(codes.Unavailable, err)
+	default:
+		return parseJSONResponse(response.StatusCode(), response.Body(), request.Header.IsGet())
 	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
-	if err != nil {
-		return newErrorResult(codes.Unavailable, err)
-	}
-	return parseJSONResponse(response.StatusCode, content, request.Method == http.MethodGet)
 }
 
 func parseJSONResponse(statusCode int, content []byte, isRead bool) *pb.Result {

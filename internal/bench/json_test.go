@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -30,13 +31,15 @@ func TestJSONAttemptDoesNotWaitForAConnectionAndIdleConnectionsClose(t *testing.
 	defer server.Close()
 	connection, err := dialJSON(client.NodeEndpoint{HTTP: server.URL}, "token", nil)
 	require.NoError(t, err)
-	connection.(*jsonConnection).transport.MaxConnsPerHost = 1
+	connection.(*jsonConnection).client.SetMaxConns(1)
 
 	read := &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: "us.a"}}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
 	first := make(chan *pb.Result, 1)
-	go func() { first <- connection.executeOperation(t.Context(), read, "") }()
+	go func() { first <- connection.executeOperation(ctx, read, "") }()
 	<-received
-	second := connection.executeOperation(t.Context(), read, "")
+	second := connection.executeOperation(ctx, read, "")
 	close(release)
 	require.Same(t, unsentResult, second)
 	require.Equal(t, checker.Unknown, checker.ParseResult(second))
