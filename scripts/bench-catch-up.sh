@@ -4,10 +4,12 @@
 # without its per-second and per-class parts. The defaults leave 3 million payments to merge.
 #
 #   [ESCROWDB=bin/escrowdb] [FAULT="isolate ap"] [RATE=30000] [PARTITION=100] [AFTER=20] [DEV_FLAGS="--shards 4"] \
-#     [REMAINING_FAULT="partition ap us,sa,af"] [REPORT=report.json] scripts/bench-catch-up.sh [BENCH_FLAGS...]
+#     [REMAINING_FAULT="partition ap us,sa,af"] [RESTART="eu-1 eu-2"] [RESTART_LEAD=15] [REPORT=report.json] \
+#     scripts/bench-catch-up.sh [BENCH_FLAGS...]
 #
 # PARTITION and AFTER are the seconds of load before and after the heal. The balances agree once every shard has applied
 # a cut of every other region that is newer than the heal. REMAINING_FAULT, by default none, makes the heal partial.
+# The nodes of RESTART, by default none, are killed and started again RESTART_LEAD seconds before the heal.
 set -euo pipefail
 # shellcheck source=scripts/lib.sh
 source "$(dirname "$0")/lib.sh"
@@ -18,6 +20,7 @@ after=${AFTER:-20}
 warmup=3
 read -ra fault <<<"${FAULT:-isolate ap}"
 read -ra remaining_fault <<<"${REMAINING_FAULT:-}"
+read -ra restarted_nodes <<<"${RESTART:-}"
 
 start_cluster
 
@@ -27,7 +30,15 @@ bench_pid=$!
 wait_for_load || { cat "$directory/bench.log" >&2; exit 1; }
 sleep "$warmup"
 "$escrowdb" fault "${cluster[@]}" "${fault[@]}" >&2
-sleep "$partition"
+sleep "$partition" &
+partition_pid=$!
+if ((${#restarted_nodes[@]} > 0)); then
+  sleep "$((partition - ${RESTART_LEAD:-15}))"
+  for action in kill start; do
+    for node in "${restarted_nodes[@]}"; do "$escrowdb" fault "${cluster[@]}" "$action" "$node" >&2; done
+  done
+fi
+wait "$partition_pid"
 heal_time=$(date +%s.%N)
 "$escrowdb" fault "${cluster[@]}" heal >&2
 ((${#remaining_fault[@]} == 0)) || "$escrowdb" fault "${cluster[@]}" "${remaining_fault[@]}" >&2
