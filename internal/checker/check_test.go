@@ -227,7 +227,8 @@ func TestClassification(t *testing.T) {
 		f.recordPayment(newTransfer(alice, bob, 80), attempt, RightsUnavailable): ClassFalseRefusal,
 		f.recordPayment(newTransfer(alice, bob, 81), attempt, RightsUnavailable): ClassJustifiedRefusal,
 	}
-	require.Equal(t, Report{ConfirmedCount: 1, UnknownCount: 1, FalseRefusalCount: 1, JustifiedRefusalCount: 1}, f.Check())
+	require.Equal(t, Report{
+		ViolationCountByRule: map[Rule]int{}, ConfirmedCount: 1, UnknownCount: 1, FalseRefusalCount: 1, JustifiedRefusalCount: 1}, f.Check())
 	for index, class := range expected {
 		require.Equal(t, class, f.GetClass(index))
 	}
