@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,7 +30,9 @@ const (
 	maxConnectionsPerNode = 10_000
 	// idleConnectionTimeout frees the file descriptors that an outage took, for connections to other nodes.
 	idleConnectionTimeout = 2 * time.Second
-	maxResponseSize       = 1 << 20
+	// redialDelay keeps the retries to a dead node from taking the CPU time that the answers of the others need.
+	redialDelay     = 10 * time.Millisecond
+	maxResponseSize = 1 << 20
 )
 
 // unsentResult ends an attempt that the generator could not send.
@@ -68,14 +71,25 @@ func dialJSON(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Confi
 	return &jsonConnection{
 		client: &fasthttp.HostClient{
 			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: tlsConfig,
-			DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
-				return net.DialTimeout("tcp", address, timeout)
-			},
 			MaxConns: maxConnectionsPerNode, MaxIdleConnDuration: idleConnectionTimeout, ConnPoolStrategy: fasthttp.LIFO,
-			MaxResponseBodySize: maxResponseSize,
+			MaxResponseBodySize: maxResponseSize, DialTimeout: new(pacedDialer).dialNode,
 		},
 		accountsURL: strings.TrimSuffix(node.HTTP, "/") + "/v1/accounts/", authorization: "Bearer " + bearerToken,
 	}, nil
+}
+
+// pacedDialer repeats a refusal for redialDelay, without dialing.
+type pacedDialer struct{ refusalTime atomic.Pointer[time.Time] }
+
+func (d *pacedDialer) dialNode(address string, timeout time.Duration) (net.Conn, error) {
+	if refusalTime := d.refusalTime.Load(); refusalTime != nil && time.Since(*refusalTime) < redialDelay {
+		return nil, syscall.ECONNREFUSED
+	}
+	connection, err := net.DialTimeout("tcp", address, timeout)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		d.refusalTime.Store(new(time.Now()))
+	}
+	return connection, err
 }
 
 func (c *jsonConnection) closeConnection() { c.client.CloseIdleConnections() }
