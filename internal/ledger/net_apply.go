@@ -80,14 +80,6 @@ func AppendNet(entry []byte, origin, source int, batch stream.Batch) []byte {
 	return appendBatch(binary.AppendUvarint(append(entry, commandNet), uint64(source)), origin, batch)
 }
 
-// AppendPeerOffset appends the command to note that peer has committed this region's stream up to offset.
-func AppendPeerOffset(entry []byte, peer int, offset uint64) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(append(entry, commandPeerOffset), uint64(peer)), offset)
-}
-
-// GetPeerOffset returns the highest offset noted for peer. It tells a new leader where a cut-off peer's backlog starts.
-func (l *Ledger) GetPeerOffset(peer int) uint64 { return l.origins[peer].peerOffset }
-
 // receiveNet stages a batch of a net change. A first batch replaces an incomplete one. A batch that does not fit
 // changes nothing.
 func (l *Ledger) receiveNet(origin, source int, batch stream.Batch) error {

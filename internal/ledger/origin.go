@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sort"
 
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -35,6 +36,8 @@ type originLog struct {
 
 	// peerOffset is an offset of this region's stream that the origin has committed.
 	peerOffset uint64
+	// offsetBounds holds the same for the stream of each third region.
+	offsetBounds [config.MaxRegions]offsetBound
 }
 
 // netLog is a stream.Source by file offset. Its cursors have no hash, since it holds many streams.

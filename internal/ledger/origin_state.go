@@ -12,6 +12,11 @@ func (o *originLog) encodeState(regionCount int) *wire.OriginState {
 		BackfillLength: o.backfill.length, BackfillHash: o.backfillHash, HistoryTimestamp: o.historyTimestamp,
 		NetLogLength: o.nets.length, PeerOffset: o.peerOffset,
 	}
+	for _, bound := range o.offsetBounds[:regionCount] {
+		state.OffsetBounds = append(state.OffsetBounds, &wire.OffsetBound{
+			Offset: bound.offset, NextOffset: bound.nextOffset, NextTimestamp: bound.nextTimestamp,
+		})
+	}
 	for _, netted := range o.ranges {
 		state.NettedRanges = append(state.NettedRanges, &wire.NettedRange{
 			Start: netted.start.Encode(), End: netted.end.Encode(), Floor: netted.floor, NetOffset: netted.netOffset, NetSize: netted.netSize,
@@ -41,6 +46,10 @@ func (l *Ledger) restoreOrigin(log *originLog, state *wire.OriginState) error {
 	log.streamEnd = streamEnd{end: stream.DecodeCursor(state.End), latest: state.Latest, marker: cut.Decode(state.Marker)}
 	log.stagedOffset, log.peerOffset = state.StagedOffset, state.PeerOffset
 	log.backfillHash, log.historyTimestamp = state.BackfillHash, state.HistoryTimestamp
+	clear(log.offsetBounds[:])
+	for origin, stored := range state.OffsetBounds[:min(len(state.OffsetBounds), len(l.origins))] {
+		log.offsetBounds[origin] = offsetBound{stored.Offset, stored.NextOffset, stored.NextTimestamp}
+	}
 	log.ranges, log.filledCount, log.staged = nil, 0, nil
 	for index, stored := range state.NettedRanges {
 		log.addRange(nettedRange{

@@ -127,6 +127,7 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 	clear(l.stagedChunks)
 	l.stagedChunks = l.stagedChunks[:0]
 
+	l.advanceOffsetBounds()
 	l.cut, l.origins[l.options.Region].marker = *next, *next
 	l.clock = max(l.clock, next.Clock) + 1
 	l.payloadBuffer = appendMarker(l.payloadBuffer[:0], next, l.options.Region, len(l.origins))

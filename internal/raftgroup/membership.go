@@ -30,6 +30,7 @@ type membershipState struct {
 	previousCommit uint64
 	// slowFor is how long this replica has not been caught up, and preferredFor how long the preferred leader has been.
 	slowFor, preferredFor time.Duration
+	extraHandbackDelay    time.Duration
 }
 
 func (g *Group) isVoter(id uint64) bool { return slices.Contains(g.log.members.Voters, id) }
@@ -146,7 +147,7 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 		state.preferredFor = 0
 	}
 	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
-	if successor != raft.None && (mustYield || state.preferredFor > preferredLeaderDelay) {
+	if successor != raft.None && (mustYield || state.preferredFor > preferredLeaderDelay+state.extraHandbackDelay) {
 		g.Logger.Info("handing over leadership", "to_preferred_leader", !mustYield, "disk_lag", state.slowFor.String())
 		state.preferredFor, state.slowFor = 0, 0
 		g.Node.IncrementCounter("leadership_handovers")
@@ -156,3 +157,6 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 
 // PostponeHandback restarts the wait after which a leader yields to the preferred one.
 func (g *Group) PostponeHandback() { g.membership.preferredFor = 0 }
+
+// SetExtraHandbackDelay lengthens that wait by delay.
+func (g *Group) SetExtraHandbackDelay(delay time.Duration) { g.membership.extraHandbackDelay = delay }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -13,6 +15,8 @@ const (
 	// A late tick makes up for at most maxReadyStepCount of them.
 	readyStepFactor   = 2
 	maxReadyStepCount = 4
+	// rebuildSlowdown is how much slower than that a restarted replica may sum, since its node's replicas share a core.
+	rebuildSlowdown = 4
 )
 
 // summedRange is the sums of a range of one origin's stream.
@@ -32,41 +36,57 @@ func (r *summedRange) isReusable(start, limit uint64) bool {
 	return oldStart <= start && start <= oldEnd && start-oldStart <= limit-start
 }
 
-// keepNetsReady does one tick's work of summing this region's stream for the peers that lag. Followers do it too: a heal
-// can cause an election, and summing a long backlog takes longer than the convergence may.
+// keepNetsReady does one tick's work of summing for the peers that lag: first this region's stream, and then the others, in
+// case this region must relay them. Followers do it too: a heal can cause an election, and summing a long backlog takes
+// longer than the convergence may.
 func (s *shardReplica) keepNetsReady() error {
-	origin, tuning := s.host.region, &s.host.Tuning
-	stepCount := int(min(max((s.host.now-s.readyTime)/TickInterval, 1), maxReadyStepCount))
-	budget := stepCount * readyStepFactor * tuning.NetBatchSize
+	stepSize := readyStepFactor * s.host.Tuning.NetBatchSize
+	budget := stepSize * int(min(max((s.host.now-s.readyTime)/TickInterval, 1), maxReadyStepCount))
 	s.readyTime = s.host.now
 	if !s.IsCurrent() {
 		clear(s.readyNets[:])
 		return nil
 	}
-	for peer := range s.host.regionCount {
-		if peer == origin {
-			continue
-		}
-		if err := s.keepRangeReady(&s.readyNets[peer], origin, s.GetPeerOffset(peer), &budget); err != nil {
-			return err
+	var summedSize uint64
+	for distance := range s.host.regionCount {
+		origin := (s.host.region + distance) % s.host.regionCount
+		for peer := range s.host.regionCount {
+			if peer == origin || peer == s.host.region {
+				continue
+			}
+			if err := s.keepRangeReady(peer, origin, &budget); err != nil {
+				return err
+			}
+			if builder := s.readyNets[peer][origin].builder; builder != nil {
+				start, end := builder.GetRange()
+				summedSize += end - start
+			}
 		}
 	}
-	return s.keepRelayedNetsReady(stepCount)
+	// A preferred leader that has restarted needs this long to have the same sums.
+	s.group.SetExtraHandbackDelay(time.Duration(summedSize/uint64(stepSize)) * rebuildSlowdown * TickInterval)
+	return nil
 }
 
-// keepRangeReady does one step of summing the stream of origin from start, or empties ready if that lag is short.
-func (s *shardReplica) keepRangeReady(ready *summedRange, origin int, start uint64, budget *int) error {
-	if s.GetNetLimit(origin) < start+readyLagFactor*s.host.Tuning.NetThreshold || !s.isOld(origin, start) {
+// keepRangeReady does one step of summing what peer lacks of the stream of origin, or drops the sums if that is little.
+func (s *shardReplica) keepRangeReady(peer, origin int, budget *int) error {
+	ready, start := &s.readyNets[peer][origin], s.GetPeerOffset(peer, origin)
+	switch {
+	case s.GetNetLimit(origin) < start+readyLagFactor*s.host.Tuning.NetThreshold || !s.isOld(origin, start):
 		*ready = summedRange{}
-	} else if !ready.isAbandoned {
-		if err := s.moveRange(ready, origin, start, budget); err != nil {
+	case origin != s.host.region && (s.isBusyWithNets() || !s.isCutOff(peer)):
+		// At a heal, every peer seems to lack the net changes that have just arrived. Summing those would delay the others.
+	case !ready.isAbandoned:
+		if err := s.moveRange(ready, origin, start, budget); err != nil || ready.builder == nil {
 			return err
 		}
-	}
-	if ready.builder != nil {
 		ready.builder.MergeRuns(budget)
 	}
 	return nil
+}
+
+func (s *shardReplica) isCutOff(peer int) bool {
+	return s.GetClock() >= s.GetMarker(peer).Vector[peer]+uint64(s.host.Tuning.NetAge)
 }
 
 // RestoreState implements raftgroup.StateMachine.

@@ -102,9 +102,9 @@ func (r *replication) chooseNetStart(peer, origin int) (uint64, error) {
 
 // cloneReadyNet returns the sums that were kept ready for peer, or nil if there are none that include start.
 func (r *replication) cloneReadyNet(peer, origin int, start uint64) *ledger.NetBuilder {
-	ready, counter := r.replica.readyNets[peer], "nets_ready"
+	ready, counter := r.replica.readyNets[peer][origin], "nets_ready"
 	if origin != r.host.region {
-		ready, counter = r.outgoing[peer][origin].readyNet, "relayed_nets_ready"
+		counter = "relayed_nets_ready"
 	}
 	if !ready.isReusable(start, r.ledger.GetNetLimit(origin)) {
 		return nil
@@ -161,7 +161,7 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 // keep the net change ready without having heard from the peer.
 func (r *replication) recordPeerOffset(peer int, status *wire.LinkStatus) {
 	outgoing, cursor := &r.outgoing[peer][r.host.region], stream.DecodeCursor(status.Cursors[r.host.region])
-	if cursor.Offset < max(outgoing.notedOffset, r.ledger.GetPeerOffset(peer))+r.host.Tuning.NetThreshold {
+	if cursor.Offset < max(outgoing.notedOffset, r.ledger.GetPeerOffset(peer, r.host.region))+r.host.Tuning.NetThreshold {
 		return
 	}
 	if expected, err := r.ledger.ReadCursor(r.host.region, cursor.Offset); err == nil && expected == cursor {

@@ -58,8 +58,6 @@ type outgoingStream struct {
 	// isFlowing means that the peer has been sent plain records since it subscribed.
 	isFlowing bool
 	net       outgoingNet
-	// readyNet is for another origin what shardReplica.readyNets is for this region.
-	readyNet summedRange
 	// notedOffset is the peer's offset that this leader last proposed to store.
 	notedOffset uint64
 }

@@ -22,11 +22,9 @@ type shardReplica struct {
 	leader     *shardLeader
 	comparison comparison
 	deferred   deferredWrites
-	// readyNets is indexed by peer, and readyTime is when they were last worked on.
-	readyNets [config.MaxRegions]summedRange
+	// readyNets is indexed by peer and origin, and readyTime is when they were last worked on.
+	readyNets [config.MaxRegions][config.MaxRegions]summedRange
 	readyTime time.Duration
-	// offsetBounds is indexed by peer and origin.
-	offsetBounds [config.MaxRegions][config.MaxRegions]offsetBound
 	// netFreeTime is when the ledger was last absorbing no net change.
 	netFreeTime time.Duration
 }
@@ -76,14 +74,18 @@ func (s *shardReplica) observeNewLeader(group int) {
 
 func (s *shardReplica) handleTick() {
 	s.host.recordFailure(s.RunBackgroundWork())
-	s.host.recordFailure(s.keepNetsReady())
 	if !s.IsAbsorbingNets() {
 		s.netFreeTime = s.host.now
 	}
-	s.group.SetStallExpected(s.netFreeTime < s.host.now && s.host.now < s.netFreeTime+netStallPeriod)
+	s.group.SetStallExpected(s.isBusyWithNets())
+	s.host.recordFailure(s.keepNetsReady())
 	if s.leader != nil {
 		s.leader.handleTick()
 	}
+}
+
+func (s *shardReplica) isBusyWithNets() bool {
+	return s.netFreeTime < s.host.now && s.host.now < s.netFreeTime+netStallPeriod
 }
 
 func (s *shardReplica) flush() {

@@ -253,22 +253,58 @@ func TestNewLeaderHasTheNetChangeReadyAndResumesATransfer(t *testing.T) {
 	require.Empty(t, r.checker.Check().Violations)
 }
 
-// The relay's leader is elected during the partition, so it has had no status from the isolated region.
 func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
-	r := startCatchUpRun(t)
-	r.isolateRegion(regionAP)
-	r.runLoad(time.Second)
-	for _, target := range r.regions[regionEU].servers {
-		target.pausedUntil = r.now + time.Second
-		r.runLoad(1500 * time.Millisecond)
+	for name, injectFault := range map[string]func(r *scriptedRun, servers []*node){
+		"elections in the partition": func(r *scriptedRun, servers []*node) {
+			for _, target := range servers {
+				target.pausedUntil = r.now + time.Second
+				r.runLoad(1500 * time.Millisecond)
+			}
+		},
+		"restart of the region": func(r *scriptedRun, servers []*node) {
+			for _, target := range servers {
+				target.cutPower()
+				target.startProcess()
+			}
+			r.runLoad(testPartitionDuration)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startCatchUpRun(t)
+			r.isolateRegion(regionAP)
+			r.runLoad(testPartitionDuration)
+			injectFault(r, r.regions[regionEU].servers)
+			r.unblockLinks()
+			r.blockLinks(regionAP, regionUS, regionSA, regionAF)
+			require.Less(t, r.runUntilCaughtUp(), 2*time.Second)
+			require.GreaterOrEqual(t, r.sumCounter("relayed_nets_ready"), uint64(3*r.cluster.ShardCount))
+			r.finishRun()
+			r.waitForConvergence()
+		})
 	}
-	r.runLoad(testPartitionDuration)
-	r.unblockLinks()
-	r.blockLinks(regionAP, regionUS, regionSA, regionAF)
-	require.Less(t, r.runUntilCaughtUp(), 2*time.Second)
-	require.GreaterOrEqual(t, r.sumCounter("relayed_nets_ready"), uint64(3*r.cluster.ShardCount))
-	r.finishRun()
-	r.waitForConvergence()
+}
+
+// NetBatchSize is so small that summing the backlog again takes several seconds.
+func TestRestartedPreferredLeaderHasTimeToSumBeforeItLeads(t *testing.T) {
+	t.Parallel()
+	spec, err := workload.Load("retail")
+	require.NoError(t, err)
+	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 100, Rate: 500}, func(s *scenario) {
+		useOneShard(s)
+		s.tuning.NetThreshold, s.tuning.NetBatchSize = 2<<10, 256
+	})
+	r.runLoad(2 * time.Second)
+	r.isolateRegion(regionAP)
+	r.runLoad(2 * testPartitionDuration)
+	countHandovers := func() uint64 { return r.sumCounter("leadership_handovers") }
+	preferredLeader := r.regions[regionEU].servers[0]
+	preferredLeader.cutPower()
+	r.runFor(time.Second)
+	preferredLeader.startProcess()
+	r.runFor(6 * time.Second)
+	earlyCount := countHandovers()
+	r.runFor(30 * time.Second)
+	require.Equal(t, earlyCount+1, countHandovers())
 }
 
 // One receiver commits slowly, so the sender's next leader or a relay hears of no staged net change, and sends another.

@@ -538,7 +538,9 @@ type OriginState struct {
 	NetLogLength     uint64     `protobuf:"varint,9,opt,name=net_log_length,json=netLogLength,proto3" json:"net_log_length,omitempty"`
 	StagedNet        *StagedNet `protobuf:"bytes,10,opt,name=staged_net,json=stagedNet,proto3" json:"staged_net,omitempty"`
 	// An offset of this region's stream that the origin is known to have committed.
-	PeerOffset    uint64 `protobuf:"varint,11,opt,name=peer_offset,json=peerOffset,proto3" json:"peer_offset,omitempty"`
+	PeerOffset uint64 `protobuf:"varint,11,opt,name=peer_offset,json=peerOffset,proto3" json:"peer_offset,omitempty"`
+	// The same for the stream of each third region, indexed by region.
+	OffsetBounds  []*OffsetBound `protobuf:"bytes,12,rep,name=offset_bounds,json=offsetBounds,proto3" json:"offset_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,75 @@ func (x *OriginState) GetPeerOffset() uint64 {
 	return 0
 }
 
+func (x *OriginState) GetOffsetBounds() []*OffsetBound {
+	if x != nil {
+		return x.OffsetBounds
+	}
+	return nil
+}
+
+// OffsetBound is a lower bound on a peer's offset in the stream of a third region.
+type OffsetBound struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	// A bound once the peer has applied a timestamp of that region above next_timestamp.
+	NextOffset    uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	NextTimestamp uint64 `protobuf:"fixed64,3,opt,name=next_timestamp,json=nextTimestamp,proto3" json:"next_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OffsetBound) Reset() {
+	*x = OffsetBound{}
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OffsetBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OffsetBound) ProtoMessage() {}
+
+func (x *OffsetBound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
+func (*OffsetBound) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OffsetBound) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *OffsetBound) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
+func (x *OffsetBound) GetNextTimestamp() uint64 {
+	if x != nil {
+		return x.NextTimestamp
+	}
+	return 0
+}
+
 // NettedRange is a part of a stream that was applied as a net change.
 type NettedRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -665,7 +736,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +748,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +761,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -743,7 +814,7 @@ type StagedNet struct {
 
 func (x *StagedNet) Reset() {
 	*x = StagedNet{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +826,7 @@ func (x *StagedNet) String() string {
 func (*StagedNet) ProtoMessage() {}
 
 func (x *StagedNet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +839,7 @@ func (x *StagedNet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNet.ProtoReflect.Descriptor instead.
 func (*StagedNet) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StagedNet) GetSource() uint32 {
@@ -826,7 +897,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +909,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +922,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -893,7 +964,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +976,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +989,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -955,7 +1026,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1038,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1051,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -1014,7 +1085,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1097,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1110,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -1069,7 +1140,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1152,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1165,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -1133,7 +1204,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1216,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1229,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -1210,7 +1281,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1293,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1306,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -1305,7 +1376,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1388,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1401,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -1357,7 +1428,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1440,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1453,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -1402,7 +1473,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1485,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1498,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -1489,7 +1560,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0ecredit_streams\x18\x05 \x03(\v2 .escrowdb.wire.CreditStreamStateR\rcreditStreams\x12/\n" +
 	"\ainflows\x18\x06 \x03(\v2\x15.escrowdb.wire.InflowR\ainflows\x12#\n" +
 	"\rpayment_count\x18\a \x01(\x04R\fpaymentCount\x12%\n" +
-	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\"\xdb\x03\n" +
+	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\"\x9c\x04\n" +
 	"\vOriginState\x12'\n" +
 	"\x03end\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12#\n" +
 	"\rstaged_offset\x18\x02 \x01(\x04R\fstagedOffset\x12\x16\n" +
@@ -1504,7 +1575,13 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"staged_net\x18\n" +
 	" \x01(\v2\x18.escrowdb.wire.StagedNetR\tstagedNet\x12\x1f\n" +
 	"\vpeer_offset\x18\v \x01(\x04R\n" +
-	"peerOffset\"\xb3\x01\n" +
+	"peerOffset\x12?\n" +
+	"\roffset_bounds\x18\f \x03(\v2\x1a.escrowdb.wire.OffsetBoundR\foffsetBounds\"m\n" +
+	"\vOffsetBound\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
+	"\vnext_offset\x18\x02 \x01(\x04R\n" +
+	"nextOffset\x12%\n" +
+	"\x0enext_timestamp\x18\x03 \x01(\x06R\rnextTimestamp\"\xb3\x01\n" +
 	"\vNettedRange\x12+\n" +
 	"\x05start\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12\x14\n" +
@@ -1578,7 +1655,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),            // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),               // 1: escrowdb.wire.Cut
@@ -1588,18 +1665,19 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*CoordinatorState)(nil),  // 5: escrowdb.wire.CoordinatorState
 	(*LedgerState)(nil),       // 6: escrowdb.wire.LedgerState
 	(*OriginState)(nil),       // 7: escrowdb.wire.OriginState
-	(*NettedRange)(nil),       // 8: escrowdb.wire.NettedRange
-	(*StagedNet)(nil),         // 9: escrowdb.wire.StagedNet
-	(*CreditStreamState)(nil), // 10: escrowdb.wire.CreditStreamState
-	(*Inflow)(nil),            // 11: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),       // 12: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),           // 13: escrowdb.wire.LogFile
-	(*AccountImage)(nil),      // 14: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),      // 15: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),        // 16: escrowdb.wire.NodeRecord
-	(*HostedReplica)(nil),     // 17: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),      // 18: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),     // 19: escrowdb.wire.WitnessRecord
+	(*OffsetBound)(nil),       // 8: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),       // 9: escrowdb.wire.NettedRange
+	(*StagedNet)(nil),         // 10: escrowdb.wire.StagedNet
+	(*CreditStreamState)(nil), // 11: escrowdb.wire.CreditStreamState
+	(*Inflow)(nil),            // 12: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),       // 13: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),           // 14: escrowdb.wire.LogFile
+	(*AccountImage)(nil),      // 15: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),      // 16: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),        // 17: escrowdb.wire.NodeRecord
+	(*HostedReplica)(nil),     // 18: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),      // 19: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),     // 20: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	2,  // 0: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
@@ -1607,30 +1685,31 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	1,  // 2: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	1,  // 3: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
 	7,  // 4: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	10, // 5: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	11, // 6: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	11, // 5: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	12, // 6: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
 	0,  // 7: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
 	1,  // 8: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	8,  // 9: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	9,  // 10: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
-	0,  // 11: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 12: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 13: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 14: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
-	0,  // 15: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 16: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	13, // 17: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	14, // 18: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	13, // 19: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	15, // 20: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	17, // 21: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	19, // 22: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	15, // 23: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 9: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	10, // 10: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
+	8,  // 11: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	0,  // 12: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 13: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 14: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 15: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
+	0,  // 16: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 17: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	14, // 18: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	15, // 19: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	14, // 20: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	16, // 21: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	18, // 22: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	20, // 23: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	16, // 24: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1644,7 +1723,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

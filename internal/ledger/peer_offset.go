@@ -1,0 +1,44 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"woodhaven.example/escrowdb/internal/cut"
+)
+
+// offsetBound is a lower bound on a peer's offset in the stream of a third region. It follows from the peer's markers.
+type offsetBound struct {
+	offset uint64
+	// nextOffset is a bound once the peer has applied a timestamp of that region above nextTimestamp.
+	nextOffset    uint64
+	nextTimestamp cut.Timestamp
+}
+
+// AppendPeerOffset appends the command to note that peer has committed this region's stream up to offset.
+func AppendPeerOffset(entry []byte, peer int, offset uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(entry, commandPeerOffset), uint64(peer)), offset)
+}
+
+// GetPeerOffset returns an offset of the stream of origin that peer has committed. It tells every replica, also after a
+// restart, where a cut-off peer's backlog starts.
+func (l *Ledger) GetPeerOffset(peer, origin int) uint64 {
+	if origin == l.options.Region {
+		return l.origins[peer].peerOffset
+	}
+	return l.origins[peer].offsetBounds[origin].offset
+}
+
+// advanceOffsetBounds runs at every cut.
+func (l *Ledger) advanceOffsetBounds() {
+	for peer := range l.origins {
+		log := &l.origins[peer]
+		for origin := range l.origins {
+			if peer == origin || peer == l.options.Region || origin == l.options.Region {
+				continue
+			}
+			if bound := &log.offsetBounds[origin]; log.marker.Vector[origin] > bound.nextTimestamp {
+				*bound = offsetBound{bound.nextOffset, l.GetNetLimit(origin), l.origins[origin].marker.Vector[origin]}
+			}
+		}
+	}
+}
