@@ -72,7 +72,7 @@ func dialJSON(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Confi
 		client: &fasthttp.HostClient{
 			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: tlsConfig,
 			MaxConns: maxConnectionsPerNode, MaxIdleConnDuration: idleConnectionTimeout, ConnPoolStrategy: fasthttp.LIFO,
-			MaxResponseBodySize: maxResponseSize, DialTimeout: new(pacedDialer).dialNode,
+			MaxResponseBodySize: maxResponseSize, MaxIdemponentCallAttempts: 1, DialTimeout: new(pacedDialer).dialNode,
 		},
 		accountsURL: strings.TrimSuffix(node.HTTP, "/") + "/v1/accounts/", authorization: "Bearer " + bearerToken,
 	}, nil
@@ -143,6 +143,8 @@ func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Ope
 	switch err := c.client.DoDeadline(request, response, deadline); {
 	case errors.Is(err, fasthttp.ErrNoFreeConns) || errors.Is(err, syscall.EMFILE):
 		return unsentResult
+	case errors.Is(err, fasthttp.ErrBodyTooLarge) || errors.As(err, new(*fasthttp.ErrSmallBuffer)):
+		return newErrorResult(codes.Internal, err)
 	case err != nil:
 		return newErrorResult(codes.Unavailable, err)
 	default:

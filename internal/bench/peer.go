@@ -21,7 +21,7 @@ import (
 const (
 	maxPartCount = 1000
 	// protocolVersion changes with the messages below and with the checker's export format.
-	protocolVersion  = 1
+	protocolVersion  = 2
 	clockSampleCount = 8
 )
 
