@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // fingerprintWindowSize is the number of each owner's accounts in one fingerprint.
@@ -15,7 +17,11 @@ const fingerprintWindowSize = 512
 // call. Replicas that have applied the same entries return the same values.
 func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 	window = uint32(round % uint64(slices.Max(l.accounts.counts[:])/fingerprintWindowSize+1))
-	digest, buffer := xxhash.New(), l.EncodeState()
+	state := l.buildState()
+	for _, origin := range state.Origins {
+		origin.OffsetBounds = nil // They decide no outcome, and a checkpoint may lack them.
+	}
+	digest, buffer := xxhash.New(), wire.Marshal(state)
 	_, _ = digest.Write(buffer)
 	start := int(window) * fingerprintWindowSize
 	for owner, count := range l.accounts.counts {

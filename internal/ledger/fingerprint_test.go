@@ -42,3 +42,14 @@ func BenchmarkComputeFingerprint(b *testing.B) {
 		l.ComputeFingerprint(round)
 	}
 }
+
+func TestFingerprintIgnoresOffsetBounds(t *testing.T) {
+	const regionCount = 3
+	l := &Ledger{origins: make([]originLog, regionCount), accounts: newAccountTable(regionCount)}
+	oldState := l.EncodeState()
+	_, expected := l.ComputeFingerprint(0)
+	l.origins[1].offsetBounds[2].offset = 100
+	_, actual := l.ComputeFingerprint(0)
+	require.Equal(t, expected, actual)
+	require.NotEqual(t, oldState, l.EncodeState())
+}

@@ -8,6 +8,7 @@ import (
 
 // offsetBound is a lower bound on a peer's offset in the stream of a third region. It follows from the peer's markers.
 type offsetBound struct {
+	// offset is 0 while no bound is known.
 	offset uint64
 	// nextOffset is a bound once the peer has applied a timestamp of that region above nextTimestamp.
 	nextOffset    uint64

@@ -12,7 +12,9 @@ import (
 )
 
 // EncodeState returns the replicated state, less what is derived from the history logs.
-func (l *Ledger) EncodeState() []byte {
+func (l *Ledger) EncodeState() []byte { return wire.Marshal(l.buildState()) }
+
+func (l *Ledger) buildState() *wire.LedgerState {
 	regionCount := len(l.origins)
 	state := &wire.LedgerState{
 		Clock: l.clock, Cut: l.cut.Encode(regionCount), ArrivalCount: l.GetArrivalCount(),
@@ -33,7 +35,7 @@ func (l *Ledger) EncodeState() []byte {
 		inflow := l.totals.inflows[currency]
 		state.Inflows = append(state.Inflows, &wire.Inflow{Currency: uint32(currency), High: inflow.High, Low: inflow.Low})
 	}
-	return wire.Marshal(state)
+	return state
 }
 
 // decodeState also returns the length that each history log has in the state, in the order of getLog.

@@ -30,7 +30,8 @@ type membershipState struct {
 	previousCommit uint64
 	// slowFor is how long this replica has not been caught up, and preferredFor how long the preferred leader has been.
 	slowFor, preferredFor time.Duration
-	extraHandbackDelay    time.Duration
+	// preferredUpFor is how long its node has been able to lead, caught up or not. It must exceed extraHandbackDelay too.
+	preferredUpFor, extraHandbackDelay time.Duration
 }
 
 func (g *Group) isVoter(id uint64) bool { return slices.Contains(g.log.members.Voters, id) }
@@ -146,8 +147,12 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 	if state.preferredFor += heartbeatInterval; successor == raft.None || getNodeID(successor) != g.Placement[0] {
 		state.preferredFor = 0
 	}
+	if state.preferredUpFor += heartbeatInterval; !g.Node.CanLead(g.Placement[0]) {
+		state.preferredUpFor = 0
+	}
+	isHandbackDue := min(state.preferredFor, state.preferredUpFor-state.extraHandbackDelay) > preferredLeaderDelay
 	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
-	if successor != raft.None && (mustYield || state.preferredFor > preferredLeaderDelay+state.extraHandbackDelay) {
+	if successor != raft.None && (mustYield || isHandbackDue) {
 		g.Logger.Info("handing over leadership", "to_preferred_leader", !mustYield, "disk_lag", state.slowFor.String())
 		state.preferredFor, state.slowFor = 0, 0
 		g.Node.IncrementCounter("leadership_handovers")
@@ -158,5 +163,5 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 // PostponeHandback restarts the wait after which a leader yields to the preferred one.
 func (g *Group) PostponeHandback() { g.membership.preferredFor = 0 }
 
-// SetExtraHandbackDelay lengthens that wait by delay.
+// SetExtraHandbackDelay lengthens that wait by delay after the preferred leader's node has been down.
 func (g *Group) SetExtraHandbackDelay(delay time.Duration) { g.membership.extraHandbackDelay = delay }

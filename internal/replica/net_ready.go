@@ -17,6 +17,8 @@ const (
 	maxReadyStepCount = 4
 	// rebuildSlowdown is how much slower than that a restarted replica may sum, since its node's replicas share a core.
 	rebuildSlowdown = 4
+	// maxRebuildTime bounds how long a partition can keep the leaders unevenly spread.
+	maxRebuildTime = 2 * time.Minute
 )
 
 // summedRange is the sums of a range of one origin's stream.
@@ -57,14 +59,14 @@ func (s *shardReplica) keepNetsReady() error {
 			if err := s.keepRangeReady(peer, origin, &budget); err != nil {
 				return err
 			}
-			if builder := s.readyNets[peer][origin].builder; builder != nil {
+			if builder := s.readyNets[peer][origin].builder; builder != nil && s.isCutOff(peer) {
 				start, end := builder.GetRange()
 				summedSize += end - start
 			}
 		}
 	}
 	// A preferred leader that has restarted needs this long to have the same sums.
-	s.group.SetExtraHandbackDelay(time.Duration(summedSize/uint64(stepSize)) * rebuildSlowdown * TickInterval)
+	s.group.SetExtraHandbackDelay(min(time.Duration(summedSize/uint64(stepSize))*rebuildSlowdown*TickInterval, maxRebuildTime))
 	return nil
 }
 
@@ -74,6 +76,8 @@ func (s *shardReplica) keepRangeReady(peer, origin int, budget *int) error {
 	switch {
 	case s.GetNetLimit(origin) < start+readyLagFactor*s.host.Tuning.NetThreshold || !s.isOld(origin, start):
 		*ready = summedRange{}
+	case origin != s.host.region && start == 0:
+		// No bound is known, and the sums of the whole history would not be reusable.
 	case origin != s.host.region && (s.isBusyWithNets() || !s.isCutOff(peer)):
 		// At a heal, every peer seems to lack the net changes that have just arrived. Summing those would delay the others.
 	case !ready.isAbandoned:
