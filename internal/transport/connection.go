@@ -26,6 +26,9 @@ type connection struct {
 	peerState tls.ConnectionState
 	// writing is guarded by link.mutex. The goroutine that sets it owns writer.
 	writing bool
+	// unverified holds what was written to an activated bulk standby until the peer answers on it, and is otherwise nil. A
+	// peer that restarted during the partition resets that connection. It is guarded by link.mutex.
+	unverified *batch
 	// hasReceived belongs to the reading goroutine.
 	hasReceived bool
 	// sent and carriedPayload record activity since the last maintenance tick.
@@ -105,7 +108,9 @@ func countTick(tickCount *atomic.Int64, active *atomic.Bool) {
 // close is idempotent. It bypasses TLS, whose closing alert could block.
 func (c *connection) close(cause error) {
 	c.isClosed.Store(true)
-	c.link.detachConnection(c, cause)
+	if c.link.detachConnection(c, cause) {
+		defer c.link.flush()
+	}
 	c.link.transport.unregisterConnection(c)
 	_ = c.socket.Close()
 }

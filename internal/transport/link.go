@@ -23,6 +23,10 @@ type batch struct {
 	size     int
 }
 
+func (b *batch) appendBatch(other batch) {
+	b.payloads, b.size = append(b.payloads, other.payloads...), b.size+other.size
+}
+
 // link is the queue and the connection for one class of traffic with one peer.
 //
 // Either side dials when it has traffic and no connection, so several connections can exist at once. All of them are
@@ -89,6 +93,14 @@ func (l *link) takeQueueLocked() batch {
 	return taken
 }
 
+// takeQueueForWriteLocked returns the queue, which the caller writes to connection.
+func (l *link) takeQueueForWriteLocked(connection *connection) batch {
+	if connection.unverified != nil {
+		connection.unverified.appendBatch(l.queue)
+	}
+	return l.takeQueueLocked()
+}
+
 func (l *link) dropQueueLocked() {
 	l.transport.droppedCount.Add(uint64(len(l.takeQueueLocked().payloads)))
 }
@@ -138,7 +150,7 @@ func (l *link) acquireWriter() (*connection, batch) {
 		l.startDialingLocked()
 	case !current.writing:
 		current.writing = true
-		return current, l.takeQueueLocked()
+		return current, l.takeQueueForWriteLocked(current)
 	}
 	return nil, batch{}
 }
@@ -151,7 +163,7 @@ func (l *link) takeNextBatch(connection *connection) (next batch, more bool) {
 		connection.writing = false
 		return batch{}, false
 	}
-	return l.takeQueueLocked(), true
+	return l.takeQueueForWriteLocked(connection), true
 }
 
 // attachConnection makes connection current and sends the queue on it.
@@ -176,6 +188,7 @@ func (l *link) observeReceive(connection *connection) {
 		connection.hasReceived = true
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
+		connection.unverified = nil
 		l.stopDialingLocked()
 		if l.failureTime = (time.Time{}); l.failureLogged {
 			l.failureLogged = false
@@ -184,15 +197,22 @@ func (l *link) observeReceive(connection *connection) {
 	}
 }
 
-// detachConnection drops the queue if connection is current.
-func (l *link) detachConnection(connection *connection, cause error) {
+// detachConnection returns the unverified payloads of connection to the queue, and reports whether the caller must flush
+// them. Without any, it drops the queue if connection is current.
+func (l *link) detachConnection(connection *connection, cause error) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.standby.CompareAndSwap(connection, nil)
-	if l.current.CompareAndSwap(connection, nil) {
+	wasCurrent, unverified := l.current.CompareAndSwap(connection, nil), connection.unverified
+	if unverified != nil {
+		l.class.queuedSize.Add(int64(unverified.size))
+		unverified.appendBatch(l.queue)
+		l.queue, connection.unverified = *unverified, nil
+	} else if wasCurrent {
 		l.dropQueueLocked()
 		l.handleFailureLocked(cause)
 	}
+	return unverified != nil
 }
 
 // handleFailureLocked logs an outage once it has lasted for outageLogDelay.

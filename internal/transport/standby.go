@@ -172,6 +172,7 @@ func (l *link) activateStandby(standby *connection) {
 	isActivated := standby != nil && l.standby.CompareAndSwap(standby, nil)
 	if isActivated {
 		if l.current.Store(standby); l.isBulk() {
+			standby.unverified = new(batch)
 			l.stopDialingLocked()
 		}
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,6 +92,11 @@ func TestStandbysSurvivePartitionsAndAreReplacedAfterUse(t *testing.T) {
 				require.False(t, standby.isStandby() || standby.isClosed.Load(), "class %d", classIndex)
 			}
 			pair.waitForStandbys()
+			require.Eventually(t, func() bool {
+				standbys[bulkClass].link.mutex.Lock()
+				defer standbys[bulkClass].link.mutex.Unlock()
+				return standbys[bulkClass].unverified == nil
+			}, testTimeout, pollInterval)
 		})
 	}
 }
@@ -115,6 +121,30 @@ func TestPeerThatRestartedDuringAPartitionIsDialed(t *testing.T) {
 		pair.deliverText(classIndex, "healed")
 	}
 	pair.waitForStandbys()
+}
+
+func TestPayloadsOnABulkStandbyThatThePeerLostAreSentAgain(t *testing.T) {
+	t.Parallel()
+	pair := newRemotePair(t)
+	link := pair.us.getLink(euNode, bulkClass)
+	pair.network.BlockDirection(1, 0)
+	pair.eu.getLink(usNode, bulkClass).standby.Load().close(errClosed)
+	link.activateStandby(link.standby.Load())
+	expected := []string{"net change", "tail"}
+	for _, text := range expected {
+		pair.us.Send(euNode, true, []byte(text))
+		pair.us.Flush()
+	}
+	pair.network.HealLinks()
+
+	var received []string
+	for len(received) < len(expected) {
+		if text := string(receiveMessage(t, pair.euInbox).payload); slices.Contains(expected, text) {
+			received = append(received, text)
+		}
+	}
+	require.Equal(t, expected, received)
+	require.Eventually(t, func() bool { return link.class.queuedSize.Load() == 0 }, testTimeout, pollInterval)
 }
 
 func TestOnlyAProbeWithAKnownTokenIsEchoed(t *testing.T) {

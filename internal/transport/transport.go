@@ -1,5 +1,5 @@
-// Package transport carries best-effort messages between nodes over mutual TLS on TCP. Messages may be lost or
-// reordered, but are never corrupted or attributed to another sender.
+// Package transport carries best-effort messages between nodes over mutual TLS on TCP. Messages may be lost, repeated
+// or reordered, but are never corrupted or attributed to another sender.
 package transport
 
 import (
