@@ -163,5 +163,5 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 // PostponeHandback restarts the wait after which a leader yields to the preferred one.
 func (g *Group) PostponeHandback() { g.membership.preferredFor = 0 }
 
-// SetExtraHandbackDelay lengthens that wait by delay after the preferred leader's node has been down.
+// SetExtraHandbackDelay lengthens that wait by delay, after an election and whenever the preferred leader was unable to lead.
 func (g *Group) SetExtraHandbackDelay(delay time.Duration) { g.membership.extraHandbackDelay = delay }

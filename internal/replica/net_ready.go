@@ -17,7 +17,7 @@ const (
 	maxReadyStepCount = 4
 	// rebuildSlowdown is how much slower than that a restarted replica may sum, since its node's replicas share a core.
 	rebuildSlowdown = 4
-	// maxRebuildTime bounds how long a partition can keep the leaders unevenly spread.
+	// maxRebuildTime caps the estimate of the rebuild, which could otherwise grow faster than time passes.
 	maxRebuildTime = 2 * time.Minute
 )
 

@@ -26,8 +26,8 @@ type connection struct {
 	peerState tls.ConnectionState
 	// writing is guarded by link.mutex. The goroutine that sets it owns writer.
 	writing bool
-	// unverified holds what was written to an activated bulk standby until the peer answers on it, and is otherwise nil. A
-	// peer that restarted during the partition resets that connection. It is guarded by link.mutex.
+	// unverified holds what was written to an activated bulk standby, which a peer that has restarted resets. It is nil once
+	// the peer has answered on it, or once it has exceeded the link's queue limit. It is guarded by link.mutex.
 	unverified *batch
 	// hasReceived belongs to the reading goroutine.
 	hasReceived bool

@@ -96,7 +96,9 @@ func (l *link) takeQueueLocked() batch {
 // takeQueueForWriteLocked returns the queue, which the caller writes to connection.
 func (l *link) takeQueueForWriteLocked(connection *connection) batch {
 	if connection.unverified != nil {
-		connection.unverified.appendBatch(l.queue)
+		if connection.unverified.appendBatch(l.queue); connection.unverified.size > l.class.linkQueueLimit {
+			connection.unverified = nil
+		}
 	}
 	return l.takeQueueLocked()
 }

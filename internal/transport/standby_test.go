@@ -147,6 +147,17 @@ func TestPayloadsOnABulkStandbyThatThePeerLostAreSentAgain(t *testing.T) {
 	require.Eventually(t, func() bool { return link.class.queuedSize.Load() == 0 }, testTimeout, pollInterval)
 }
 
+func TestUnverifiedPayloadsAreKeptUpToTheQueueLimit(t *testing.T) {
+	const payloadCount, frameSize = 3, frameHeaderSize + 1
+	bulk, standby := &link{class: &class{linkQueueLimit: payloadCount * frameSize}}, &connection{unverified: new(batch)}
+	for index := range payloadCount + 1 {
+		require.Len(t, standby.unverified.payloads, index)
+		bulk.queue = batch{[][]byte{{1}}, frameSize}
+		require.Len(t, bulk.takeQueueForWriteLocked(standby).payloads, 1)
+	}
+	require.Nil(t, standby.unverified)
+}
+
 func TestOnlyAProbeWithAKnownTokenIsEchoed(t *testing.T) {
 	t.Parallel()
 	pair := newRemotePair(t)
