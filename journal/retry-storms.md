@@ -106,14 +106,37 @@ unsent, and is counted and retried. Idle connections close after 2 s. There is s
 A model that wrote neither change reviewed this one and the earlier rise from 1,024 to 10,000 connections. It found the test wrong before each, and as strict
 for every request that is sent. The load is slightly milder: unsent reads are dropped, and a node keeps fewer idle connections.
 
+### A cheaper JSON client
+
+At `be6d849`, three of the independent check's six runs at 10,000/s had late answers, which the kernel had received on time. The generator had 10 cores, and used
+up to 9 during an outage. I first guessed at the search for ephemeral ports, or at threads that wait for a larger descriptor table. A profile of a failing run showed neither:
+
+- When it fell behind, before the first fault, the host was taking 4 to 5 of the machine's 32 cores as steal time. The earlier failures have no record of that.
+- Every delayed request then opened a connection, with two goroutines and their buffers. That delayed the next ones, up to the limit of 20,000 descriptors.
+  Dialing was 18% of the busy time, and page faults 16%.
+
+Timing the rule from `TCP_INFO` would have excused the generator, but also a node that is slow to accept. So the rule stayed, and the generator became cheaper.
+Seed 95021, with `GOGC=1000 GOMAXPROCS=10` as in the check; the rows ran one after another, not alternately:
+
+| Generator | Runs | CPU per payment, µs | Most cores busy in one second | Lag p99, ms | `deadline` violations |
+| --- | --- | --- | --- | --- | --- |
+| `net/http` | 1 | 606 | 8.7 | 35 | 360 |
+| `fasthttp`, which has no goroutine per connection | 2 | 459, 455 | 8.3, 8.3 | 3.6, 2.2 | 0 |
+| **Also no dial for 10 ms after a refusal** | 6 | 373 to 410 | 5.5 to 6.5 | 2.0 to 3.2 | 0 |
+| The same with default settings | 6 | 328 to 361 | 4.9 to 6.1 | 1.7 to 8.4 | 0 |
+
+With `fasthttp` alone, dials took 28% of the busy time around an outage. Two more of its runs passed with default settings. Another two had 224 and 1,174
+violations, while I ran the simulator's tests on the same cores by mistake. So the generator's delay still counts; it only has more headroom.
+`bench` now counts violations per rule, and lists 100 of each.
+
+A model that did not write the change reviewed it against mock servers. It found the old generator wrong, and the new one as strict on deadlines. It also found three
+regressions, all fixed: reads were sent up to five times, an oversized answer was no longer a violation, and the violations of a part with the old record format were dropped.
+Two differences remain. A request on an idle connection that the node has closed fails and is retried, where `net/http` dialed again. A restarted node is dialed up to 10 ms later.
+
 ## Open
 
-- At `be6d849`, three of the [independent check](independent-check.md)'s six runs at 10,000/s still report `deadline` violations. The traced ones are
-  the generator's. In two it fell behind before the first fault, for an unknown reason. `bench` needs a count of violations per rule, and a
-  way to tell its own delay from a node's.
 - Above about 12,000 clients that retry at once, a node's throughput still collapses until they stop. Rejecting before the body is decoded was not tried.
-- With its default settings, the generator itself saturates at 10,000 JSON payments/s with this fault, and at 25,000 unary gRPC payments/s
-  (lag p99 23 s). It then reports `deadline` violations that are its own.
+- The generator saturates at 25,000 unary gRPC payments/s with this fault (lag p99 23 s). It then reports `deadline` violations that are its own.
 - The wait of a unary gRPC call to be read is not deducted.
 - With 5,000 calls waiting, the default timeout ends at 1.5 s, just before a refusal for a silent peer. The refusal still commits, and the retry returns it.
 - The call limit applies to each page of a CSV statement, so an overload can break a download, as admission already could.
