@@ -5,7 +5,7 @@ built from a fresh clone, on 8 cores of a busy machine. **No run had a wrong ans
 rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645b`, had no violation.
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
 [The next](#the-check-at-d35097b) has three new findings, and [another](#the-check-at-c147d47) checks their fixes.
-[The latest](#the-check-at-be6d849) has one open finding: at 10,000 JSON payments/s, the generator makes attempts miss their deadlines.
+In [the latest](#the-check-at-c196b28), the tests that failed before pass. It has one open finding: a heal through a region that has just restarted took 6.1 s.
 
 ## Promises and evidence
 
@@ -451,3 +451,54 @@ The relayed catch-up runs, the gRPC token scopes and the fault suite were not re
 A model that did not write the replacement rule agreed that the old one was wrong, and accepted the new one. It is milder by at most 1 s after a region restarts
 with a blocked link: false refusals that were planted 0.5 and 0.85 s after the recorded one now pass, and one at 1 s is still caught. The allowance also
 applies when the blocked link leads to no witness of the region, which is wider than needed.
+
+## The check at `c196b28`
+
+A ninth model that wrote none of the product repeated the check of [every promise](../docs/guarantees.md#promises), with the cores and the concurrency of the
+previous one. **All 31 planned runs passed, including the seeds that failed before. One of two runs that were added afterwards missed the 5 s of convergence.
+No run had a wrong answer or lost a write.** No rule was changed, no failure was rerun, and every run is listed.
+
+| Run of 95021, with the [new generator](retry-storms.md#a-cheaper-json-client), untraced | Violations | Slowest probe (limit 2.4 s) | Generator's lag p99 |
+| --- | --- | --- | --- |
+| 1 | 0 | 1.76 s | 3.0 ms |
+| 2 | 0 | 1.82 s | 2.1 ms |
+| 3 | 0 | 1.99 s | 3.5 ms |
+| 4 | 0 | 1.76 s | 2.3 ms |
+| 5 | 0 | 1.78 s | 2.6 ms |
+| 6 | 0 | 2.03 s | 1.8 ms |
+
+| Other runs | Seeds | Result |
+| --- | --- | --- |
+| `majority`, JSON, 5,000/s, old generator | 94012 three times | No violation; the slowest probe took 1.61 s |
+| `majority`: JSON, 8,000/s; unary gRPC, 5,000/s; SDK, 10,000/s | 99015; 99011; 99013 | No violation; 1.91 s |
+| `mixed`: SDK, 2,000/s; unary gRPC and JSON, 1,000/s | 99004; 99005, 99006 | No violation |
+| `full_disk`, with the same interfaces and rates | 99014; 99008, 99010 | No violation |
+| `pauses`, `card`, SDK, 2,000/s | 99007 | No violation |
+| `record.py`: `mixed`, 70 s; `catch-up`, 75 s; `maintenance`, 80 s | 97001; 99002; 99003 | No violation in 247,509 calls |
+| `features.py` | 99009 | No violation |
+| `call_limit.py`; `rejections.py` with 20 s and 60 s; `open_calls.py` | | No violation |
+
+`bench-catch-up.sh` isolated `ap`, killed and restarted nodes, and then left `eu` as the only relay. Two clusters ran at a time, on 16 cores each.
+
+| Seed | Shards; accounts; partition | Restarted | Seconds before the heal | Balances agree after |
+| --- | --- | --- | --- | --- |
+| 99016 | 1; 3 million; 150 s at 20,000/s | All of `eu` | 45 | 1.65 s |
+| 99017 | The same | `eu-1`, the preferred leader, and `ap-1` | 8 | 1.45 s |
+| 99020, added | The same | All of `eu` | 10 | 4.12 s |
+| 99021, added | The same | All of `eu` | 5 | **6.12 s** |
+| 99018 | 4; 1 million; 100 s at 10,000/s | All of `eu` and `ap` | 15 | 1.59 s |
+| 99019 | 1; 1 million; 100 s at 20,000/s | All of `eu` | 10 | 2.51 s |
+
+### Findings at `c196b28`
+
+- **A relay whose replicas all restart just before the heal misses the 5 s; not fixed.** In 99021, `eu` opened its disks for 2.3 s, waited 1 s for a witness, and had a leader
+  1.0 s before the heal. The sums are only in memory, so the leader had to rebuild them. It started its four net changes to `ap` 3.4, 4.4, 5.2 and 5.7 s after the heal,
+  and each was staged within 0.34 s. [The docs](../docs/catch-up.md#limits) state this limit. In 99017 another replica had the sums, and led until after the transfer.
+- **`bench-catch-up.sh` does not fail on a late catch-up.** 99021 exited with 0 and no violation, with a `catch_up_seconds` of 5.5. The table's times are from the nodes' own lag;
+  the balances themselves are compared only after the load. Only `record.py` reads them at the limit, after a direct heal.
+- **The load of 95021 is slightly milder than in the failed runs.** Their traced generator also lacked the [earlier change](retry-storms.md#changes-to-the-generator) that fails
+  an attempt unsent. Now 63,000 to 86,000 attempts per run were unsent, for lack of a connection or a descriptor. The nodes had 50,000 to 54,000 timeouts and 0 to 5,300 overload
+  rejections, against 33,000 to 55,000 and 3,600 to 11,700 at `be6d849`. Open sockets peaked at 43,000 to 44,000 in both checks.
+- **The host was quiet.** Steal time stayed below one core in the runs of 95021, so they do not show how the generator behaves with the 4 to 5 cores of an earlier failure.
+
+The gRPC token scopes and the fault suite were not repeated. No record shows whether a standby's frames were sent again. [Still not covered](#still-not-covered) otherwise applies.
