@@ -224,9 +224,49 @@ Two changes, measured together; the phases above tell them apart roughly:
 
 The simulator passed seeds 1 to 600 with both. They relayed 1,061 net changes, and used sums that were kept ready 459 times.
 
+### A relay that restarts
+
+That design missed the 5 s whenever the relay's leader had restarted during the partition, or was elected late in it. I had left that as a stated limit, but
+a rolling restart during a partition is ordinary. Three changes, measured together:
+
+- The bounds are in the checkpoint, and advance at each cut. That is three numbers per peer and origin, and no new command.
+- Followers sum too. A replica of a connected region then keeps four ranges, as one of the isolated region already did. One function now keeps all ranges.
+- Leadership returns to a restarted preferred leader later, by an estimate of its rebuild.
+
+The command above, with `RESTART` and `RESTART_LEAD`. `4ba55fe` and `e78cd91` alternated on an idle machine, with the four cases side by side on 8 cores each.
+No run had a violation. The cases tell the changes apart: the first needs the bounds, the second also the followers' sums, and the third only the later handback.
+
+| Heal | Restarted before it | Seconds until the balances agree, before | After | `cpu_us_per_payment`, before | After |
+| --- | --- | --- | --- | --- | --- |
+| Through `eu` | All of `eu`, 45 s | 7.56, 5.70, 5.31 | 1.72, 1.67, 1.52 | 244 to 248 | 255 to 259 |
+| Through `eu` | `eu-1`, 8 s | 8.09, 6.15, 5.16 | 1.51, 1.62, 1.41 | 242 to 247 | 255 to 259 |
+| Direct | `ap-1`, 8 s | 1.65, 1.54, 5.38 | 1.42, 1.68, 1.47 | 237 to 240 | 247 to 250 |
+| Direct, from groups of two and three regions | None | 1.80, 1.12, 0.99 | 1.12, 1.07, 1.27 | 243 to 250 | 257 to 261 |
+
+The cost is 3 to 7% of CPU time during a partition. These clusters were nearly saturated, and `on_time_share` fell by 1 to 3 points in seven of the eight pairs of the
+last two rounds; the host disturbed the first round's baseline. A promise outweighs that. The cost on 60 one-core machines, whose leaders are saturated, was not measured.
+
+Two reviews by models that did not write the change found:
+
+- **False alarms after an upgrade.** Replicas whose checkpoints lacked the bounds derived different ones, and the replica comparison hashed them. It now omits them.
+- An unknown bound made a replica sum the whole history, and the handback delay could grow faster than time passed. Both are fixed, without a test of their own.
+- Not fixed: a stall of 100 ms restarts the handback delay, so a saturated node may not lead again until the heal. A range stays in memory while its origin is down.
+  No test covers the pause of a relay's summing while net changes arrive.
+
+On 15 one-core machines, with 4.5 million payments to merge and a power loss of `eu`'s leader 148 s before the heal, **the first run still took 5.8 s**. The sums were ready. But `ap`
+wrote its net change to a bulk standby that the restarted node no longer had, and resent it only after a timeout. I had noted that loss in transport.md without computing its cost.
+It also affected direct heals. The transport now queues such frames again. One run each, in seconds after the heal:
+
+| | `bede2be` | `6541b4f` | `6541b4f`, with both leaders restarted 10 to 15 s before |
+| --- | --- | --- | --- |
+| `ap` sends its net change | 0.51 | 0.51 | 0.42 |
+| `eu` starts to receive it | 3.68 | 1.37 | 1.08 |
+| `ap` has applied the other four | 2.31 | 2.19 | 1.77 |
+| All balances agree | 5.8 | 2.8 | 2.9 |
+
 ## Not done
 
-- Keeping a relay's net changes ready across a restart. It would need every peer's offset in every origin's stream in the replicated state.
+- Storing the sums, so that a replica which is elected right after its restart has them.
 - Making backfill free on saturated one-core leaders. It is only [throttled](backfill-pacing.md).
 - Applying a net change's openings in steps.
 - Refusing entries only for the accounts that a net change touched. A net change omits accounts whose sums are zero, so it cannot tell.

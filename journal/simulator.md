@@ -132,4 +132,5 @@ operation that began before it stayed stalled for another 1.7 s, and its region,
 So the simulator was changed, not the system: a heal now completes such operations. With the same faults the seed converges in 2.9 s.
 
 At `44fa3e9`, **all 10,000 seeds passed**. They made 145 million grants, installed 44,571 snapshots, detected 1,788 stale
-disks, applied 245,107 net changes and discarded 7,175.
+disks, applied 245,107 net changes and discarded 7,175. All passed again at `bede2be`, after the
+[changes for relays](catch-up.md#a-relay-that-restarts), with 144 million grants and 15,134 relayed net changes.

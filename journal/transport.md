@@ -93,7 +93,9 @@ in the first 15 s of a dev cluster on two cores, in two runs:
 
 - The link falls back to dialing if UDP is blocked, if either node restarted in the partition, or if the link fails again before
   the next standby is open, which takes a few seconds.
-- A bulk standby is used without a probe. After a restart of the peer, its first frames are lost and resent.
+- A bulk standby is used without a probe, so a restarted peer resets it. Losing its first frames [cost a catch-up 2.3 s](catch-up.md#a-relay-that-restarts).
+  They are now kept until the peer answers, up to the link's queue limit, and queued again if the connection closes first. Closing the standby whenever
+  the live link had to be dialed would save another round trip, but would discard good standbys where UDP is blocked. That was not built.
 - TCP keepalives end a standby after 8 hours of partition.
 
 ## The size of an envelope
