@@ -78,6 +78,13 @@ func (b *NetBuilder) Clone() *NetBuilder {
 	return &clone
 }
 
+// GrowBuffer makes the builder sort at least bufferLength additions at a time, which takes longer steps and fewer merges.
+func (b *NetBuilder) GrowBuffer(bufferLength int) {
+	if cap(b.sums.buffer) < bufferLength {
+		b.sums.buffer = append(make([]cellAddition, 0, bufferLength), b.sums.buffer...)
+	}
+}
+
 // ReadCursor returns the cursor of the stream of origin at offset, which GetSpan must reach.
 func (l *Ledger) ReadCursor(origin int, offset uint64) (stream.Cursor, error) {
 	span := l.GetSpan(origin, offset)

@@ -12,7 +12,7 @@ import (
 // always encoded, and a heal costs the sender only a copy.
 type netSums struct {
 	columnCount uint64
-	// buffer holds the additions that are in no run yet. Its capacity is fixed.
+	// buffer holds the additions that are in no run yet. It is flushed at its capacity.
 	buffer []cellAddition
 	runs   []netRun
 	merge  *runMerge

@@ -12,6 +12,8 @@ const (
 	// subscriberStepFactor times Tuning.NetBatchSize is the volume of postings that a leader sums per tick while a peer
 	// waits for the result.
 	subscriberStepFactor = 32
+	// subscriberBufferFactor enlarges the sort buffer for that, which makes summing over twice as fast (journal/catch-up.md).
+	subscriberBufferFactor = 8
 	// The window of a net change is at least minNetWindowSize, and lets it arrive within netRoundTripCount round trips.
 	// A larger one floods a small receiver, whose Raft messages then wait long enough for an election.
 	minNetWindowSize  = 2 << 20
@@ -122,6 +124,9 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 		}
 		if err == nil {
 			err = r.replica.moveRange(&net.summedRange, origin, start, budget)
+		}
+		if net.builder != nil && *budget <= 0 {
+			net.builder.GrowBuffer(subscriberBufferFactor * r.host.getNetBufferLength())
 		}
 		if err != nil || *budget <= 0 || net.isAbandoned {
 			return err
