@@ -55,6 +55,25 @@ func TestNetChangesAndBackfillEqualReplay(t *testing.T) {
 	}
 }
 
+func TestGrowingTheBufferKeepsItsAdditions(t *testing.T) {
+	const bufferLength = 1000
+	origin, receiver := newTestOrigin(t, 1), newTestShard(t, 1)
+	builder, err := origin.NewNetBuilder(0, 0, bufferLength)
+	require.NoError(t, err)
+	origin.postRandomly(50)
+	require.NoError(t, builder.MoveEnd(origin.GetNetLimit(0)))
+	require.NoError(t, builder.RunStep(new(math.MaxInt)))
+	require.NotEmpty(t, builder.sums.buffer)
+
+	builder.GrowBuffer(2 * bufferLength)
+	require.Equal(t, 2*bufferLength, cap(builder.sums.buffer))
+	receiver.stageNet(encodeNet(t, builder), 200)
+	timestamp := origin.postRandomly(0)
+	receiver.receiveRecords(origin.testShard)
+	receiver.applyNextCut(timestamp, 0)
+	receiver.requireSameAccounts(origin)
+}
+
 // A heal can interrupt a merge, and the builder goes on while the encoder still copies its runs.
 func TestNetChangeIsExactAtEveryStepOfMerging(t *testing.T) {
 	origin := newTestOrigin(t, 1)
