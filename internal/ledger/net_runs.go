@@ -41,38 +41,12 @@ func (s *netSums) addToCell(target cell, addition money.Sum) {
 	}
 }
 
-// sortAdditions is a radix sort by target, which overwrites additions. A comparison sort took half of the time of summing.
-func sortAdditions(additions []cellAddition) []cellAddition {
-	const digitBits = 8
-	var differingBits cell
-	for _, next := range additions {
-		differingBits |= next.target ^ additions[0].target
-	}
-	output := make([]cellAddition, len(additions))
-	for shift := 0; differingBits>>shift != 0; shift += digitBits {
-		var starts [1<<digitBits + 1]int
-		for _, next := range additions {
-			starts[int(uint8(next.target>>shift))+1]++
-		}
-		for digit := range 1 << digitBits {
-			starts[digit+1] += starts[digit]
-		}
-		for _, next := range additions {
-			digit := uint8(next.target >> shift)
-			output[starts[digit]] = next
-			starts[digit]++
-		}
-		additions, output = output, additions
-	}
-	return additions
-}
-
 func (s *netSums) flushBuffer() {
-	sorted := sortAdditions(s.buffer)
+	slices.SortFunc(s.buffer, func(a, b cellAddition) int { return cmp.Compare(a.target, b.target) })
 	output := runWriter{columnCount: s.columnCount}
 	var sum money.Sum
-	for index, next := range sorted {
-		if sum = sum.Add(next.addition); index+1 == len(sorted) || sorted[index+1].target != next.target {
+	for index, next := range s.buffer {
+		if sum = sum.Add(next.addition); index+1 == len(s.buffer) || s.buffer[index+1].target != next.target {
 			output.writeAddition(next.target, sum)
 			sum = money.Sum{}
 		}

@@ -49,9 +49,6 @@ func (s *shardReplica) keepNetsReady() error {
 		clear(s.readyNets[:])
 		return nil
 	}
-	if s.leader != nil && s.leader.replication.isBuildingNets {
-		return nil // It would sum the same records twice.
-	}
 	var summedSize uint64
 	for distance := range s.host.regionCount {
 		origin := (s.host.region + distance) % s.host.regionCount

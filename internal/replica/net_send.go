@@ -80,7 +80,6 @@ func (r *replication) continueNets() {
 			*net = outgoingNet{}
 		}
 	}
-	r.isBuildingNets = budget <= 0
 }
 
 // isWorthResuming is false once the tail of this region's interrupted net change would take longer than a new one.

@@ -29,8 +29,6 @@ type replication struct {
 	// stageTime and backfillTime are the earliest times for the next batch of a net change, and of backfill.
 	stageTime, backfillTime time.Duration
 	throttle                backfillThrottle
-	// isBuildingNets means that the net changes for which peers wait took the whole budget of the last tick.
-	isBuildingNets bool
 	// hasApplied means that an entry has been applied since the last tick.
 	hasApplied bool
 	// markerTimestamp is the clock at the end of this region's last net change. The receiver can adopt that only with a
