@@ -264,6 +264,24 @@ It also affected direct heals. The transport now queues such frames again. One r
 | `ap` has applied the other four | 2.31 | 2.19 | 1.77 |
 | All balances agree | 5.8 | 2.8 | 2.9 |
 
+### A relay that restarts just before the heal
+
+The [independent check](independent-check.md#the-check-at-c196b28) restarted all of `eu` 5 s before the heal, so that its leader had almost no sums. **Balances took 6.12 s.**
+Merging was 60% of the summing, because the sort buffer is sized for steps of 1 ms. While a peer waits, steps are long anyway, so that buffer is now eight times larger.
+Summing 52 MB of debits on 1 million accounts, three times each, not alternately:
+
+| Buffer, additions | Sort | Milliseconds | Net change, MB | Seed 99021, seconds |
+| --- | --- | --- | --- | --- |
+| 4,096 | Comparison | 739, 759, 752 | 2.06 | 6.12 |
+| **32,768** | **Comparison** | 361, 289, 277 | 2.46 | 4.95, 4.19, 4.28 |
+| 131,072 | Comparison | 268, 280, 282 | 2.45 | |
+| 4,096 | Radix, on a busy machine | 514, 492, 528 | 2.06 | |
+| 32,768 | Radix, on a busy machine | 211, 253, 291 | 2.46 | |
+
+The margin is thin, and a slower machine or a longer backlog would exceed 5 s. `5284199` has the radix sort, and keeps the leader from also summing its ready ranges
+meanwhile. It was reverted only because its effect on convergence was not measured, and the check and the seeds ran without it. Only stored sums would remove the
+dependence on the backlog.
+
 ## Not done
 
 - Storing the sums, so that a replica which is elected right after its restart has them.
