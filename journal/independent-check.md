@@ -5,7 +5,7 @@ built from a fresh clone, on 8 cores of a busy machine. **No run had a wrong ans
 rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645b`, had no violation.
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
 [The next](#the-check-at-d35097b) has three new findings, and [another](#the-check-at-c147d47) checks their fixes.
-In [the latest](#the-check-at-c196b28), the tests that failed before pass. It has one open finding: a heal through a region that has just restarted took 6.1 s.
+In [the latest](#the-check-at-77f523b), every run passes. A heal through a region that has just restarted, which [took 6.1 s](#the-check-at-c196b28), only just meets the 5 s.
 
 ## Promises and evidence
 
@@ -502,3 +502,42 @@ No run had a wrong answer or lost a write.** No rule was changed, no failure was
 - **The host was quiet.** Steal time stayed below one core in the runs of 95021, so they do not show how the generator behaves with the 4 to 5 cores of an earlier failure.
 
 The gRPC token scopes and the fault suite were not repeated. No record shows whether a standby's frames were sent again. [Still not covered](#still-not-covered) otherwise applies.
+
+## The check at `77f523b`
+
+A tenth model that wrote none of the product repeated the check of [every promise](../docs/guarantees.md#promises), with the cores and the concurrency of the
+previous one. The only product change is `10f9273`, a [larger sort buffer](catch-up.md#a-relay-that-restarts-just-before-the-heal). **All 31 runs passed, but the seed
+that failed before did so once by only 0.05 s.** The runs were fixed beforehand, no rule was changed, and every run is listed.
+
+| `bench-catch-up.sh`, unchanged | All of `eu` restarted before the heal | Balances agree after (limit 5 s) | At `c196b28` |
+| --- | --- | --- | --- |
+| 99020 | 10 s | 3.43 s | 4.12 s |
+| 99021, beside 99020 as before | 5 s | **4.95 s** | 6.12 s |
+| 99021 twice more, side by side | 5 s | 4.19 s, 4.28 s | |
+
+| Other runs | Seeds | Result |
+| --- | --- | --- |
+| `majority`, JSON, 10,000/s | 95021 six times | No violation; the slowest probes took 1.62, 1.58, 1.62, 1.71, 1.61 and 1.67 s (limit 2.4 s) |
+| `majority`, JSON, 5,000/s, old generator | 94012 three times | No violation; 1.62 s |
+| `majority`: JSON, 8,000/s; unary gRPC, 5,000/s; SDK, 10,000/s | 100015; 100011; 100013 | No violation; 1.84 s |
+| `mixed`: SDK, 2,000/s; unary gRPC and JSON, 1,000/s | 100004; 100005, 100006 | No violation |
+| `full_disk`, with the same interfaces and rates | 100014; 100008, 100010 | No violation |
+| `pauses`, `card`, SDK, 2,000/s | 100007 | No violation |
+| `record.py`: `mixed`, 70 s; `catch-up`, 75 s; `maintenance`, 80 s | 97001; 100002; 100003 | No violation in 284,109 calls |
+| `features.py` | 100009 | No violation |
+| `call_limit.py`; `rejections.py` with 20 s and 60 s; `open_calls.py` | | No violation |
+
+The generator's lag p99 was at most 4.2 ms. A build probably overlapped the end of the first pair of catch-up runs and the start of the second, but no heal.
+
+### Findings at `77f523b`
+
+- **The margin of 99021 is smaller than the spread of its runs.** The leader still rebuilds its sums after the heal, so the time grows with the backlog, as the
+  [guarantees](../docs/guarantees.md#availability) state. It started its last net change to `ap` 4.63, 3.87 and 4.03 s after the heal, against 5.75 s before.
+- **Only the first run of 99021 compares closely with the failed one.** Their leaders were elected 1.2 and 1.0 s before the heal, and those of the two faster runs
+  1.6 to 1.7 s before it. The commits were not alternated, and the old one ran once.
+- **`bench-catch-up.sh` still does not fail on a late catch-up.** The table has its `balances_seconds`, which is from the nodes' own lag.
+
+A review of `10f9273` found no bug. The buffer is volatile, keeps its additions when it grows, and is not shared with the sums that are kept ready. From reading the code,
+once a tick's budget is spent, every range that a peer waits for grows its buffer to 768 KiB, and keeps it during the transfer. The new test covers `GrowBuffer`, but not its call.
+
+The other relayed catch-up runs, the gRPC token scopes and the fault suite were not repeated. [Still not covered](#still-not-covered) otherwise applies.
