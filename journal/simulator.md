@@ -133,4 +133,4 @@ So the simulator was changed, not the system: a heal now completes such operatio
 
 At `44fa3e9`, **all 10,000 seeds passed**. They made 145 million grants, installed 44,571 snapshots, detected 1,788 stale
 disks, applied 245,107 net changes and discarded 7,175. All passed again at `bede2be`, after the
-[changes for relays](catch-up.md#a-relay-that-restarts), with 144 million grants and 15,134 relayed net changes.
+[changes for relays](catch-up.md#a-relay-that-restarts), with 144 million grants and 15,134 relayed net changes, and at `77f523b`, with 144 million grants.
