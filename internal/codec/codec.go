@@ -19,7 +19,7 @@ func AppendBytes[T ~string | ~[]byte](buffer []byte, value T) []byte {
 type Reader struct {
 	data   []byte
 	offset int
-	failed bool
+	err    error
 }
 
 // NewReader returns a Reader over data.
@@ -28,16 +28,18 @@ func NewReader(data []byte) Reader { return Reader{data: data} }
 // HasMore reports whether unread input remains.
 func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
 
-// Err returns ErrMalformed if any read failed.
-func (r *Reader) Err() error {
-	if r.failed {
-		return ErrMalformed
-	}
-	return nil
-}
+// Err returns the cause of the first failure, or nil.
+func (r *Reader) Err() error { return r.err }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.failed, r.offset = true, len(r.data) }
+func (r *Reader) Fail() { r.FailWith(ErrMalformed) }
+
+// FailWith ends the input. Err returns cause, unless an earlier read failed.
+func (r *Reader) FailWith(cause error) {
+	if r.offset = len(r.data); r.err == nil {
+		r.err = cause
+	}
+}
 
 // ReadUint8 reads one byte.
 func (r *Reader) ReadUint8() uint8 {

@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // Kind is the type of a stream record. The values are stored.
@@ -32,10 +33,12 @@ const (
 	KindRefund     Kind = 12 // the original payment's name, then a payee list of its payer
 	KindFreeze     Kind = 13 // empty
 	KindUnfreeze   Kind = 14 // empty
-	kindLimit      Kind = 15
+	kindEscape     Kind = 15 // not a kind; see kindMask
+	kindLimit      Kind = 16
 )
 
-// The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Amount.
+// The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Amount. For a
+// Kind above kindEscape it holds kindEscape, and the Kind is the byte after the timestamp.
 const (
 	kindMask          = 0x0f
 	hasFlagsBit       = 0x10
@@ -85,8 +88,11 @@ func (p *Posting) AppendTo(buffer []byte) []byte { return p.appendFields(buffer,
 // appendFields is AppendTo, but omits the timestamp of a Write, which has none yet.
 func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	kindIndex, timestamp := len(buffer), cut.Timestamp(0)
-	if buffer = append(buffer, byte(p.Kind)); hasTimestamp {
+	if buffer = append(buffer, byte(min(p.Kind, kindEscape))); hasTimestamp {
 		buffer, timestamp = binary.LittleEndian.AppendUint64(buffer, p.Timestamp), p.Timestamp
+	}
+	if p.Kind > kindEscape {
+		buffer = append(buffer, byte(p.Kind))
 	}
 	buffer, encoding := p.PaymentName.appendTo(buffer, timestamp)
 	buffer[kindIndex] |= byte(encoding) << nameEncodingShift
@@ -103,7 +109,7 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	}
 	if p.IsRefused() {
 		buffer[flagsIndex] |= flagRefusal
-		buffer = append(buffer, byte(p.Refusal))
+		buffer = append(buffer, byte(toStoredReason(p.Refusal)))
 	}
 	if len(p.AccountID) > 0 {
 		buffer[flagsIndex] |= flagAccountID
@@ -127,6 +133,9 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
 	if p.Kind = Kind(first & kindMask); hasTimestamp {
 		p.Timestamp = reader.ReadUint64()
 	}
+	if p.Kind == kindEscape {
+		p.Kind = readEscapedKind(reader)
+	}
 	p.PaymentName.readFrom(reader, nameEncoding(first>>nameEncodingShift), p.Timestamp)
 	p.Detail = reader.ReadBytes()
 	p.Account = AccountKey(reader.ReadUvarint(math.MaxUint32))
@@ -137,7 +146,7 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
 	}
 	p.LocalOnly = flags&flagLocalOnly != 0
 	if flags&flagRefusal != 0 {
-		p.Refusal = pb.Reason(reader.ReadUint8())
+		p.Refusal = readReason(reader)
 	}
 	if flags&flagAccountID != 0 {
 		p.AccountID = reader.ReadBytes()
@@ -148,18 +157,33 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
 	if flags&flagDerived != 0 {
 		p.Derived = reader.ReadBytes()
 	}
-	if p.Kind <= KindMarker || p.Kind >= kindLimit || flags >= flagLimit ||
-		(p.Kind == KindOpening && len(p.Detail) < currencySize) {
+	if flags >= flagLimit {
+		reader.FailWith(fmt.Errorf("posting flags %#x are %w", flags, version.ErrUnsupported))
+	}
+	if p.Kind <= KindMarker || (p.Kind == KindOpening && len(p.Detail) < currencySize) {
 		reader.Fail()
 	}
+}
+
+func readEscapedKind(reader *codec.Reader) Kind {
+	kind := Kind(reader.ReadUint8())
+	if kind <= kindEscape {
+		reader.Fail()
+	} else if kind >= kindLimit {
+		reader.FailWith(fmt.Errorf("posting kind %d is %w", kind, version.ErrUnsupported))
+	}
+	return kind
 }
 
 // Decode replaces p with the posting in payload.
 func (p *Posting) Decode(payload []byte) error {
 	reader := codec.NewReader(payload)
 	p.readFields(&reader, true)
-	if reader.Err() != nil || reader.HasMore() {
-		return fmt.Errorf("decode posting of %d bytes: %w", len(payload), codec.ErrMalformed)
+	if reader.HasMore() {
+		reader.Fail()
+	}
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("decode posting of %d bytes: %w", len(payload), err)
 	}
 	return nil
 }

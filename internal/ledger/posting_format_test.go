@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/version"
+)
+
+func TestStoredReasonsKeepTheirValues(t *testing.T) {
+	for index, name := range []string{
+		"insufficient_funds", "rights_unavailable", "account_not_found", "currency_mismatch", "account_frozen", "hold_not_found",
+		"hold_closed", "hold_expired", "amount_exceeds_hold", "payment_not_found", "amount_exceeds_payment",
+	} {
+		posting := Posting{Kind: KindWithdrawal, Refusal: pb.Reason(pb.Reason_value[name])}
+		encoded := posting.AppendTo(nil)
+		require.EqualValues(t, index+1, encoded[len(encoded)-1], name)
+	}
+	for value := range pb.Reason_name {
+		var decoded Posting
+		require.NoError(t, decoded.Decode((&Posting{Kind: KindWithdrawal, Refusal: pb.Reason(value)}).AppendTo(nil)))
+		require.EqualValues(t, value, decoded.Refusal)
+	}
+}
+
+func TestUnknownReasonIsUnsupported(t *testing.T) {
+	encoded := (&Posting{Kind: KindWithdrawal, Refusal: pb.Reason_account_frozen}).AppendTo(nil)
+	encoded[len(encoded)-1] = 200
+	err := new(Posting).Decode(encoded)
+	require.ErrorIs(t, err, version.ErrUnsupported)
+	require.ErrorContains(t, err, "refusal reason 200")
+}
+
+func TestEveryKindRoundTripsOrIsUnsupported(t *testing.T) {
+	for value := int(KindOpening); value <= math.MaxUint8; value++ {
+		if Kind(value) == kindEscape {
+			continue
+		}
+		posting := Posting{Kind: Kind(value), Timestamp: 77, Amount: 5, Detail: []byte{1, 2}, LocalOnly: true}
+		encoded := posting.AppendTo(nil)
+		require.EqualValues(t, 77, GetTimestamp(encoded))
+		require.False(t, isMarker(encoded))
+		var decoded Posting
+		if err := decoded.Decode(encoded); posting.Kind < kindLimit {
+			require.NoError(t, err)
+			require.True(t, posting.HasSameBody(&decoded))
+		} else {
+			require.ErrorIs(t, err, version.ErrUnsupported)
+			require.ErrorContains(t, err, fmt.Sprintf("posting kind %d ", value))
+		}
+	}
+}
+
+func TestEscapedShortKindIsMalformed(t *testing.T) {
+	encoded := (&Posting{Kind: kindEscape + 1}).AppendTo(nil)
+	encoded[headerSize] = byte(KindDeposit)
+	require.ErrorIs(t, new(Posting).Decode(encoded), codec.ErrMalformed)
+}
