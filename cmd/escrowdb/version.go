@@ -3,9 +3,10 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -14,12 +15,8 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version of this binary",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			// The Go toolchain derives the module version from the Git tag or commit.
-			version := "(unknown)"
-			if info, ok := debug.ReadBuildInfo(); ok {
-				version = info.Main.Version
-			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "escrowdb %s %s %s/%s\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintf(command.OutOrStdout(), "escrowdb %s %s %s/%s\n",
+				version.GetRelease(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}

@@ -21,6 +21,8 @@ func (c *Cluster) CheckSuccessor(next *Cluster) error {
 		return fmt.Errorf("id is %q, expected %q", next.ID, c.ID)
 	case next.Version <= c.Version:
 		return fmt.Errorf("version is %d, expected more than the running version %d", next.Version, c.Version)
+	case next.GetClusterVersion() < c.GetClusterVersion():
+		return fmt.Errorf("cluster_version is %d, expected at least %d", next.GetClusterVersion(), c.GetClusterVersion())
 	case next.ShardCount != c.ShardCount:
 		return fmt.Errorf("shard_count is %d, expected %d: it cannot change", next.ShardCount, c.ShardCount)
 	case len(next.Regions) != len(c.Regions):

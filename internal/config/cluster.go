@@ -5,6 +5,8 @@ import (
 	"iter"
 	"net"
 	"net/netip"
+
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 const (
@@ -30,6 +32,8 @@ type Cluster struct {
 	RightsPolicy RightsPolicy `json:"rights_policy,omitempty"`
 	// RevokedCertificates lists the serial numbers of node certificates that no node accepts.
 	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
+	// ClusterVersion enables the commands and formats of that version. It only rises. Zero stands for version.Negotiated.
+	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 }
 
 // Region lists the nodes of one region.

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"regexp"
 	"strconv"
+
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 var (
@@ -27,6 +29,9 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("shard_count is %d, expected 1 to %d", c.ShardCount, MaxShardCount)
 	case len(c.Regions) < 1 || len(c.Regions) > MaxRegions:
 		return fmt.Errorf("regions has %d entries, expected 1 to %d", len(c.Regions), MaxRegions)
+	}
+	if err := version.GetSupported().Check("cluster_version", c.GetClusterVersion()); err != nil {
+		return err
 	}
 	statesByName := map[string]NodeState{}
 	if err := c.RightsPolicy.Validate(); err != nil {

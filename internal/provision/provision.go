@@ -12,6 +12,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // ErrClusterExists reports that a directory already holds a cluster's configuration or credentials.
@@ -28,7 +29,7 @@ func Write(directory string, cluster *config.Cluster) (adminToken string, err er
 	if err := CheckAbsent(configPath, credentialsDirectory); err != nil {
 		return "", err
 	}
-	cluster.ID = strings.ToLower(rand.Text())
+	cluster.ID, cluster.ClusterVersion = strings.ToLower(rand.Text()), version.Latest
 	if err := cluster.Validate(); err != nil {
 		return "", err
 	}

@@ -1,0 +1,62 @@
+// Package version numbers the formats that nodes exchange and store.
+package version
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+)
+
+// ErrUnsupported means that intact data has a format, command or value that this binary does not implement. It is not
+// corruption: the caller must stop and leave the data unchanged.
+var ErrUnsupported = errors.New("not supported by this release of escrowdb")
+
+// Number identifies a set of peer messages, Raft commands, posting kinds and disk records. It has three uses:
+//
+//   - The wire version of a connection is the highest Number that both nodes support.
+//   - The cluster version is a Number that every node supports. Nothing newer is proposed or stored. It only rises.
+//   - The format version of a disk is the highest cluster version that its node has seen.
+type Number = uint32
+
+const (
+	// Initial is the first release. Its disks are migrated, and its nodes are refused.
+	Initial Number = 2
+	// Negotiated is the first version that supports rolling upgrades.
+	Negotiated Number = 3
+
+	// Oldest and Latest bound the versions at which this binary runs. A release that raises Latest must still support
+	// the previous release's Latest.
+	Oldest = Negotiated
+	Latest = Negotiated
+)
+
+// Range is the versions from Min to Max.
+type Range struct{ Min, Max Number }
+
+// GetSupported returns the range of this binary.
+func GetSupported() Range { return Range{Min: Oldest, Max: Latest} }
+
+// String returns the range for a message.
+func (r Range) String() string {
+	if r.Min == r.Max {
+		return fmt.Sprint(r.Min)
+	}
+	return fmt.Sprintf("%d to %d", r.Min, r.Max)
+}
+
+// Check returns an error that wraps ErrUnsupported unless r contains the value of the named field.
+func (r Range) Check(name string, value Number) error {
+	if value < r.Min || value > r.Max {
+		return fmt.Errorf("%s is %d, expected %s: it is %w", name, value, r, ErrUnsupported)
+	}
+	return nil
+}
+
+// GetRelease returns the module version of this binary, which the Go toolchain derives from the Git tag or commit.
+var GetRelease = sync.OnceValue(func() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(unknown)"
+})
