@@ -22,6 +22,7 @@ type callOptions struct {
 	id        string
 	localOnly bool
 	keepOpen  bool
+	frozen    bool
 	reference string
 	metadata  map[string]string
 }
@@ -39,6 +40,9 @@ func WithID(id string) CallOption { return func(o *callOptions) { o.id = id } }
 
 // WithLocalOnly refuses a debit at once, with rights_unavailable, instead of waiting for another region.
 func WithLocalOnly() CallOption { return func(o *callOptions) { o.localOnly = true } }
+
+// WithFrozen freezes an account atomically with its opening.
+func WithFrozen() CallOption { return func(o *callOptions) { o.frozen = true } }
 
 // WithReference stores free text of at most 256 bytes with a payment or an account. It is part of the write's body.
 func WithReference(reference string) CallOption {
@@ -61,7 +65,7 @@ func (c *Client) CreateAccount(
 	ctx context.Context, id, currency string, openingBalance int64, options ...CallOption,
 ) (*pb.WriteResponse, error) {
 	collected := collectOptions(options)
-	request := &pb.CreateAccountRequest{Id: id, Currency: currency, OpeningBalance: openingBalance}
+	request := &pb.CreateAccountRequest{Id: id, Currency: currency, OpeningBalance: openingBalance, Frozen: collected.frozen}
 	request.Reference, request.Metadata = collected.reference, collected.metadata
 	result, err := c.executeOperation(ctx, collected, &pb.Operation{
 		Request: &pb.Operation_CreateAccount{CreateAccount: request},

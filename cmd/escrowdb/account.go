@@ -30,6 +30,7 @@ func newAccountCreateCommand() *cobra.Command {
 	var flags apiFlags
 	var annotation annotationFlags
 	var currency, openingBalance string
+	var frozen bool
 	command := &cobra.Command{
 		Use:     "create ACCOUNT --currency CODE",
 		Short:   "Open an account; repeating the command is safe",
@@ -44,6 +45,9 @@ func newAccountCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if frozen {
+				options = append(options, client.WithFrozen())
+			}
 			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
 				response, err := ledger.CreateAccount(command.Context(), arguments[0], currency, amount, options...)
 				return flags.reportWrite(command, response, err, "run the same command again")
@@ -54,6 +58,7 @@ func newAccountCreateCommand() *cobra.Command {
 	annotation.registerAnnotationFlags(command)
 	command.Flags().StringVar(&currency, "currency", "", "currency `code` of three upper-case letters (required)")
 	command.Flags().StringVar(&openingBalance, "opening-balance", "0", "opening balance in minor `units`")
+	command.Flags().BoolVar(&frozen, "frozen", false, "freeze the account atomically with its opening")
 	cobra.CheckErr(command.MarkFlagRequired("currency"))
 	return command
 }

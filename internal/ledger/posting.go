@@ -45,13 +45,14 @@ const (
 	nameEncodingShift = 5
 )
 
-// Flags of an encoded posting. Each but the first announces an optional field.
+// Flags of an encoded posting. Each but flagLocalOnly and flagOpensFrozen announces an optional field.
 const (
 	flagLocalOnly = 1 << iota
 	flagRefusal
 	flagAccountID
 	flagAnnotation
 	flagDerived
+	flagOpensFrozen
 	flagLimit
 )
 
@@ -65,6 +66,8 @@ const currencySize = 2
 type Posting struct {
 	Kind      Kind
 	LocalOnly bool
+	// OpensFrozen marks an opening that a freeze with the same timestamp follows. It has no effect of its own.
+	OpensFrozen bool
 	// Refusal is set on a refused payment, which has no effect and no Account.
 	Refusal   pb.Reason
 	Timestamp cut.Timestamp
@@ -98,7 +101,7 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	buffer[kindIndex] |= byte(encoding) << nameEncodingShift
 	buffer = codec.AppendBytes(buffer, p.Detail)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.Account)), uint64(p.Amount))
-	if !p.LocalOnly && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived) == 0 {
+	if !p.LocalOnly && !p.OpensFrozen && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived) == 0 {
 		return buffer
 	}
 	buffer[kindIndex] |= hasFlagsBit
@@ -106,6 +109,9 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	buffer = append(buffer, 0)
 	if p.LocalOnly {
 		buffer[flagsIndex] |= flagLocalOnly
+	}
+	if p.OpensFrozen {
+		buffer[flagsIndex] |= flagOpensFrozen
 	}
 	if p.IsRefused() {
 		buffer[flagsIndex] |= flagRefusal
@@ -144,7 +150,7 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
 	if first&hasFlagsBit != 0 {
 		flags = reader.ReadUint8()
 	}
-	p.LocalOnly = flags&flagLocalOnly != 0
+	p.LocalOnly, p.OpensFrozen = flags&flagLocalOnly != 0, flags&flagOpensFrozen != 0
 	if flags&flagRefusal != 0 {
 		p.Refusal = readReason(reader)
 	}
@@ -198,7 +204,7 @@ func (p *Posting) isRequested() bool {
 
 // HasSameBody reports whether p and other, which have the same ID, stand for the same request.
 func (p *Posting) HasSameBody(other *Posting) bool {
-	if p.Kind != other.Kind || p.Amount != other.Amount || p.LocalOnly != other.LocalOnly ||
+	if p.Kind != other.Kind || p.Amount != other.Amount || p.LocalOnly != other.LocalOnly || p.OpensFrozen != other.OpensFrozen ||
 		!bytes.Equal(p.Annotation, other.Annotation) {
 		return false
 	}

@@ -38,6 +38,8 @@ func (l *Ledger) applyWrite(write *Write) error {
 		result, err = l.prepareSettlement(write, exists)
 	case write.Kind == KindRefund:
 		result, err = l.prepareRefund(write, exists)
+	case write.Kind == KindOpening && write.OpensFrozen:
+		result, err = l.checkFrozenOpening(write)
 	default:
 		result = l.checkWrite(write, key, exists)
 	}
@@ -63,6 +65,11 @@ func (l *Ledger) applyWrite(write *Write) error {
 	}
 	if err := l.appendPosting(&posting); err != nil {
 		return err
+	}
+	if posting.Kind == KindOpening && posting.OpensFrozen {
+		if err := l.appendOpeningFreeze(&posting); err != nil {
+			return err
+		}
 	}
 	if !posting.IsRefused() && posting.Kind != KindHold {
 		if err := l.issueCredits(write); err != nil {

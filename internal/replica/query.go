@@ -164,21 +164,19 @@ func (l *shardLeader) replyWithEntries(operation *operation) {
 		return
 	}
 	key, _ := l.ledger.FindAccount([]byte(operation.Account))
-	response, first, pageSize := new(wire.Response), max(operation.PageStart, 1), int(operation.PageSize)
-	for next := first; response.NextPageStart == 0; {
-		records, err := l.ledger.ListPostings(key, next, max(pageSize+1-len(response.Entries), 64))
-		if l.host.recordFailure(err); len(records) == 0 {
+	response, pageSize := new(wire.Response), int(operation.PageSize)
+	cursor := l.ledger.NewPostingCursor(key, operation.PageStart, operation.NewestFirst)
+	for postingCount := 0; ; postingCount++ {
+		ordinal, record, err := cursor.ReadPosting(max(pageSize+1-len(response.Entries), 64))
+		if l.host.recordFailure(err); record == nil {
 			break
 		}
-		for index := range records {
-			isEntry := records[index].IsEntry()
-			if (isEntry && len(response.Entries) == pageSize) || next-first == maxPostingsPerPage {
-				response.NextPageStart = next
-				break
-			}
-			if next++; isEntry {
-				response.Entries = append(response.Entries, l.describeEntry(&records[index]))
-			}
+		if (record.IsEntry() && len(response.Entries) == pageSize) || postingCount == maxPostingsPerPage {
+			response.NextPageStart = ordinal
+			break
+		}
+		if record.IsEntry() {
+			response.Entries = append(response.Entries, l.describeEntry(record))
 		}
 	}
 	l.replyToCaller(operation, response)

@@ -46,7 +46,7 @@ func (l *shardLeader) buildWrite(operation *operation) *ledger.Write {
 	switch operation.Operation {
 	case wire.Operation_OPEN:
 		shares := l.placer.policy.SplitOpening(money.PackCurrency(operation.Currency), operation.Amount)
-		write.Kind = ledger.KindOpening
+		write.Kind, write.OpensFrozen = ledger.KindOpening, operation.Frozen
 		l.detailBuffer = ledger.AppendOpeningDetail(l.detailBuffer, money.PackCurrency(operation.Currency), shares[:])
 	case wire.Operation_DEPOSIT:
 		write.Kind = ledger.KindDeposit

@@ -71,7 +71,7 @@ func (c *Converter) ConvertOperation(source *pb.Operation, target *wire.Request)
 
 // ConvertCreateAccount converts to an OPEN request.
 func (c *Converter) ConvertCreateAccount(source *pb.CreateAccountRequest, target *wire.Request) error {
-	target.Operation = wire.Operation_OPEN
+	target.Operation, target.Frozen = wire.Operation_OPEN, source.GetFrozen()
 	target.Account, target.Currency, target.Amount = source.GetId(), source.GetCurrency(), source.GetOpeningBalance()
 	if err := c.validateID("id", target.Account); err != nil {
 		return err
@@ -164,7 +164,7 @@ func (c *Converter) ConvertGetPayment(source *pb.GetPaymentRequest, target *wire
 
 // ConvertListEntries converts to a LIST_ENTRIES request.
 func (c *Converter) ConvertListEntries(source *pb.ListEntriesRequest, target *wire.Request) error {
-	target.Operation, target.Account = wire.Operation_LIST_ENTRIES, source.GetAccountId()
+	target.Operation, target.Account, target.NewestFirst = wire.Operation_LIST_ENTRIES, source.GetAccountId(), source.GetNewestFirst()
 	if err := c.validateID("account_id", target.Account); err != nil {
 		return err
 	}
@@ -172,7 +172,7 @@ func (c *Converter) ConvertListEntries(source *pb.ListEntriesRequest, target *wi
 	if target.PageSize, err = convertPageSize(source.GetPageSize(), DefaultPageSize, MaxPageSize); err != nil {
 		return err
 	}
-	target.PageStart, err = c.parsePageToken(target.Account, source.GetPageToken())
+	target.PageStart, err = c.parsePageToken(target, source.GetPageToken())
 	return err
 }
 

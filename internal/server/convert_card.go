@@ -124,9 +124,22 @@ type annotated interface {
 // convertAnnotation validates the reference and metadata of source, and stores them in target.
 func convertAnnotation(source annotated, target *wire.Request) error {
 	reference, metadata := source.GetReference(), source.GetMetadata()
-	switch {
-	case reference == "" && len(metadata) == 0:
+	if reference == "" && len(metadata) == 0 {
 		return nil
+	}
+	if err := ValidateAnnotation(reference, metadata); err != nil {
+		return err
+	}
+	if target.Terms == nil {
+		target.Terms = new(wire.Terms)
+	}
+	target.Terms.Annotation = annotation.Encode(reference, metadata)
+	return nil
+}
+
+// ValidateAnnotation returns an INVALID_ARGUMENT status if reference or metadata is not UTF-8, or exceeds a limit.
+func ValidateAnnotation(reference string, metadata map[string]string) error {
+	switch {
 	case len(reference) > MaxReferenceSize || !utf8.ValidString(reference):
 		return newFieldError("reference", reference, "expected at most %d bytes of UTF-8, got %d bytes", MaxReferenceSize, len(reference))
 	case len(metadata) > MaxMetadataEntries:
@@ -145,9 +158,5 @@ func convertAnnotation(source annotated, target *wire.Request) error {
 	if size > MaxMetadataSize {
 		return newFieldError("metadata size", size, "keys and values may have %d bytes in total", MaxMetadataSize)
 	}
-	if target.Terms == nil {
-		target.Terms = new(wire.Terms)
-	}
-	target.Terms.Annotation = annotation.Encode(reference, metadata)
 	return nil
 }

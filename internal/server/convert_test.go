@@ -25,10 +25,10 @@ func TestPageTokenIsBoundToRegionAndAccount(t *testing.T) {
 
 func FuzzPageToken(f *testing.F) {
 	converter := NewConverter(newTestCluster(), 0)
-	f.Add(converter.formatPageToken("us.a", 5))
+	f.Add(converter.formatPageToken(&wire.Request{Account: "us.a"}, 5))
 	f.Fuzz(func(t *testing.T, text string) {
-		if pageStart, err := converter.parsePageToken("us.a", text); err == nil {
-			require.Equal(t, text, converter.formatPageToken("us.a", pageStart))
+		if pageStart, err := converter.parsePageToken(&wire.Request{Account: "us.a"}, text); err == nil {
+			require.Equal(t, text, converter.formatPageToken(&wire.Request{Account: "us.a"}, pageStart))
 		}
 	})
 }

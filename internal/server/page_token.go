@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // A page token or feed cursor is URL-safe base64 of the region's index (1 byte), a payload, and a hash of both with
@@ -34,21 +36,26 @@ func (c *Converter) parseToken(field, text, scope string) (payload []byte, err e
 	return payload, nil
 }
 
-func getEntriesScope(account string) string { return fmt.Sprintf("account %q", account) }
+func getEntriesScope(request *wire.Request) string {
+	if request.NewestFirst {
+		return fmt.Sprintf("account %q with newest_first", request.Account)
+	}
+	return fmt.Sprintf("account %q", request.Account)
+}
 
 // formatPageToken returns "" for pageStart 0, which follows the last page.
-func (c *Converter) formatPageToken(account string, pageStart uint64) string {
+func (c *Converter) formatPageToken(request *wire.Request, pageStart uint64) string {
 	if pageStart == 0 {
 		return ""
 	}
-	return c.formatToken(binary.AppendUvarint(nil, pageStart), getEntriesScope(account))
+	return c.formatToken(binary.AppendUvarint(nil, pageStart), getEntriesScope(request))
 }
 
-func (c *Converter) parsePageToken(account, text string) (pageStart uint64, err error) {
+func (c *Converter) parsePageToken(request *wire.Request, text string) (pageStart uint64, err error) {
 	if text == "" {
 		return 0, nil
 	}
-	payload, err := c.parseToken("page_token", text, getEntriesScope(account))
+	payload, err := c.parseToken("page_token", text, getEntriesScope(request))
 	pageStart, _ = binary.Uvarint(payload)
 	return pageStart, err
 }

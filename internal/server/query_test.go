@@ -55,7 +55,7 @@ func TestRequestWithUnknownQueryParameterIsNotExecuted(t *testing.T) {
 	for _, test := range []struct{ route, body, expectedMessage string }{
 		{accountRoute + "/statement?start=2027-01-01T00:00:00Z", "", `"start": this route takes start_time, end_time, page_size, page_token`},
 		{accountRoute + "/statement.csv?page_token=x", "", `"page_token": this route takes start_time, end_time`},
-		{accountRoute + "/entries?cursor=", "", `"cursor": this route takes page_size, page_token`},
+		{accountRoute + "/entries?cursor=", "", `"cursor": this route takes page_size, page_token, newest_first`},
 		{accountRoute + "/balance?account_id=us.b", "", `"account_id": this route takes time`},
 		{accountRoute + "?consistency_token=x", "", `"consistency_token": send a consistency token in the Consistency-Token header`},
 		{transferRoute + "?local_only=true", `{"id":"us.k","to":"us.b","amount":1}`, `"local_only": this route takes no query parameters`},

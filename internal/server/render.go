@@ -41,7 +41,7 @@ func (c *Converter) RenderPayment(request *wire.Request, response *wire.Response
 func (c *Converter) RenderEntries(request *wire.Request, response *wire.Response) *pb.ListEntriesResponse {
 	return &pb.ListEntriesResponse{
 		Entries:       response.Entries,
-		NextPageToken: c.formatPageToken(request.Account, response.NextPageStart),
+		NextPageToken: c.formatPageToken(request, response.NextPageStart),
 	}
 }
 

@@ -27,7 +27,7 @@ type Operation int32
 
 const (
 	Operation_UNSPECIFIED Operation = 0
-	// account, currency, amount.
+	// account, currency, amount, frozen.
 	Operation_OPEN Operation = 1
 	// account, payment_id, amount.
 	Operation_DEPOSIT Operation = 2
@@ -41,7 +41,7 @@ const (
 	Operation_GET_SNAPSHOT Operation = 6
 	// account, payment_id; returns payment (without consistency_token), origin and timestamp.
 	Operation_GET_PAYMENT Operation = 7
-	// account, page_size, page_start; returns entries and next_page_start.
+	// account, page_size, page_start, newest_first; returns entries and next_page_start.
 	Operation_LIST_ENTRIES Operation = 8
 	// Returns audit.
 	Operation_AUDIT Operation = 9
@@ -262,6 +262,8 @@ type Request struct {
 	Position      *Position             `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
 	Terms         *Terms                `protobuf:"bytes,14,opt,name=terms,proto3" json:"terms,omitempty"`
 	Statement     *StatementQuery       `protobuf:"bytes,15,opt,name=statement,proto3" json:"statement,omitempty"`
+	Frozen        bool                  `protobuf:"varint,26,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	NewestFirst   bool                  `protobuf:"varint,27,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	Hint          *Hint                 `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
 	Stream        *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -401,6 +403,20 @@ func (x *Request) GetStatement() *StatementQuery {
 		return x.Statement
 	}
 	return nil
+}
+
+func (x *Request) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Request) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
 }
 
 func (x *Request) GetHint() *Hint {
@@ -1350,7 +1366,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\"\x85\x05\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\"\xc0\x05\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1371,7 +1387,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"page_start\x18\f \x01(\x04R\tpageStart\x123\n" +
 	"\bposition\x18\r \x01(\v2\x17.escrowdb.wire.PositionR\bposition\x12*\n" +
 	"\x05terms\x18\x0e \x01(\v2\x14.escrowdb.wire.TermsR\x05terms\x12;\n" +
-	"\tstatement\x18\x0f \x01(\v2\x1d.escrowdb.wire.StatementQueryR\tstatement\x12'\n" +
+	"\tstatement\x18\x0f \x01(\v2\x1d.escrowdb.wire.StatementQueryR\tstatement\x12\x16\n" +
+	"\x06frozen\x18\x1a \x01(\bR\x06frozen\x12!\n" +
+	"\fnewest_first\x18\x1b \x01(\bR\vnewestFirst\x12'\n" +
 	"\x04hint\x18\x1e \x01(\v2\x13.escrowdb.wire.HintR\x04hint\x126\n" +
 	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\"{\n" +
 	"\x04Hint\x12\x18\n" +

@@ -1,0 +1,36 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPostingCursorReadsInBothDirections(t *testing.T) {
+	const postingCount = 2*anchorInterval + 5
+	c := newTestCluster(t)
+	c.requireConfirmed(us, newOpening(alice, 1))
+	for amount := int64(2); amount <= postingCount; amount++ {
+		c.requireConfirmed(us, newWrite(KindDeposit, alice, fmt.Sprint("d", amount), amount, nil))
+	}
+	for _, test := range []struct {
+		startOrdinal                    uint64
+		expectedFirst, step, endOrdinal int64
+	}{
+		{0, 1, 1, postingCount + 1}, {anchorInterval, anchorInterval, 1, postingCount + 1},
+		{0, postingCount, -1, 0}, {anchorInterval + 1, anchorInterval + 1, -1, 0}, {1, 1, -1, 0}, {postingCount + 9, postingCount, -1, 0},
+	} {
+		for _, batchSize := range []int{1, 64, 1000} {
+			cursor := c.getReplica(us, alice).NewPostingCursor(c.getKey(us, alice), test.startOrdinal, test.step < 0)
+			for expected := test.expectedFirst; expected != test.endOrdinal; expected += test.step {
+				ordinal, record, err := cursor.ReadPosting(batchSize)
+				require.NoError(t, err)
+				require.Equal(t, [2]int64{expected, expected}, [2]int64{int64(ordinal), record.Amount})
+			}
+			_, record, err := cursor.ReadPosting(batchSize)
+			require.NoError(t, err)
+			require.Nil(t, record)
+		}
+	}
+}
