@@ -134,13 +134,14 @@ func stopSharedCluster() error {
 }
 
 // startProcesses creates or resumes the cluster, and waits for its endpoints file.
-func (c *devCluster) startProcesses(t *testing.T) {
+func (c *devCluster) startProcesses(t *testing.T, flags ...string) {
 	endpointsPath, logPath := devcluster.GetEndpointsPath(c.directory), filepath.Join(c.directory, "dev.log")
 	require.NoError(t, os.RemoveAll(endpointsPath))
 	logFile, err := os.Create(logPath)
 	require.NoError(t, err)
 	defer logFile.Close()
 	command, exited := newCommand(t, "dev", "--data-dir", c.directory, "--base-port", "0"), make(chan struct{})
+	command.Args = append(command.Args, flags...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr.Setpgid = true
 	require.NoError(t, command.Start())
