@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -12,7 +13,13 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/grpclog"
+
+	"woodhaven.example/escrowdb/internal/node"
+	"woodhaven.example/escrowdb/internal/version"
 )
+
+// permanentFailureStatus is the exit status after which deploy/escrowdb@.service does not restart a node.
+const permanentFailureStatus = 3
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
@@ -68,6 +75,9 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "escrowdb:", err)
+		if errors.Is(err, node.ErrPermanent) || errors.Is(err, version.ErrUnsupported) {
+			os.Exit(permanentFailureStatus)
+		}
 		os.Exit(1)
 	}
 }

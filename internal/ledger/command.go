@@ -13,6 +13,7 @@ import (
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // ErrInvariant means that committed input contradicts the ledger's state. The replica must stop.
@@ -161,7 +162,7 @@ func (l *Ledger) applyWrites(reader *codec.Reader) error {
 
 func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	lastShard := uint64(l.options.ShardCount - 1)
-	switch reader.ReadUint8() {
+	switch command := reader.ReadUint8(); command {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
 	case commandWrite:
@@ -206,7 +207,7 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 			return l.applyCut(&next)
 		}
 	default:
-		reader.Fail()
+		return fmt.Errorf("command type %d is %w", command, version.ErrUnsupported)
 	}
 	return reader.Err()
 }

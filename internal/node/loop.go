@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -26,15 +27,6 @@ type host interface {
 	BeginShutdown()
 	IsLeading() bool
 }
-
-// recovery is how the event loop responds to a host's failure.
-type recovery int
-
-const (
-	recoverByReopening recovery = iota
-	recoverByQuarantine
-	recoverByExiting
-)
 
 // eventLoop is the only goroutine that calls the host. It replaces a host that fails.
 type eventLoop struct {
@@ -68,10 +60,10 @@ func (l *eventLoop) run(ctx context.Context) error {
 		if failure == nil {
 			return nil
 		}
-		l.rejectRequests(storageFailedMessage)
+		l.rejectRequests(l.describeFailure(failure))
 		switch l.chooseRecovery(failure) {
 		case recoverByExiting:
-			return failure
+			return fmt.Errorf("%w: %w", ErrPermanent, failure)
 		case recoverByQuarantine:
 			path, err := l.directory.quarantineFiles()
 			if err != nil {
@@ -93,7 +85,13 @@ func (l *eventLoop) run(ctx context.Context) error {
 	}
 }
 
-const storageFailedMessage = "the node's storage has failed and is being reopened; its log has the cause"
+// describeFailure returns the message for the requests that failure interrupts.
+func (l *eventLoop) describeFailure(failure error) string {
+	if l.chooseRecovery(failure) == recoverByExiting {
+		return "the node is stopping; its log has the cause"
+	}
+	return "the node's storage has failed and is being reopened; its log has the cause"
+}
 
 // rejectRequests answers queued and future requests with UNAVAILABLE, until a host opens.
 func (l *eventLoop) rejectRequests(message string) {
@@ -129,7 +127,7 @@ func (l *eventLoop) runHost(ctx context.Context) (failure error) {
 	l.backend.unavailableReason.Store(nil)
 	if failure = l.processInputs(ctx, host); failure != nil {
 		scheduler.cancel()
-		l.rejectRequests(storageFailedMessage)
+		l.rejectRequests(l.describeFailure(failure))
 	}
 	return failure
 }
@@ -186,7 +184,7 @@ func (l *eventLoop) deliverInputs(host host) error {
 	for _, completion := range l.batch.completions {
 		if completion.err != nil {
 			for _, submission := range l.batch.submissions {
-				submission.rejectAll(wire.Code_UNAVAILABLE, storageFailedMessage)
+				submission.rejectAll(wire.Code_UNAVAILABLE, l.describeFailure(completion.err))
 			}
 			return completion.err
 		}

@@ -205,17 +205,6 @@ func newEventLoop(ctx context.Context, options Options, id config.NodeID, direct
 	}
 }
 
-func chooseRecovery(failure error) recovery {
-	switch {
-	case errors.Is(failure, replica.ErrWrongDisk), errors.Is(failure, replica.ErrRemoved):
-		return recoverByExiting
-	case errors.Is(failure, replica.ErrDiskUnusable), errors.Is(failure, storage.ErrCorrupt):
-		return recoverByQuarantine
-	default:
-		return recoverByReopening
-	}
-}
-
 // openListeners binds a loopback address as given, and any other on all interfaces, since it may be a NAT address.
 func openListeners(addresses []string) ([]net.Listener, error) {
 	var listeners []net.Listener

@@ -2,12 +2,16 @@ package storage
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"unsafe"
+
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // Every unit on disk (block, small file, index state) ends in a trailer: the format version, then a CRC32C of all
 // bytes before it. The checksum's seed encodes the unit's position, so a misdirected write fails verification.
+// Every format version must keep this trailer, by which an older binary distinguishes it from corruption.
 const (
 	formatVersion = 1
 	trailerSize   = 8
@@ -28,12 +32,21 @@ func putTrailer(unit []byte, seed uint32) {
 	binary.LittleEndian.PutUint32(unit[end-4:], crc32.Update(seed, castagnoliTable, unit[:end-4]))
 }
 
-// hasValidTrailer reports whether unit has the supported format version and a matching checksum.
-func hasValidTrailer(unit []byte, seed uint32) bool {
+var errBadChecksum = newCorruptError("bad checksum")
+
+// verifyTrailer returns an error that wraps ErrCorrupt for a damaged unit, and version.ErrUnsupported for an intact one
+// of another format version.
+func verifyTrailer(unit []byte, seed uint32) error {
 	end := len(unit)
-	return end >= trailerSize &&
-		binary.LittleEndian.Uint32(unit[end-trailerSize:]) == formatVersion &&
-		binary.LittleEndian.Uint32(unit[end-4:]) == crc32.Update(seed, castagnoliTable, unit[:end-4])
+	if end < trailerSize {
+		return errBadChecksum
+	}
+	// An unwritten block has version 0. Its checksum matches for one seed.
+	stored := binary.LittleEndian.Uint32(unit[end-trailerSize:])
+	if stored == 0 || binary.LittleEndian.Uint32(unit[end-4:]) != crc32.Update(seed, castagnoliTable, unit[:end-4]) {
+		return errBadChecksum
+	}
+	return version.Range{Min: formatVersion, Max: formatVersion}.Check("format version", stored)
 }
 
 // addTrailer returns a copy of payload followed by a trailer.
@@ -46,8 +59,8 @@ func addTrailer(payload []byte) []byte {
 
 // removeTrailer verifies the result of addTrailer and returns its payload.
 func removeTrailer(unit []byte, description string) ([]byte, error) {
-	if !hasValidTrailer(unit, 0) {
-		return nil, newCorruptError("%s has a bad checksum or a format version other than %d", description, formatVersion)
+	if err := verifyTrailer(unit, 0); err != nil {
+		return nil, fmt.Errorf("%s: %w", description, err)
 	}
 	return unit[:len(unit)-trailerSize], nil
 }

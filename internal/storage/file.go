@@ -73,8 +73,8 @@ func readBlocks(file File, name string, seed uint32, buffer []byte, firstBlock u
 		return err
 	}
 	for block := firstBlock; len(buffer) > 0; block, buffer = block+1, buffer[size:] {
-		if !hasValidTrailer(buffer[:size], seed+uint32(block)) {
-			return newCorruptError("block %d of %s has a bad checksum or format version", block, name)
+		if err := verifyTrailer(buffer[:size], seed+uint32(block)); err != nil {
+			return fmt.Errorf("block %d of %s: %w", block, name, err)
 		}
 	}
 	return nil

@@ -35,7 +35,8 @@ func FuzzScanFrames(f *testing.F) {
 	encodeFrame(blocks, frameHeader{2, 1, blockSize}, make([]byte, blockSize), 0)
 	f.Add(blocks)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frames, highestSequence := scanFrames(addBlockTrailers(data, blockSize), 0)
+		frames, highestSequence, err := scanFrames(addBlockTrailers(data, blockSize), 0)
+		require.NoError(t, err)
 		for _, found := range frames {
 			require.LessOrEqual(t, found.sequence, highestSequence)
 			require.Less(t, len(found.copyPayload()), len(found.blocks))

@@ -16,6 +16,8 @@ const (
 type WALOptions struct {
 	// SegmentSize is the pre-written size of a segment in bytes, rounded up to 4 KiB. 0 selects 16 MiB.
 	SegmentSize int64
+	// CheckRecords, if set, is called with the recovered records before OpenWAL changes a file. Its error fails OpenWAL.
+	CheckRecords func(records map[uint32][][]byte) error
 }
 
 func (o WALOptions) getSegmentSize() int64 {

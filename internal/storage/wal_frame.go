@@ -2,6 +2,8 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 )
 
 // A frame is one commit, stored in consecutive blocks. Every block starts with a header, so record bytes never lie
@@ -56,15 +58,18 @@ type frame struct {
 	blocks    []byte
 }
 
-// scanFrames returns the complete frames in a segment, and the highest sequence of any valid block.
-func scanFrames(content []byte, seed uint32) (frames []frame, highestSequence uint64) {
+// scanFrames returns the complete frames in a segment, and the highest sequence of any valid block. It fails
+// for a block of another format version, which must not be erased as a torn one.
+func scanFrames(content []byte, seed uint32) (frames []frame, highestSequence uint64, err error) {
 	var current frameHeader
 	blockCount := 0 // consecutive valid blocks of current
 	for end := blockSize; end <= len(content); end += blockSize {
 		block := content[end-blockSize : end]
-		if !hasValidTrailer(block, seed+uint32(end/blockSize-1)) {
+		if err := verifyTrailer(block, seed+uint32(end/blockSize-1)); errors.Is(err, ErrCorrupt) {
 			blockCount = 0
 			continue
+		} else if err != nil {
+			return nil, 0, fmt.Errorf("%w (block %d)", err, end/blockSize-1)
 		}
 		header, blockIndex := decodeFrameHeader(block)
 		highestSequence = max(highestSequence, header.sequence)
@@ -82,7 +87,7 @@ func scanFrames(content []byte, seed uint32) (frames []frame, highestSequence ui
 			blockCount = 0
 		}
 	}
-	return frames, highestSequence
+	return frames, highestSequence, nil
 }
 
 // copyPayload returns the frame's payload in a new buffer.

@@ -30,7 +30,7 @@ func FormatWAL(fs FS, o WALOptions) error {
 // needed frame is damaged or missing.
 func OpenWAL(fs FS, s Scheduler, o WALOptions) (*WAL, map[uint32][][]byte, error) {
 	w := &WAL{fs: fs, scheduler: s, segmentSize: o.getSegmentSize(), bases: map[uint32]baseRecord{}}
-	records, err := w.recoverState()
+	records, err := w.recoverState(o.CheckRecords)
 	if err != nil {
 		for _, opened := range w.live {
 			if opened.file != nil {
@@ -42,7 +42,7 @@ func OpenWAL(fs FS, s Scheduler, o WALOptions) (*WAL, map[uint32][][]byte, error
 	return w, records, nil
 }
 
-func (w *WAL) recoverState() (map[uint32][][]byte, error) {
+func (w *WAL) recoverState(checkRecords func(map[uint32][][]byte) error) (map[uint32][][]byte, error) {
 	var err error
 	if w.manifest, err = readManifest(w.fs); err != nil {
 		return nil, err
@@ -63,6 +63,9 @@ func (w *WAL) recoverState() (map[uint32][][]byte, error) {
 		w.sequence--
 	}
 	records, err := w.replayFrames(frames)
+	if err == nil && checkRecords != nil {
+		err = checkRecords(records)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +116,10 @@ func (w *WAL) loadSegment(entry manifestEntry, frames map[uint64]frame) ([]byte,
 	}
 	loaded := newSegment(entry)
 	loaded.size = int64(len(content))
-	found, highestSequence := scanFrames(content, loaded.seed)
+	found, highestSequence, err := scanFrames(content, loaded.seed)
+	if err != nil {
+		return nil, fmt.Errorf("file %s: %w", entry.getName(), err)
+	}
 	w.sequence = max(w.sequence, highestSequence)
 	for _, f := range found {
 		frames[f.sequence] = f

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/replica"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/version"
+)
+
+func TestOnlyDiskFailuresAreRecovered(t *testing.T) {
+	for expected, failures := range map[recovery][]error{
+		recoverByReopening:  {syscall.ENOSPC, &fs.PathError{Op: "write", Err: io.ErrShortWrite}},
+		recoverByQuarantine: {replica.ErrDiskUnusable, storage.ErrCorrupt},
+		recoverByExiting: {
+			version.ErrUnsupported, errors.Join(storage.ErrCorrupt, version.ErrUnsupported),
+			ledger.ErrInvariant, errors.Join(ledger.ErrInvariant, syscall.EIO), codec.ErrMalformed, errors.New("decode cut"),
+			replica.ErrWrongDisk, replica.ErrRemoved,
+		},
+	} {
+		for _, failure := range failures {
+			assert.Equal(t, expected, chooseRecovery(fmt.Errorf("shard 0: %w", failure)), "%v", failure)
+		}
+	}
+}
