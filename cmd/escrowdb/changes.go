@@ -65,10 +65,10 @@ func (f *apiFlags) printChanges(command *cobra.Command, page *pb.ListChangesResp
 	if f.asJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(apiJSON{page})
 	}
-	table := outputTable{{"TIME", "ACCOUNT", "ID", "KIND", "AMOUNT", "PAYEES", "RELATED"}}
+	table := outputTable{{"TIME", "ACCOUNT", "ID", "KIND", "AMOUNT", "PAYEES", "RELATED", "RELEASED", "EXPIRES"}}
 	for _, change := range page.GetChanges() {
 		table.addRow(formatTimestamp(change.GetTime()), change.GetAccountId(), change.GetId(), change.GetKind(), change.GetAmount(),
-			formatPayees(change.GetPayees()), change.GetRelatedId())
+			formatPayees(change.GetPayees()), change.GetRelatedId(), change.GetReleased(), formatTimestamp(change.GetExpireTime()))
 	}
 	return f.printOutput(command.OutOrStdout(), nil, table)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -79,8 +80,17 @@ func (l *shardLeader) describePayment(record *ledger.Record) *pb.Payment {
 		return payment
 	}
 	payment.AccountId, payment.Currency = string(l.ledger.GetAccountID(record.Account)), l.ledger.GetCurrency(record.Account).String()
-	if record.Kind == ledger.KindVoid || record.Kind == ledger.KindExpiry {
-		payment.Amount = record.GetProgress().Released
+	// The kind separates an expiry from its hold, and an opening from a payment that has the account's ID.
+	payment.ChangeId = payment.AccountId + "/" + payment.Kind.String() + "/" + cmp.Or(payment.Id, payment.RelatedId)
+	switch record.Kind {
+	case ledger.KindHold:
+		payment.ExpireTime = describeTime(record.GetProgress().Hold.Deadline)
+	case ledger.KindCapture:
+		payment.Released = record.GetProgress().Released
+	case ledger.KindVoid, ledger.KindExpiry:
+		payment.Released = record.GetProgress().Released
+		payment.Amount = payment.Released
+	default:
 	}
 	return payment
 }

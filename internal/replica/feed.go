@@ -9,12 +9,8 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const (
-	// maxArrivalsPerFeedRead bounds one shard's work for one page of the feed to a few milliseconds.
-	maxArrivalsPerFeedRead = 4096
-	// maxFeedPageBytes keeps a page below the default message size limit of gRPC clients.
-	maxFeedPageBytes = 2 << 20
-)
+// maxArrivalsPerFeedRead bounds one shard's work for one page of the feed to a few milliseconds.
+const maxArrivalsPerFeedRead = 4096
 
 // readFeed serves a page of the region's change feed.
 //
@@ -37,10 +33,10 @@ func (h *Host) readFeed(request *wire.Request, deadline time.Duration, done func
 	}, done)
 }
 
-// mergeFeedPages takes at most pageSize payments from the fronts of the shards' pages, oldest first.
+// mergeFeedPages takes at most pageSize payments and about maxPageBytes from the fronts of the shards' pages, oldest first.
 func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
 	merged, takenCounts := new(wire.FeedPage), make([]int, len(responses))
-	for len(merged.Payments) < pageSize {
+	for byteCount := 0; len(merged.Payments) < pageSize && byteCount < maxPageBytes; {
 		var oldest *pb.Payment
 		var oldestShard int
 		for shard, response := range responses {
@@ -52,6 +48,7 @@ func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
 			break
 		}
 		merged.Payments = append(merged.Payments, oldest)
+		byteCount += oldest.SizeVT()
 		takenCounts[oldestShard]++
 	}
 	for shard, response := range responses {
@@ -103,7 +100,7 @@ func (l *shardLeader) replyWithArrivals(operation *operation) {
 			return
 		}
 	}
-	page, remainingBytes := new(wire.FeedPage), maxFeedPageBytes/len(l.host.shards)
+	page, remainingBytes := new(wire.FeedPage), maxPageBytes/len(l.host.shards)
 	var record ledger.Record
 	for end := min(arrivalCount, index+maxArrivalsPerFeedRead); index < end && len(page.Payments) < int(operation.PageSize) &&
 		remainingBytes > 0; {

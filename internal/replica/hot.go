@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/rights"
 )
@@ -14,6 +17,24 @@ func (h *Host) listHotAccounts(limit int) (accounts []*pb.HotAccount) {
 					Id: string(leader.ledger.GetAccountID(hot.Account)), DebitsPerSecond: hot.DebitRates[:h.regionCount],
 				})
 			}
+		}
+	}
+	return limitHotAccounts(accounts)
+}
+
+// limitHotAccounts sorts accounts by descending rate, and returns those that fit in maxPageBytes.
+func limitHotAccounts(accounts []*pb.HotAccount) []*pb.HotAccount {
+	sumRates := func(account *pb.HotAccount) (sum float64) {
+		for _, rate := range account.DebitsPerSecond {
+			sum += rate
+		}
+		return sum
+	}
+	slices.SortStableFunc(accounts, func(a, b *pb.HotAccount) int { return cmp.Compare(sumRates(b), sumRates(a)) })
+	byteCount := 0
+	for index, account := range accounts {
+		if byteCount += account.SizeVT(); byteCount > maxPageBytes {
+			return accounts[:index]
 		}
 	}
 	return accounts

@@ -166,17 +166,19 @@ func (l *shardLeader) replyWithEntries(operation *operation) {
 	key, _ := l.ledger.FindAccount([]byte(operation.Account))
 	response, pageSize := new(wire.Response), int(operation.PageSize)
 	cursor := l.ledger.NewPostingCursor(key, operation.PageStart, operation.NewestFirst)
-	for postingCount := 0; ; postingCount++ {
+	for postingCount, byteCount := 0, 0; ; postingCount++ {
 		ordinal, record, err := cursor.ReadPosting(max(pageSize+1-len(response.Entries), 64))
 		if l.host.recordFailure(err); record == nil {
 			break
 		}
-		if (record.IsEntry() && len(response.Entries) == pageSize) || postingCount == maxPostingsPerPage {
+		isFull := len(response.Entries) == pageSize || byteCount >= maxPageBytes
+		if (record.IsEntry() && isFull) || postingCount == maxPostingsPerPage {
 			response.NextPageStart = ordinal
 			break
 		}
 		if record.IsEntry() {
-			response.Entries = append(response.Entries, l.describeEntry(record))
+			entry := l.describeEntry(record)
+			response.Entries, byteCount = append(response.Entries, entry), byteCount+entry.SizeVT()
 		}
 	}
 	l.replyToCaller(operation, response)

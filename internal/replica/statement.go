@@ -96,9 +96,9 @@ func (r *statementRunner) describeStatement(statement runningStatement) *wire.St
 		StartTime: describeTime(query.Start), EndTime: describeTime(query.End), Final: query.Final,
 		OpeningBalance: statement.Opening.String(), ClosingBalance: statement.Closing.String(),
 	}}
-	balance := statement.BeforePage
+	balance, byteCount := statement.BeforePage, 0
 	for index, record := range statement.Records {
-		if first := record.GetSortKey(); index == int(statement.operation.PageSize) {
+		if first := record.GetSortKey(); index == int(statement.operation.PageSize) || byteCount >= maxPageBytes {
 			page.Next = &wire.StatementQuery{
 				Start: query.Start, End: query.End, PostingCount: query.PostingCount, Final: query.Final,
 				FirstTimestamp: first.Timestamp, FirstOrigin: uint32(first.Origin), FirstOffset: first.Offset,
@@ -108,7 +108,7 @@ func (r *statementRunner) describeStatement(statement runningStatement) *wire.St
 		entry := r.describeEntry(record)
 		balance = balance.AddAmount(entry.Amount)
 		entry.Balance = new(balance.String())
-		page.Statement.Entries = append(page.Statement.Entries, entry)
+		page.Statement.Entries, byteCount = append(page.Statement.Entries, entry), byteCount+entry.SizeVT()
 	}
 	return page
 }

@@ -1,10 +1,15 @@
 package server
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/annotation"
@@ -31,8 +36,9 @@ func (c *Converter) ConvertCreateHold(source *pb.CreateHoldRequest, target *wire
 	target.Payees = []*pb.Payee{{To: source.GetTo(), Amount: source.GetAmount()}}
 	timeout := DefaultHoldTimeout
 	if source.GetTimeout() != nil {
-		if timeout = source.Timeout.AsDuration(); timeout <= 0 || timeout > MaxHoldTimeout {
-			return newFieldError("timeout", timeout, "expected a positive duration such as \"600s\", at most %.0fs", MaxHoldTimeout.Seconds())
+		if timeout = source.Timeout.AsDuration(); !source.Timeout.IsValid() || timeout <= 0 || timeout > MaxHoldTimeout {
+			return newFieldError("timeout", formatDuration(source.Timeout),
+				"expected a positive duration such as \"600s\", at most %.0fs", MaxHoldTimeout.Seconds())
 		}
 	}
 	target.Terms = &wire.Terms{HoldTimeout: int64(timeout)}
@@ -40,6 +46,15 @@ func (c *Converter) ConvertCreateHold(source *pb.CreateHoldRequest, target *wire
 		return err
 	}
 	return c.validatePayee(target.Account, target.Payees[0])
+}
+
+// formatDuration returns value as JSON writes it. AsDuration would saturate at 292 years.
+func formatDuration(value *durationpb.Duration) string {
+	text, err := protojson.Marshal(value)
+	if err != nil {
+		return fmt.Sprintf("seconds: %d, nanos: %d", value.Seconds, value.Nanos)
+	}
+	return strings.Trim(string(text), `"`)
 }
 
 // ConvertCaptureHold converts to a CAPTURE request.

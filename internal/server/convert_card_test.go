@@ -20,7 +20,8 @@ func TestInvalidCardAndHistoryRequestsNameTheField(t *testing.T) {
 		manyKeys = append(manyKeys, fmt.Sprintf(`"k%d":""`, index))
 	}
 	for _, test := range []struct{ route, body, expected string }{
-		{"POST " + account + "/holds", hold + `"timeout":"0s"}`, "timeout 0s"},
+		{"POST " + account + "/holds", hold + `"timeout":"0s"}`, `timeout \"0s\"`},
+		{"POST " + account + "/holds", hold + `"timeout":"315576000000s"}`, `timeout \"315576000000s\"`},
 		{"POST " + account + "/holds", hold + `"timeout":"31622401s"}`, "at most 31622400s"},
 		{"POST " + account + "/holds", `{"id":"us.k","to":"us.a","amount":1}`, "must differ from the payer"},
 		{"POST " + account + "/holds", hold + `"reference":"` + strings.Repeat("x", MaxReferenceSize+1) + `"}`, "got 257 bytes"},

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -31,17 +33,24 @@ func convertPageSize(pageSize int32, defaultSize, limit uint32) (uint32, error) 
 	}
 }
 
-// convertTime returns Unix nanoseconds, clamped to the range in which postings can lie.
+const expectedTimeForm = "an RFC 3339 time with a zone, such as 2027-01-31T00:00:00Z, in the years 1 to 9999"
+
+// convertTime returns Unix nanoseconds, clamped to the range in which postings can lie. A response must show value
+// itself, never the result.
 func convertTime(field string, value *timestamppb.Timestamp) (uint64, error) {
-	if !value.IsValid() {
-		return 0, newFieldError(field, "", "expected an RFC 3339 time such as 2027-01-31T00:00:00Z")
+	switch {
+	case value == nil:
+		return 0, newFieldError(field, "", "expected %s", expectedTimeForm)
+	case !value.IsValid():
+		return 0, newFieldError(field, fmt.Sprintf("seconds: %d, nanos: %d", value.Seconds, value.Nanos),
+			"expected a time in the years 1 to 9999, with nanos from 0 to 999999999")
 	}
 	return uint64(min(max(value.AsTime().Sub(time.Unix(0, 0)), 0), math.MaxInt64-1)), nil
 }
 
 // ConvertGetStatement converts to a GET_STATEMENT request.
 func (c *Converter) ConvertGetStatement(source *pb.GetStatementRequest, target *wire.Request) (err error) {
-	query := new(wire.StatementQuery)
+	query := &wire.StatementQuery{RequestedStart: source.GetStartTime(), RequestedEnd: source.GetEndTime()}
 	target.Operation, target.Account, target.Statement = wire.Operation_GET_STATEMENT, source.GetAccountId(), query
 	if err := c.validateID("account_id", target.Account); err != nil {
 		return err
@@ -58,9 +67,11 @@ func (c *Converter) ConvertGetStatement(source *pb.GetStatementRequest, target *
 		if query.End, err = convertTime("end_time", source.EndTime); err != nil {
 			return err
 		}
-		if query.End <= query.Start {
-			return newFieldError("end_time", source.EndTime.AsTime().Format(time.RFC3339Nano), "must be after start_time, and after 1970")
+		if start, end := source.StartTime.AsTime(), source.EndTime.AsTime(); source.StartTime != nil && !end.After(start) {
+			return newFieldError("end_time", end.Format(time.RFC3339Nano), "must be after start_time %q", start.Format(time.RFC3339Nano))
 		}
+		// The core reads 0 as now. No posting has the timestamp 0.
+		query.End = max(query.End, 1)
 	}
 	if source.PageToken == "" {
 		return nil
@@ -71,11 +82,16 @@ func (c *Converter) ConvertGetStatement(source *pb.GetStatementRequest, target *
 	}
 	target.Statement = new(wire.StatementQuery)
 	next := target.Statement
-	if next.UnmarshalVT(payload) != nil || (source.StartTime != nil && next.Start != query.Start) ||
-		(source.EndTime != nil && next.End != query.End) {
+	if next.UnmarshalVT(payload) != nil || changesBound(source.StartTime, next.RequestedStart, query.Start, next.Start) ||
+		changesBound(source.EndTime, next.RequestedEnd, query.End, next.End) {
 		return newFieldError("page_token", source.PageToken, "it was issued for another period")
 	}
 	return nil
+}
+
+// changesBound reports whether a request for a later page sets one end of the period to another time than its token has.
+func changesBound(requested, tokenRequested *timestamppb.Timestamp, timestamp, tokenTimestamp uint64) bool {
+	return requested != nil && (timestamp != tokenTimestamp || (tokenRequested != nil && !proto.Equal(requested, tokenRequested)))
 }
 
 func getStatementScope(account string) string {
@@ -86,14 +102,26 @@ func getStatementScope(account string) string {
 func (c *Converter) RenderStatement(request *wire.Request, response *wire.Response) *pb.Statement {
 	page := response.Statement.GetStatement()
 	statement := &pb.Statement{
-		AccountId: page.GetAccountId(), Currency: page.GetCurrency(), StartTime: page.GetStartTime(), EndTime: page.GetEndTime(),
+		AccountId: page.GetAccountId(), Currency: page.GetCurrency(), Entries: page.GetEntries(),
 		OpeningBalance: page.GetOpeningBalance(), ClosingBalance: page.GetClosingBalance(), Final: page.GetFinal(),
-		Entries: page.GetEntries(),
 	}
+	statement.StartTime, statement.EndTime = renderPeriod(request.Statement, page)
 	if next := response.Statement.GetNext(); next != nil {
+		next = proto.CloneOf(next)
+		next.RequestedStart, next.RequestedEnd = request.Statement.RequestedStart, request.Statement.RequestedEnd
 		statement.NextPageToken = c.formatToken(wire.Marshal(next), getStatementScope(request.Account))
 	}
 	return statement
+}
+
+// renderPeriod returns the client's own times. An omitted one is the core's default, unless that would invert the period.
+func renderPeriod(query *wire.StatementQuery, page *pb.Statement) (start, end *timestamppb.Timestamp) {
+	start, end = cmp.Or(query.RequestedStart, page.GetStartTime()), cmp.Or(query.RequestedEnd, page.GetEndTime())
+	if end.AsTime().Before(start.AsTime()) {
+		requested := cmp.Or(query.RequestedStart, query.RequestedEnd)
+		return requested, requested
+	}
+	return start, end
 }
 
 // ConvertGetBalance converts to a GET_STATEMENT request for the empty period that follows the time.
@@ -103,7 +131,7 @@ func (c *Converter) ConvertGetBalance(source *pb.GetBalanceRequest, target *wire
 		return err
 	}
 	timestamp, err := convertTime("time", source.Time)
-	target.Statement = &wire.StatementQuery{Start: timestamp + 1, End: timestamp + 1}
+	target.Statement = &wire.StatementQuery{Start: timestamp + 1, End: timestamp + 1, RequestedEnd: source.Time}
 	return err
 }
 
@@ -111,7 +139,7 @@ func renderBalance(request *wire.Request, response *wire.Response) *pb.Balance {
 	statement := response.Statement.GetStatement()
 	return &pb.Balance{
 		AccountId: request.Account, Currency: statement.GetCurrency(), Balance: statement.GetClosingBalance(),
-		Time: timestamppb.New(time.Unix(0, int64(request.Statement.End-1))), Final: statement.GetFinal(),
+		Time: request.Statement.RequestedEnd, Final: statement.GetFinal(),
 	}
 }
 

@@ -118,8 +118,7 @@ func (f *feedReader) followDuringLoad() {
 	f.readPage(func(bool) { f.s.client.scheduleLoad(f.s.random.drawUniform(feedPollInterval), f.followDuringLoad) })
 }
 
-// verifyFeed reads the rest of the feed, once the regions have converged and every outcome is known.
-func (f *feedReader) verifyFeed() {
+func (f *feedReader) readToEnd() {
 	f.query.PageSize = server.MaxFeedPageSize
 	for isAtEnd, deadline := false, f.s.now+recoveryTimeout; !isAtEnd; {
 		if f.s.now > deadline {
@@ -128,6 +127,38 @@ func (f *feedReader) verifyFeed() {
 		f.readPage(func(reached bool) { isAtEnd = reached })
 		f.s.client.waitForCalls()
 	}
+}
+
+// verifyFeed reads the rest of the feed, once the regions have converged and every outcome is known.
+func (f *feedReader) verifyFeed() {
+	f.readToEnd()
 	f.s.counters["sim_feed_changes"] += uint64(len(f.changes))
 	f.s.checker.RecordFeed(f.region, f.changes)
+}
+
+// verifyRebuiltAccounts compares every account with what a consumer rebuilds from the feed, once nothing changes any more.
+func (f *feedReader) verifyRebuiltAccounts() {
+	f.s.waitForConvergence()
+	f.readToEnd()
+	consumer := checker.NewFeedConsumer(f.s.scenario.topology.Regions)
+	consumer.ApplyChanges(f.changes)
+	var reads []*pb.Operation
+	for _, change := range f.changes {
+		if change.GetKind() == pb.PaymentKind_opening {
+			reads = append(reads, &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: change.GetAccountId()}}})
+		}
+	}
+	for deadline := f.s.now + recoveryTimeout; len(reads) > 0; {
+		var failedReads []*pb.Operation
+		for index, result := range (blockingCluster{f.s}).Execute(f.region, reads) {
+			if result.GetAccount() == nil {
+				if failedReads = append(failedReads, reads[index]); f.s.now > deadline {
+					failRun("{%v} still fails after %v: %v", reads[index], recoveryTimeout, result)
+				}
+			} else if err := consumer.CompareAccount(result.GetAccount()); err != nil {
+				failRun("region %d: %v", f.region, err)
+			}
+		}
+		reads = failedReads
+	}
 }

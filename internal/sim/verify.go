@@ -97,6 +97,9 @@ func (s *simulation) verifyCluster() {
 	s.checker.Verify(blockingCluster{s}, checker.VerifyOptions{
 		Seed: s.options.Seed, SampleCount: sampledAccountCount, HistoryCount: historyAccountCount, BalanceCount: balanceReadCount,
 	})
+	for _, feed := range s.client.feedReaders {
+		feed.verifyRebuiltAccounts()
+	}
 }
 
 // compareAuditsAfterHandover stops a leading node in each region, so that other replicas answer the audit.

@@ -9,6 +9,7 @@ package wire
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -585,6 +586,9 @@ type StatementQuery struct {
 	FirstOrigin    uint32                 `protobuf:"varint,5,opt,name=first_origin,json=firstOrigin,proto3" json:"first_origin,omitempty"`
 	FirstOffset    uint64                 `protobuf:"varint,6,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	Final          bool                   `protobuf:"varint,7,opt,name=final,proto3" json:"final,omitempty"`
+	// The times of the client's request, which may lie outside the range of start and end. The core does not read them.
+	RequestedStart *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=requested_start,json=requestedStart,proto3" json:"requested_start,omitempty"`
+	RequestedEnd   *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=requested_end,json=requestedEnd,proto3" json:"requested_end,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -666,6 +670,20 @@ func (x *StatementQuery) GetFinal() bool {
 		return x.Final
 	}
 	return false
+}
+
+func (x *StatementQuery) GetRequestedStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RequestedStart
+	}
+	return nil
+}
+
+func (x *StatementQuery) GetRequestedEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RequestedEnd
+	}
+	return nil
 }
 
 type StatementPage struct {
@@ -1366,7 +1384,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\"\xc0\x05\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc0\x05\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1404,7 +1422,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"related_id\x18\x02 \x01(\tR\trelatedId\x12\x1b\n" +
 	"\tkeep_open\x18\x03 \x01(\bR\bkeepOpen\x12!\n" +
-	"\fhold_timeout\x18\x04 \x01(\x03R\vholdTimeout\"\xe2\x01\n" +
+	"\fhold_timeout\x18\x04 \x01(\x03R\vholdTimeout\"\xe8\x02\n" +
 	"\x0eStatementQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
@@ -1412,7 +1430,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ffirst_timestamp\x18\x04 \x01(\x04R\x0efirstTimestamp\x12!\n" +
 	"\ffirst_origin\x18\x05 \x01(\rR\vfirstOrigin\x12!\n" +
 	"\ffirst_offset\x18\x06 \x01(\x04R\vfirstOffset\x12\x14\n" +
-	"\x05final\x18\a \x01(\bR\x05final\"x\n" +
+	"\x05final\x18\a \x01(\bR\x05final\x12C\n" +
+	"\x0frequested_start\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x0erequestedStart\x12?\n" +
+	"\rrequested_end\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\frequestedEnd\"x\n" +
 	"\rStatementPage\x124\n" +
 	"\tstatement\x18\x01 \x01(\v2\x16.escrowdb.v1.StatementR\tstatement\x121\n" +
 	"\x04next\x18\x02 \x01(\v2\x1d.escrowdb.wire.StatementQueryR\x04next\"u\n" +
@@ -1554,15 +1574,16 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*ShardAudit)(nil),            // 13: escrowdb.wire.ShardAudit
 	(*v1.Payee)(nil),              // 14: escrowdb.v1.Payee
 	(*v1.ReadStreamRequest)(nil),  // 15: escrowdb.v1.ReadStreamRequest
-	(*v1.Statement)(nil),          // 16: escrowdb.v1.Statement
-	(*v1.Payment)(nil),            // 17: escrowdb.v1.Payment
-	(v1.Reason)(0),                // 18: escrowdb.v1.Reason
-	(*v1.Entry)(nil),              // 19: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 20: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 21: escrowdb.v1.NodeStatus
-	(*v1.Hold)(nil),               // 22: escrowdb.v1.Hold
-	(*v1.RegionProgress)(nil),     // 23: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 24: escrowdb.v1.ReadStreamResponse
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 17: escrowdb.v1.Statement
+	(*v1.Payment)(nil),            // 18: escrowdb.v1.Payment
+	(v1.Reason)(0),                // 19: escrowdb.v1.Reason
+	(*v1.Entry)(nil),              // 20: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 21: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 22: escrowdb.v1.NodeStatus
+	(*v1.Hold)(nil),               // 23: escrowdb.v1.Hold
+	(*v1.RegionProgress)(nil),     // 24: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 25: escrowdb.v1.ReadStreamResponse
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -1572,30 +1593,32 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	5,  // 4: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
 	3,  // 5: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
 	15, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
-	16, // 7: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	5,  // 8: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	17, // 9: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
-	1,  // 10: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	18, // 11: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	9,  // 12: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	17, // 13: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	19, // 14: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	20, // 15: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	21, // 16: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	10, // 17: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	11, // 18: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	13, // 19: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	22, // 20: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	23, // 21: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	6,  // 22: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	7,  // 23: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	24, // 24: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	12, // 25: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	16, // 7: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	16, // 8: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	17, // 9: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	5,  // 10: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	18, // 11: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
+	1,  // 12: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	19, // 13: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	9,  // 14: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	18, // 15: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	20, // 16: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	21, // 17: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	22, // 18: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	10, // 19: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	11, // 20: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	13, // 21: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	23, // 22: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	24, // 23: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	6,  // 24: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	7,  // 25: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	25, // 26: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	12, // 27: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

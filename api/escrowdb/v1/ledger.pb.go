@@ -1601,9 +1601,15 @@ type Payment struct {
 	// The hold of a capture, void or expiry, or the original payment of a refund.
 	RelatedId string `protobuf:"bytes,10,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
 	// Empty if the payment was refused.
-	Currency      string            `protobuf:"bytes,11,opt,name=currency,proto3" json:"currency,omitempty"`
-	Reference     string            `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
-	Metadata      map[string]string `protobuf:"bytes,13,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Currency  string            `protobuf:"bytes,11,opt,name=currency,proto3" json:"currency,omitempty"`
+	Reference string            `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
+	Metadata  map[string]string `protobuf:"bytes,13,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Identifies this change among all changes of the feed, and is the same in every region. Empty if the payment was refused.
+	ChangeId string `protobuf:"bytes,20,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	// What a capture, void or expiry returned from the held amount to the available balance.
+	Released int64 `protobuf:"varint,21,opt,name=released,proto3" json:"released,omitempty"`
+	// Only for a confirmed hold.
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=expire_time,json=expireTime,proto3,oneof" json:"expire_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1725,6 +1731,27 @@ func (x *Payment) GetReference() string {
 func (x *Payment) GetMetadata() map[string]string {
 	if x != nil {
 		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Payment) GetChangeId() string {
+	if x != nil {
+		return x.ChangeId
+	}
+	return ""
+}
+
+func (x *Payment) GetReleased() int64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
+func (x *Payment) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
 	}
 	return nil
 }
@@ -1925,11 +1952,11 @@ func (x *Hold) GetMetadata() map[string]string {
 type GetStatementRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	// Included. Default: before the opening.
+	// Included. Default: 1970-01-01T00:00:00Z, or end_time if that is earlier.
 	StartTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	// Excluded. Default: now.
+	// Excluded. Default: now, or start_time if that is later.
 	EndTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
-	// Default 100, at most 1000.
+	// Default 100, at most 1000. A page also ends at 2 MiB.
 	PageSize int32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Valid only in the region that returned it.
 	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -2249,7 +2276,7 @@ type ListChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A next_cursor from this region, "latest" to start at the present, or empty to start at the first change.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Default 1000, at most 10000.
+	// Default 1000, at most 10000. A page also ends at 2 MiB.
 	PageSize      int32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2364,7 +2391,7 @@ func (x *ListChangesResponse) GetHasMore() bool {
 type ListEntriesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	// Default 100, at most 1000.
+	// Default 100, at most 1000. A page also ends at 2 MiB.
 	PageSize int32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Valid only in the region that returned it.
 	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -3472,7 +3499,7 @@ type NodeStatus struct {
 	Nodes []*NodeAddress `protobuf:"bytes,15,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// For each shard of the region, the name of its leader, or empty if this node knows none.
 	ShardLeaders []string `protobuf:"bytes,10,rep,name=shard_leaders,json=shardLeaders,proto3" json:"shard_leaders,omitempty"`
-	// Of the shards that this node leads.
+	// Of the shards that this node leads: the busiest first, up to 2 MiB.
 	HotAccounts   []*HotAccount `protobuf:"bytes,20,rep,name=hot_accounts,json=hotAccounts,proto3" json:"hot_accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4283,7 +4310,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1d\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tR\tpaymentId\"\xb7\x04\n" +
+	"payment_id\x18\x02 \x01(\tR\tpaymentId\"\xc2\x05\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -4300,10 +4327,15 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	" \x01(\tR\trelatedId\x12\x1a\n" +
 	"\bcurrency\x18\v \x01(\tR\bcurrency\x12\x1c\n" +
 	"\treference\x18\f \x01(\tR\treference\x12>\n" +
-	"\bmetadata\x18\r \x03(\v2\".escrowdb.v1.Payment.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\r \x03(\v2\".escrowdb.v1.Payment.MetadataEntryR\bmetadata\x12\x1b\n" +
+	"\tchange_id\x18\x14 \x01(\tR\bchangeId\x12\x1a\n" +
+	"\breleased\x18\x15 \x01(\x03R\breleased\x12@\n" +
+	"\vexpire_time\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\n" +
+	"expireTime\x88\x01\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"H\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
+	"\f_expire_time\"H\n" +
 	"\x0eGetHoldRequest\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x17\n" +
@@ -4703,102 +4735,103 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	7,  // 20: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
 	69, // 21: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
 	64, // 22: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	3,  // 23: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	69, // 24: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	69, // 25: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	65, // 26: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	69, // 27: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	69, // 28: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	69, // 29: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	69, // 30: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	31, // 31: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	69, // 32: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	69, // 33: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	21, // 34: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	69, // 35: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,  // 36: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	7,  // 37: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	66, // 38: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	31, // 39: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	35, // 40: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	39, // 41: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	40, // 42: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	67, // 43: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	46, // 44: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	38, // 45: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	4,  // 46: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	5,  // 47: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	6,  // 48: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	8,  // 49: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	16, // 50: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	20, // 51: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	9,  // 52: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	10, // 53: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	11, // 54: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	12, // 55: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	13, // 56: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	13, // 57: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.FreezeRequest
-	48, // 58: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	15, // 59: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	17, // 60: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	21, // 61: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	50, // 62: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	51, // 63: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	4,  // 64: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	16, // 65: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	18, // 66: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	5,  // 67: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	6,  // 68: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	8,  // 69: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	9,  // 70: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	10, // 71: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	11, // 72: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	22, // 73: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	12, // 74: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	13, // 75: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	13, // 76: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	24, // 77: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	26, // 78: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	28, // 79: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	20, // 80: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	30, // 81: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	33, // 82: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	34, // 83: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	37, // 84: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	41, // 85: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	42, // 86: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	44, // 87: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	49, // 88: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	15, // 89: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	17, // 90: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	19, // 91: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	15, // 92: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	15, // 93: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	15, // 94: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	15, // 95: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	15, // 96: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	15, // 97: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	23, // 98: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	15, // 99: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	15, // 100: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	15, // 101: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	25, // 102: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	27, // 103: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	29, // 104: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	21, // 105: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	32, // 106: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	33, // 107: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	36, // 108: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	47, // 109: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	42, // 110: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	43, // 111: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	45, // 112: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	52, // 113: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	89, // [89:114] is the sub-list for method output_type
-	64, // [64:89] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	69, // 23: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	3,  // 24: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	69, // 25: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	69, // 26: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	65, // 27: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	69, // 28: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	69, // 29: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	69, // 30: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	69, // 31: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	31, // 32: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	69, // 33: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	69, // 34: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	21, // 35: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	69, // 36: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,  // 37: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	7,  // 38: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	66, // 39: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	31, // 40: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	35, // 41: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	39, // 42: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	40, // 43: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	67, // 44: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	46, // 45: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	38, // 46: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	4,  // 47: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	5,  // 48: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	6,  // 49: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	8,  // 50: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	16, // 51: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	20, // 52: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	9,  // 53: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	10, // 54: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	11, // 55: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	12, // 56: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	13, // 57: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	13, // 58: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.FreezeRequest
+	48, // 59: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	15, // 60: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	17, // 61: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	21, // 62: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	50, // 63: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	51, // 64: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	4,  // 65: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	16, // 66: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	18, // 67: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	5,  // 68: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	6,  // 69: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	8,  // 70: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	9,  // 71: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	10, // 72: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	11, // 73: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	22, // 74: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	12, // 75: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	13, // 76: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	13, // 77: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	24, // 78: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	26, // 79: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	28, // 80: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	20, // 81: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	30, // 82: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	33, // 83: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	34, // 84: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	37, // 85: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	41, // 86: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	42, // 87: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	44, // 88: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	49, // 89: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	15, // 90: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	17, // 91: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	19, // 92: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	15, // 93: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	15, // 94: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	15, // 95: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	15, // 96: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	15, // 97: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	15, // 98: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	23, // 99: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	15, // 100: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	15, // 101: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	15, // 102: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	25, // 103: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	27, // 104: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	29, // 105: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	21, // 106: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	32, // 107: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	33, // 108: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	36, // 109: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	47, // 110: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	42, // 111: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	43, // 112: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	45, // 113: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	52, // 114: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	90, // [90:115] is the sub-list for method output_type
+	65, // [65:90] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -4807,6 +4840,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		return
 	}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),

@@ -1,0 +1,93 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// FeedConsumer rebuilds accounts from the change feed alone, by the rules of docs/integrating.md. It accepts changes in
+// any order, and from the feeds of several regions.
+type FeedConsumer struct {
+	regions   []string
+	changeIDs map[string]bool
+	accounts  map[string]*rebuiltAccount
+}
+
+type rebuiltAccount struct {
+	currency      string
+	balance, held big.Int
+	// lastFreeze is the freeze or unfreeze that decides whether the account is frozen.
+	lastFreeze *pb.Payment
+}
+
+// NewFeedConsumer returns a consumer without accounts. regions is in the order of the configuration.
+func NewFeedConsumer(regions []string) *FeedConsumer {
+	return &FeedConsumer{regions: regions, changeIDs: map[string]bool{}, accounts: map[string]*rebuiltAccount{}}
+}
+
+func (c *FeedConsumer) getAccount(id string) *rebuiltAccount {
+	if c.accounts[id] == nil {
+		c.accounts[id] = new(rebuiltAccount)
+	}
+	return c.accounts[id]
+}
+
+// ApplyChanges applies the changes whose change_id is new.
+func (c *FeedConsumer) ApplyChanges(changes []*pb.Payment) {
+	for _, change := range changes {
+		if !c.changeIDs[change.GetChangeId()] {
+			c.changeIDs[change.GetChangeId()] = true
+			c.applyChange(change)
+		}
+	}
+}
+
+func (c *FeedConsumer) applyChange(change *pb.Payment) {
+	addAmount := func(sum *big.Int, amount int64) { sum.Add(sum, big.NewInt(amount)) }
+	account := c.getAccount(change.GetAccountId())
+	account.currency = change.GetCurrency()
+	addAmount(&account.held, -change.GetReleased())
+	switch change.GetKind() {
+	case pb.PaymentKind_opening, pb.PaymentKind_deposit:
+		addAmount(&account.balance, change.GetAmount())
+	case pb.PaymentKind_hold:
+		addAmount(&account.held, change.GetAmount())
+	case pb.PaymentKind_capture:
+		addAmount(&account.held, -change.GetAmount())
+		fallthrough
+	case pb.PaymentKind_withdrawal, pb.PaymentKind_transfer, pb.PaymentKind_refund:
+		addAmount(&account.balance, -change.GetAmount())
+		for _, payee := range change.GetPayees() {
+			addAmount(&c.getAccount(payee.GetTo()).balance, payee.GetAmount())
+		}
+	case pb.PaymentKind_freeze, pb.PaymentKind_unfreeze:
+		if account.lastFreeze == nil || c.compareFreezes(change, account.lastFreeze) > 0 {
+			account.lastFreeze = change
+		}
+	default:
+	}
+}
+
+func (c *FeedConsumer) compareFreezes(a, b *pb.Payment) int {
+	getOwner := func(change *pb.Payment) int {
+		region, _, _ := strings.Cut(change.GetId(), ".")
+		return slices.Index(c.regions, region)
+	}
+	return cmp.Or(a.GetTime().AsTime().Compare(b.GetTime().AsTime()), cmp.Compare(getOwner(a), getOwner(b)))
+}
+
+// CompareAccount returns an error unless the changes so far give the currency, balance, held amount and freeze of actual.
+func (c *FeedConsumer) CompareAccount(actual *pb.Account) error {
+	const format = "currency %s, balance %s, held %s, frozen %t"
+	account := c.getAccount(actual.GetId())
+	rebuilt := fmt.Sprintf(format, account.currency, &account.balance, &account.held, account.lastFreeze.GetKind() == pb.PaymentKind_freeze)
+	if read := fmt.Sprintf(format, actual.GetCurrency(), actual.GetBalance(), actual.GetHeld(), actual.GetFrozen()); read != rebuilt {
+		return fmt.Errorf("account %s has %s, and the feed gives %s", actual.GetId(), read, rebuilt)
+	}
+	return nil
+}
