@@ -17,7 +17,7 @@ var ignoreStaleDisk = substitution{
 
 var plantedBugs = []plantedBug{
 	{"confirm_before_sync", "power_loss,slow_disk", []substitution{
-		{"raftgroup/group.go", "g.Node.AfterSync(func() { g.sendResponses(message) })", "g.sendResponses(message)"},
+		{"raftgroup/group.go", "g.sendAfterSync(message.Responses)", "g.sendMessages(message.Responses)"},
 	}},
 	{"apply_grant_twice", "", []substitution{
 		{"ledger/posting.go", "visitShareList(p.Detail, addShare)", "visitShareList(p.Detail, addShare)\nvisitShareList(p.Detail, addShare)"},

@@ -24,6 +24,8 @@ type testCluster struct {
 	t     *testing.T
 	now   time.Duration
 	nodes []*testNode
+	// isBlocked, if set, selects the links that lose their messages.
+	isBlocked func(from, to *testNode) bool
 }
 
 // testNode implements Node, and a StateMachine whose state is the concatenation of the entries.
@@ -104,6 +106,9 @@ func (n *testNode) runTurn() {
 	}
 	n.group.Process()
 	for _, peer := range n.cluster.nodes {
+		if n.cluster.isBlocked != nil && n.cluster.isBlocked(n, peer) {
+			continue
+		}
 		if envelope := n.outbox[peer.id]; envelope != nil && !n.isIsolated && !peer.isIsolated {
 			received := new(wire.Envelope)
 			require.NoError(n.cluster.t, received.UnmarshalVT(wire.Marshal(envelope)))

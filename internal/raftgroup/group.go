@@ -175,20 +175,44 @@ func (g *Group) Process() bool {
 		if g.leading && (g.state.RaftState != raft.StateLeader || (ready.HardState != nil && ready.GetTerm() != g.GetTerm())) {
 			g.setLeading(false)
 		}
-		for _, message := range ready.Messages {
-			switch message.GetTo() {
-			case raft.LocalAppendThread:
-				g.persistAppend(message)
-			case raft.LocalApplyThread:
-				g.pendingApplies = append(g.pendingApplies, message)
-			default:
-				g.sendMessage(message)
-			}
-		}
+		g.dispatchMessages(ready.Messages)
 		g.confirmReads(ready.ReadStates)
 		g.applyPending()
 	}
 	return worked
+}
+
+func (g *Group) dispatchMessages(messages []*raftpb.Message) {
+	var withheld []*raftpb.Message
+	for _, message := range messages {
+		switch {
+		case message.GetTo() == raft.LocalAppendThread:
+			g.persistAppend(message)
+		case message.GetTo() == raft.LocalApplyThread:
+			g.pendingApplies = append(g.pendingApplies, message)
+		case canPrecedeSync(message.GetType()):
+			g.sendMessage(message)
+		default:
+			withheld = append(withheld, message)
+		}
+	}
+	// The append that these messages depend on follows them in messages.
+	g.sendAfterSync(withheld)
+}
+
+// canPrecedeSync reports whether a message stays valid if its sender loses all that it has not synced.
+//
+// Raft itself withholds votes and acknowledgements, but not MsgVote. A candidate can win without its own vote, so after
+// a power loss it could lead the same term again with another log (journal/vote-before-sync.md).
+func canPrecedeSync(messageType raftpb.MessageType) bool {
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow:
+		return true // A leader's term is durable, and its own entries count toward a commit only once they are.
+	case raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:
+		return true // They promise nothing about the sender's log or later votes.
+	default:
+		return false
+	}
 }
 
 func (g *Group) setLeading(leading bool) {
@@ -259,17 +283,21 @@ func (g *Group) persistAppend(message *raftpb.Message) {
 		g.stepRaft(message.Responses[last])
 		message.Responses = message.Responses[:last]
 	}
-	if len(message.Responses) > 0 {
-		g.Node.AfterSync(func() { g.sendResponses(message) })
+	g.sendAfterSync(message.Responses)
+}
+
+func (g *Group) sendAfterSync(messages []*raftpb.Message) {
+	if len(messages) > 0 {
+		g.Node.AfterSync(func() { g.sendMessages(messages) })
 	}
 }
 
-func (g *Group) sendResponses(message *raftpb.Message) {
+func (g *Group) sendMessages(messages []*raftpb.Message) {
 	if g.stopped {
 		return
 	}
-	for _, response := range message.Responses {
-		g.sendMessage(response)
+	for _, message := range messages {
+		g.sendMessage(message)
 	}
 }
 
@@ -284,7 +312,7 @@ func (g *Group) applyPending() (worked bool) {
 				return false
 			}
 		}
-		g.sendResponses(message)
+		g.sendMessages(message.Responses)
 	}
 	g.serveReads()
 	return worked

@@ -1,0 +1,84 @@
+package raftgroup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runAtMost runs single turns until condition holds or timeout has passed.
+func (c *testCluster) runAtMost(timeout time.Duration, condition func() bool) {
+	for end := c.now + timeout; c.now < end; c.now += testTickInterval {
+		for _, node := range c.nodes {
+			if node.runTurn(); condition() {
+				return
+			}
+		}
+	}
+}
+
+func TestVoteRequestWaitsForSyncOfTerm(t *testing.T) {
+	for name, startElection := range map[string]func(leader, candidate *testNode){
+		"timeout":  func(leader, _ *testNode) { leader.isIsolated = true },
+		"handover": func(leader, candidate *testNode) { leader.group.raft.TransferLeader(candidate.group.id) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.runFor(time.Second)
+			leader, candidate, voter := c.nodes[0], c.nodes[1], c.nodes[2]
+			term := leader.group.GetTerm()
+			startElection(leader, candidate)
+			c.runUntil(func() bool { return candidate.group.GetTerm() > term })
+			candidate.isStalled = true
+			c.runFor(2 * testTickInterval)
+			require.Equal(t, term, voter.group.GetTerm())
+			candidate.isStalled = false
+			c.runUntil(func() bool { return candidate.isLeading })
+			require.Equal(t, term+1, candidate.group.GetTerm())
+		})
+	}
+}
+
+// A candidate that won before its term was synced could win that term again after a restart, and would then count an
+// acknowledgement of its first log toward its second.
+func TestRestartedCandidateDoesNotLeadOneTermTwice(t *testing.T) {
+	c := startCluster(t)
+	first, candidate, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.commitEntry(first, "0")
+	c.runFor(100 * time.Millisecond)
+
+	// The candidate receives two entries that lagging lacks, and its sync of them stalls.
+	require.True(t, first.group.Propose([]byte("p")))
+	require.True(t, first.group.Propose([]byte("q")))
+	candidate.isStalled, lagging.isIsolated = true, true
+	c.runFor(20 * time.Millisecond)
+	lagging.isIsolated = false
+	first.restart()
+	first.group.resetElectionTimer()
+	c.isBlocked = func(from, to *testNode) bool { return to == lagging && (from == first || from.group.IsRaftLeader()) }
+	c.runAtMost(time.Second, candidate.group.IsRaftLeader)
+
+	// The sync of the candidate's first append stalls, and the candidate loses power.
+	first.isStalled, candidate.isStalled = true, false
+	first.group.Process()
+	candidate.restart()
+	c.isBlocked = func(from, to *testNode) bool {
+		return from == first || to == first || from == lagging && candidate.group.GetStatus().Role == "follower"
+	}
+	c.runAtMost(2*time.Second, func() bool { return candidate.isLeading })
+
+	// It proposes two entries that reach no follower, and then the stalled sync ends.
+	require.True(t, candidate.group.Propose([]byte("X")))
+	require.True(t, candidate.group.Propose([]byte("Y")))
+	c.isBlocked, candidate.isIsolated, lagging.isIsolated = nil, true, true
+	c.runFor(15 * time.Millisecond)
+	first.isStalled, candidate.isIsolated = false, false
+	c.runFor(50 * time.Millisecond)
+
+	lagging.isIsolated = false
+	c.runFor(5 * time.Second)
+	for _, node := range c.nodes {
+		require.Equal(t, "0XY", string(node.state), "node %d", node.id)
+	}
+}
