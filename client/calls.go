@@ -10,7 +10,7 @@ import (
 const (
 	// Confirmed means that the write is durable in its region, and will appear exactly once in every region.
 	Confirmed = pb.Status_confirmed
-	// Refused means that the write changed nothing, and never will under this ID. The response has the reason.
+	// Refused means that the write changed nothing, and never will under this ID. See [RefusedError].
 	Refused = pb.Status_refused
 )
 
@@ -67,10 +67,9 @@ func (c *Client) CreateAccount(
 	collected := collectOptions(options)
 	request := &pb.CreateAccountRequest{Id: id, Currency: currency, OpeningBalance: openingBalance, Frozen: collected.frozen}
 	request.Reference, request.Metadata = collected.reference, collected.metadata
-	result, err := c.executeOperation(ctx, collected, &pb.Operation{
+	return c.executeWrite(ctx, collected, &pb.Operation{
 		Request: &pb.Operation_CreateAccount{CreateAccount: request},
 	})
-	return result.GetWrite(), err
 }
 
 // Deposit credits an account with amount minor units from outside the ledger.
@@ -78,8 +77,7 @@ func (c *Client) Deposit(ctx context.Context, accountID string, amount int64, op
 	collected := collectOptions(options)
 	request := &pb.DepositRequest{AccountId: accountID, Id: collected.id, Amount: amount}
 	request.Reference, request.Metadata = collected.reference, collected.metadata
-	result, err := c.executeOperation(ctx, collected, &pb.Operation{Request: &pb.Operation_Deposit{Deposit: request}})
-	return result.GetWrite(), err
+	return c.executeWrite(ctx, collected, &pb.Operation{Request: &pb.Operation_Deposit{Deposit: request}})
 }
 
 // Withdraw debits an account by amount minor units, which leave the ledger.
@@ -87,8 +85,7 @@ func (c *Client) Withdraw(ctx context.Context, accountID string, amount int64, o
 	collected := collectOptions(options)
 	request := &pb.WithdrawRequest{AccountId: accountID, Id: collected.id, Amount: amount, LocalOnly: collected.localOnly}
 	request.Reference, request.Metadata = collected.reference, collected.metadata
-	result, err := c.executeOperation(ctx, collected, &pb.Operation{Request: &pb.Operation_Withdraw{Withdraw: request}})
-	return result.GetWrite(), err
+	return c.executeWrite(ctx, collected, &pb.Operation{Request: &pb.Operation_Withdraw{Withdraw: request}})
 }
 
 // Transfer moves amount minor units from the account payerID to the account payeeID.
@@ -111,8 +108,7 @@ func (c *Client) executeTransfer(
 	collected := collectOptions(options)
 	request.Id, request.LocalOnly = collected.id, collected.localOnly
 	request.Reference, request.Metadata = collected.reference, collected.metadata
-	result, err := c.executeOperation(ctx, collected, &pb.Operation{Request: &pb.Operation_Transfer{Transfer: request}})
-	return result.GetWrite(), err
+	return c.executeWrite(ctx, collected, &pb.Operation{Request: &pb.Operation_Transfer{Transfer: request}})
 }
 
 // GetAccount reads one account, linearizably within the region.
@@ -124,6 +120,7 @@ func (c *Client) GetAccount(ctx context.Context, id string, options ...CallOptio
 }
 
 // GetPayment returns the outcome of a payment. accountID is the account that it debits, or that a deposit credits.
+// It is a read, so its error is nil for a refused payment too: check the status.
 // [ErrNotFound] does not rule out that an attempt still in flight takes effect later; only repeating the write does.
 func (c *Client) GetPayment(ctx context.Context, accountID, paymentID string, options ...CallOption) (*pb.Payment, error) {
 	request := &pb.GetPaymentRequest{AccountId: accountID, PaymentId: paymentID}
@@ -131,6 +128,16 @@ func (c *Client) GetPayment(ctx context.Context, accountID, paymentID string, op
 		Request: &pb.Operation_GetPayment{GetPayment: request},
 	})
 	return result.GetPayment(), err
+}
+
+// executeWrite submits one write and waits for it. The error is nil only if the write is confirmed.
+func (c *Client) executeWrite(ctx context.Context, options callOptions, request *pb.Operation) (*pb.WriteResponse, error) {
+	result, err := c.executeOperation(ctx, options, request)
+	response := result.GetWrite()
+	if response.GetStatus() == Refused {
+		return response, &RefusedError{ID: response.GetId(), Reason: response.GetReason()}
+	}
+	return response, err
 }
 
 // executeOperation submits one operation and waits for it.

@@ -24,8 +24,7 @@ func (c *Client) CreateHold(
 	if timeout != 0 {
 		request.Timeout = durationpb.New(timeout)
 	}
-	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: &pb.Operation_CreateHold{CreateHold: request}})
-	return result.GetWrite(), err
+	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_CreateHold{CreateHold: request}})
 }
 
 // CaptureHold pays amount minor units of a hold to its payee. The capture's ID must have the prefix of holdID, as a
@@ -34,19 +33,17 @@ func (c *Client) CaptureHold(
 	ctx context.Context, payerID, holdID string, amount int64, options ...CallOption,
 ) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
+	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
 		AccountId: payerID, HoldId: holdID, Id: o.id, Amount: amount, KeepOpen: o.keepOpen, Reference: o.reference, Metadata: o.metadata,
 	}}})
-	return result.GetWrite(), err
 }
 
 // VoidHold releases the rest of a hold. The void's ID must have the prefix of holdID, as a minted one does.
 func (c *Client) VoidHold(ctx context.Context, payerID, holdID string, options ...CallOption) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{
+	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{
 		AccountId: payerID, HoldId: holdID, Id: o.id, Reference: o.reference, Metadata: o.metadata,
 	}}})
-	return result.GetWrite(), err
 }
 
 // GetHold returns the state of a confirmed hold in the client's region.
@@ -61,27 +58,24 @@ func (c *Client) Refund(
 	ctx context.Context, payeeID, payerID, paymentID string, amount int64, options ...CallOption,
 ) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: &pb.Operation_Refund{Refund: &pb.RefundRequest{
+	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_Refund{Refund: &pb.RefundRequest{
 		AccountId: payeeID, Id: o.id, Payer: payerID, PaymentId: paymentID, Amount: amount, LocalOnly: o.localOnly,
 		Reference: o.reference, Metadata: o.metadata,
 	}}})
-	return result.GetWrite(), err
 }
 
 // FreezeAccount makes an account refuse new debits. The response's Regions tells where that is in effect already.
 func (c *Client) FreezeAccount(ctx context.Context, accountID string, options ...CallOption) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
 	request := &pb.Operation_FreezeAccount{FreezeAccount: o.newFreezeRequest(accountID)}
-	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: request})
-	return result.GetWrite(), err
+	return c.executeWrite(ctx, o, &pb.Operation{Request: request})
 }
 
 // UnfreezeAccount undoes [Client.FreezeAccount].
 func (c *Client) UnfreezeAccount(ctx context.Context, accountID string, options ...CallOption) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
 	request := &pb.Operation_UnfreezeAccount{UnfreezeAccount: o.newFreezeRequest(accountID)}
-	result, err := c.executeOperation(ctx, o, &pb.Operation{Request: request})
-	return result.GetWrite(), err
+	return c.executeWrite(ctx, o, &pb.Operation{Request: request})
 }
 
 func (o *callOptions) newFreezeRequest(accountID string) *pb.FreezeRequest {

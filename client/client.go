@@ -1,8 +1,8 @@
 // Package client is the Go SDK of EscrowDB.
 //
 // A [Client] talks to the nodes of one region. It batches concurrent calls, and retries them with the same ID on other
-// nodes until their deadline. A write has one of three outcomes: a response with the status [Confirmed], a response
-// with the status [Refused] and a reason, or an error. After an [UnknownOutcomeError], repeat the write with its ID.
+// nodes until their deadline. A blocking write returns a nil error only if it is confirmed. A [RefusedError] is final for
+// the write's ID. After an [UnknownOutcomeError], repeat the write with its ID.
 package client
 
 import (

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -96,13 +97,33 @@ func TestBlockingMethodsSendTheirArguments(t *testing.T) {
 	}})(ledger.TransferToPayees(t.Context(), "us.a", payees, id, client.WithLocalOnly()))
 }
 
-func TestRefusalIsAResponse(t *testing.T) {
+func TestEveryBlockingWriteReturnsARefusalAsAnError(t *testing.T) {
 	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
-		return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Refused, Reason: pb.Reason_insufficient_funds})
+		return clienttest.NewWriteResult(&pb.WriteResponse{Id: "us.k", Status: client.Refused, Reason: pb.Reason_insufficient_funds})
 	}})
-	response, err := ledger.Withdraw(t.Context(), "us.a", 1)
-	require.NoError(t, err)
-	require.Equal(t, pb.Reason_insufficient_funds, response.GetReason())
+	writeMethodCount := 0
+	for method, function := range reflect.ValueOf(ledger).Methods() {
+		signature := function.Type()
+		if signature.NumOut() == 0 || signature.Out(0) != reflect.TypeFor[*pb.WriteResponse]() {
+			continue
+		}
+		writeMethodCount++
+		arguments := []reflect.Value{reflect.ValueOf(t.Context())}
+		for index := 1; index < signature.NumIn()-1; index++ {
+			arguments = append(arguments, reflect.Zero(signature.In(index)))
+		}
+		returned := function.Call(arguments)
+		err, _ := returned[1].Interface().(error)
+		require.EqualError(t, err, "us.k was refused: insufficient_funds", method.Name)
+		require.ErrorIs(t, err, client.ErrRefused)
+		require.Equal(t, &client.RefusedError{ID: "us.k", Reason: pb.Reason_insufficient_funds}, err)
+		require.Equal(t, client.Refused, returned[0].Interface().(*pb.WriteResponse).GetStatus())
+	}
+	require.GreaterOrEqual(t, writeMethodCount, 11)
+
+	results, errs := submitAndWait(t.Context(), ledger, newDeposits(1), client.SubmitOptions{})
+	require.NoError(t, errs[0])
+	require.Equal(t, client.Refused, results[0].GetWrite().GetStatus())
 }
 
 func TestFinalErrorsAreNotRetried(t *testing.T) {

@@ -6,10 +6,14 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // Test for these with [errors.Is].
 var (
+	// ErrRefused matches every [RefusedError].
+	ErrRefused = errors.New("refused")
 	// ErrUnknownOutcome matches every [UnknownOutcomeError].
 	ErrUnknownOutcome = errors.New("outcome unknown")
 	// ErrUnavailable means that a read got no answer in time. It can be repeated.
@@ -27,6 +31,19 @@ var (
 	// ErrClosed is the cause of the failure of calls during and after [Client.Close].
 	ErrClosed = errors.New("client is closed")
 )
+
+// RefusedError reports a write that changed nothing, and never will under its ID. A new attempt needs a new ID.
+// A blocking method returns it together with the response.
+type RefusedError struct {
+	// ID is the ID of the payment.
+	ID     string
+	Reason pb.Reason
+}
+
+func (e *RefusedError) Error() string { return fmt.Sprintf("%s was refused: %s", e.ID, e.Reason) }
+
+// Unwrap returns [ErrRefused].
+func (e *RefusedError) Unwrap() error { return ErrRefused }
 
 // UnknownOutcomeError reports a write that may or may not take effect. Repeat it with the same ID and body, in any
 // region, to get its outcome. Repeating it with another ID makes a second payment.

@@ -27,10 +27,10 @@ func Example() {
 	switch {
 	case errors.As(err, &unknown):
 		fmt.Println("repeat the call with client.WithID:", unknown.ID)
+	case errors.Is(err, client.ErrRefused):
+		fmt.Println("refused:", response.GetReason())
 	case err != nil:
 		fmt.Println("not executed:", err)
-	case response.GetStatus() == client.Refused:
-		fmt.Println("refused:", response.GetReason())
 	default:
 		fmt.Println("confirmed:", response.GetId())
 	}

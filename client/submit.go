@@ -79,9 +79,9 @@ type operation struct {
 // keeps no reference to the messages. The operations are independent, and execute in any order.
 //
 // done is called exactly once per operation, with its index in operations and either a result, which is never an
-// OperationError, or an error as the blocking methods return it. It is called concurrently from the client's
-// goroutines, or from Submit itself. It must not block, and may call Submit. A deadline or cancellation is noticed
-// within about 20 ms.
+// OperationError, or an error as the blocking methods return it. A refusal is a result with the status [Refused], not
+// an error. done is called concurrently from the client's goroutines, or from Submit itself. It must not block, and may
+// call Submit. A deadline or cancellation is noticed within about 20 ms.
 func (c *Client) Submit(
 	ctx context.Context, operations []*pb.Operation, options SubmitOptions,
 	done func(index int, result *pb.Result, err error),

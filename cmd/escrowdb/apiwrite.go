@@ -117,7 +117,7 @@ func (f *apiFlags) reportWrite(command *cobra.Command, response *pb.WriteRespons
 			fmt.Errorf("outcome unknown: %w\nTo retry, %s", unknown.Cause, retryAdvice),
 		)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrRefused) {
 		return err
 	}
 	table.addRow(response.GetId(), response.GetStatus(), formatReason(response.GetReason()), response.GetConsistencyToken())
@@ -125,11 +125,5 @@ func (f *apiFlags) reportWrite(command *cobra.Command, response *pb.WriteRespons
 	if progress := response.GetRegions(); progress != nil {
 		regions.addRow(strings.Join(progress.GetApplied(), " "), strings.Join(progress.GetPending(), " "))
 	}
-	if err := f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions); err != nil {
-		return err
-	}
-	if response.GetStatus() != client.Confirmed {
-		return fmt.Errorf("%s was %s: %s", response.GetId(), response.GetStatus(), response.GetReason())
-	}
-	return nil
+	return errors.Join(f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions), err)
 }

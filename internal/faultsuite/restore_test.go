@@ -4,6 +4,7 @@ package faultsuite
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -118,7 +119,10 @@ func (c *testCluster) spendBalances(accountIDs []string) {
 				if amount == balance {
 					expected, balance = pb.Reason_none, 0
 				}
-				if response, err = ledger.Withdraw(c.t.Context(), accountID, amount); err == nil && response.GetReason() != expected {
+				if response, err = ledger.Withdraw(c.t.Context(), accountID, amount); errors.Is(err, client.ErrRefused) {
+					err = nil
+				}
+				if err == nil && response.GetReason() != expected {
 					err = fmt.Errorf("a withdrawal of %d from %s returned {%v}, expected the reason %v", amount, accountID, response,
 						expected)
 				}

@@ -111,11 +111,7 @@ func (s *scenario) openAccounts(ctx context.Context) error {
 	s.balances = map[string]int64{alice: 1000_00, bob: 500_00, chen: 2000_00, shop: 0}
 	for _, id := range []string{alice, bob, chen, shop} {
 		homeRegion, _ := ids.Split(id)
-		response, err := s.clients[homeRegion].CreateAccount(ctx, id, "USD", s.balances[id])
-		if err == nil {
-			err = checkOutcome(response, pb.Reason_none)
-		}
-		if err != nil {
+		if _, err := s.clients[homeRegion].CreateAccount(ctx, id, "USD", s.balances[id]); err != nil {
 			return fmt.Errorf("open %s: %w", id, err)
 		}
 		s.printLine("%-8s %8s", id, formatAmount(s.balances[id]))
@@ -215,7 +211,7 @@ func (s *scenario) sendPayment(ctx context.Context, next payment) (latency time.
 		response, err = s.clients[next.region].Transfer(ctx, next.payer, next.payee, next.amount)
 	}
 	latency = time.Since(startTime)
-	if err == nil {
+	if err == nil || errors.Is(err, client.ErrRefused) {
 		err = checkOutcome(response, next.expectedReason)
 	}
 	if err != nil {
