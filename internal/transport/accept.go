@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"time"
@@ -18,8 +17,8 @@ const (
 
 func (t *Transport) acceptConnections() {
 	tlsConfig := t.options.Identity.NewPeerServerConfig()
-	for index := range t.classes {
-		tlsConfig.NextProtos = append(tlsConfig.NextProtos, t.classes[index].getProtocol(false), t.classes[index].getProtocol(true))
+	for _, protocol := range t.protocols {
+		tlsConfig.NextProtos = append(tlsConfig.NextProtos, protocol.name)
 	}
 	semaphore := make(chan struct{}, maxInboundHandshakeCount)
 	for {
@@ -74,20 +73,15 @@ func (t *Transport) authenticateSocket(ctx context.Context, socket *socket, tlsC
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return err
 	}
-	state := secure.ConnectionState()
-	peer, err := t.options.Identity.IdentifyPeer(state)
+	peer, err := t.options.Identity.IdentifyPeer(secure.ConnectionState())
 	if err != nil {
 		return err
 	}
-	for index := range t.classes {
-		for _, isStandby := range []bool{false, true} {
-			if t.classes[index].getProtocol(isStandby) == state.NegotiatedProtocol {
-				t.registerConnection(t.getLink(peer, index), socket, secure, isStandby)
-				return nil
-			}
-		}
+	negotiated, err := t.findNegotiatedProtocol(secure)
+	if err == nil {
+		t.registerConnection(t.getLink(peer, negotiated.classIndex), socket, secure, negotiated)
 	}
-	return fmt.Errorf("protocol is %q, expected one of %q", state.NegotiatedProtocol, tlsConfig.NextProtos)
+	return err
 }
 
 func (t *Transport) logRejection(attributes ...any) {

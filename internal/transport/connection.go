@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 const tlsRecordSize = 16 << 10
@@ -22,6 +24,8 @@ type connection struct {
 	socket *socket
 	secure *tls.Conn
 	writer *bufio.Writer
+	// wireVersion is the highest version that both nodes support.
+	wireVersion version.Number
 	// peerState holds the peer's certificate.
 	peerState tls.ConnectionState
 	// writing is guarded by link.mutex. The goroutine that sets it owns writer.

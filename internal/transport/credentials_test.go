@@ -54,7 +54,7 @@ func TestEveryClassRejectsInvalidDialers(t *testing.T) {
 	eu.SetCluster(fixture.newRevokingCluster("us-1"))
 	sendFrame := func(class *class, certificates []tls.Certificate) *tls.Conn {
 		tlsConfig := identity.NewPeerClientConfig(euNode)
-		tlsConfig.Certificates, tlsConfig.NextProtos = certificates, []string{class.protocol}
+		tlsConfig.Certificates, tlsConfig.NextProtos = certificates, eu.listOfferedProtocols(class, false)
 		// In TLS 1.3 the dialer finishes its handshake before the other side has checked its certificate.
 		secure, err := tls.Dial("tcp", fixture.cluster.GetNode(euNode).PeerAddress, tlsConfig)
 		require.NoError(t, err)
@@ -113,7 +113,7 @@ func TestEveryClassRejectsInvalidListeners(t *testing.T) {
 				if plain := acceptSocket(t, fixture.listeners[usNode]); plain != nil {
 					defer plain.Close()
 					_ = tls.Server(plain, &tls.Config{
-						Certificates: certificates, NextProtos: []string{eu.classes[index].protocol},
+						Certificates: certificates, NextProtos: eu.listOfferedProtocols(&eu.classes[index], false),
 					}).Handshake()
 				}
 			}()

@@ -103,7 +103,7 @@ func (l *link) getDialAddress() string {
 func (l *link) dialPeer(ctx context.Context, isStandby bool) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	address, protocol, streamCount := l.getDialAddress(), l.class.getProtocol(isStandby), 1
+	address, streamCount := l.getDialAddress(), 1
 	if l.isBulk() && l.isRemote() {
 		streamCount = stripeCount
 	}
@@ -119,12 +119,18 @@ func (l *link) dialPeer(ctx context.Context, isStandby bool) error {
 		defer finish()
 	}
 	tlsConfig := l.transport.options.Identity.NewPeerClientConfig(l.peer)
-	tlsConfig.NextProtos = []string{protocol}
+	tlsConfig.NextProtos = l.transport.listOfferedProtocols(l.class, isStandby)
 	secure := tls.Client(socket, tlsConfig)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
-		return fmt.Errorf("handshake with %s for protocol %q: %w", address, protocol, err)
+		l.recordHandshakeError(err)
+		return fmt.Errorf("handshake with %s for protocols %q: %w", address, tlsConfig.NextProtos, err)
 	}
-	l.transport.registerConnection(l, socket, secure, isStandby)
+	negotiated, err := l.transport.findNegotiatedProtocol(secure)
+	if err != nil {
+		_ = socket.Close()
+		return fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	l.transport.registerConnection(l, socket, secure, negotiated)
 	return nil
 }

@@ -41,6 +41,8 @@ type link struct {
 	// standby is nil on a link within the region (standby.go).
 	standby          atomic.Pointer[connection]
 	isDialingStandby atomic.Bool
+	// refusalTime is when the peer last rejected every offered protocol, or nil after a successful handshake.
+	refusalTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	queue batch

@@ -4,9 +4,9 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -19,11 +19,10 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 const (
-	formatVersion = 2
-
 	maintenanceInterval = 250 * time.Millisecond
 	keepaliveTickCount  = 1 // one full interval without output, so a keepalive every 500 ms
 	silenceTickCount    = 8
@@ -43,21 +42,12 @@ const (
 
 // class is a kind of traffic with its own connections and queues.
 type class struct {
-	name string
-	// protocol is the ALPN identifier. It puts the format version and the cluster ID in the TLS handshake.
-	protocol       string
+	name           string
 	linkQueueLimit int
 	queuedSize     atomic.Int64
 }
 
-func (c *class) getProtocol(isStandby bool) string {
-	if isStandby {
-		return c.protocol + "/standby"
-	}
-	return c.protocol
-}
-
-// Options configures a Transport. All fields are required.
+// Options configures a Transport. All fields but Versions are required.
 type Options struct {
 	Cluster  *config.Cluster
 	Node     config.NodeID
@@ -65,6 +55,8 @@ type Options struct {
 	// Receive is called concurrently, owns payload, and must not block.
 	Receive func(from config.NodeID, payload []byte)
 	Logger  *slog.Logger
+	// Versions is the range of wire versions to negotiate. The default is that of this binary.
+	Versions version.Range
 }
 
 // Statistics holds totals since Start.
@@ -85,6 +77,7 @@ type Transport struct {
 	context      context.Context
 	cancel       context.CancelFunc
 	classes      [classCount]class
+	protocols    []protocol
 	peers        atomic.Pointer[peerTable]
 	assembler    socketAssembler
 	prober       prober
@@ -103,16 +96,14 @@ type Transport struct {
 // Start accepts peers on a TCP listener, which the Transport then owns, and UDP probes on the same address.
 // Peers are dialed on first use.
 func Start(options Options, listener net.Listener) *Transport {
+	options.Versions = cmp.Or(options.Versions, version.GetSupported())
 	t := &Transport{options: options, listener: listener, connections: map[*connection]struct{}{}}
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.classes = [classCount]class{
 		liveClass: {name: "live", linkQueueLimit: liveQueueLimit},
 		bulkClass: {name: "bulk", linkQueueLimit: bulkQueueLimit},
 	}
-	for index := range t.classes {
-		class := &t.classes[index]
-		class.protocol = fmt.Sprintf("escrowdb/%d/%s/%s", formatVersion, options.Cluster.ID, class.name)
-	}
+	t.protocols = t.listProtocols()
 	t.assembler.partial = map[socketID]*partialSocket{}
 	t.SetCluster(options.Cluster)
 	t.standbyDials.SetLimit(maxStandbyDialCount)
@@ -181,14 +172,15 @@ func (t *Transport) Close() {
 }
 
 // registerConnection starts using a connection whose handshake is complete.
-func (t *Transport) registerConnection(link *link, socket *socket, secure *tls.Conn, isStandby bool) {
+func (t *Transport) registerConnection(link *link, socket *socket, secure *tls.Conn, negotiated protocol) {
 	if link.isRemote() {
 		socket.startBuffering(&t.wanBytesSent)
 	} else {
 		socket.startBuffering(&t.lanBytesSent)
 	}
 	connection := &connection{link: link, socket: socket, secure: secure, writer: bufio.NewWriterSize(secure, tlsRecordSize)}
-	connection.peerState = secure.ConnectionState()
+	connection.peerState, connection.wireVersion = secure.ConnectionState(), negotiated.wireVersion
+	link.refusalTime.Store(nil)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// SetCluster may have revoked the certificate since the handshake.
@@ -198,7 +190,7 @@ func (t *Transport) registerConnection(link *link, socket *socket, secure *tls.C
 	}
 	t.connections[connection] = struct{}{}
 	t.receivers.Go(func() {
-		if isStandby {
+		if negotiated.isStandby {
 			link.setStandby(connection)
 		} else {
 			link.attachConnection(connection)
