@@ -144,8 +144,9 @@ func (r *restoreCommand) printReport(report *admin.RestoreReport) {
 		}
 		r.Logger.Printf("%s has every write until %s. Later ones may be lost.", region.Region, region.CompleteUntil.Format(time.RFC3339Nano))
 		r.Logger.Printf("  Completed from their other half: %d credits, %d debits", counts[ledger.RepairCredit], counts[ledger.RepairDebit])
-		r.Logger.Printf("  To reconcile: %d funding deposits, %d suspense accounts, %d voided holds",
-			counts[ledger.RepairFunding], counts[ledger.RepairSuspense], counts[ledger.RepairVoid])
+		r.Logger.Printf("  Settled once the lost writes are repeated: %d openings, %d holds, %d advances",
+			counts[ledger.RepairOpening], counts[ledger.RepairHold], counts[ledger.RepairAdvance])
+		r.Logger.Printf("  To reconcile: %d voided holds, %d released amounts", counts[ledger.RepairVoid], counts[ledger.RepairRelease])
 	}
 	r.Logger.Printf("The details are in %s.", filepath.Join(r.OutputDirectory, "report.json"))
 }

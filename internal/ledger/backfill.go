@@ -57,8 +57,10 @@ func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
 		count := 0
 		for count < applyBatchSize && len(records) > 0 {
 			payload, size := stream.SplitRecord(records)
-			if record := &l.recordBatch[count]; len(payload) >= headerSize && isMarker(payload) {
-				log.historyTimestamp = GetTimestamp(payload)
+			if record := &l.recordBatch[count]; len(payload) >= headerSize && (isMarker(payload) || isPadding(payload)) {
+				if isMarker(payload) {
+					log.historyTimestamp = GetTimestamp(payload)
+				}
 			} else if err := record.decodeStreamRecord(records); err != nil {
 				return err
 			} else if record.origin, record.offset = origin, offset; record.isSummable() {

@@ -122,7 +122,11 @@ func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.
 func (l *Ledger) Apply(entry []byte) error {
 	l.results, l.grants = l.results[:0], l.grants[:0]
 	for reader := codec.NewReader(entry); reader.HasMore(); {
-		if err := l.applyCommand(&reader); err != nil {
+		err := l.applyCommand(&reader)
+		if err == nil {
+			err = l.repayAdvances()
+		}
+		if err != nil {
 			return fmt.Errorf("shard %d: %w", l.options.Shard, err)
 		}
 	}
@@ -155,7 +159,9 @@ func (l *Ledger) applyWrites(reader *codec.Reader) error {
 	err := reader.Err()
 	l.prefetchWrites(l.writeBatch[:count])
 	for index := 0; index < count && err == nil; index++ {
-		err = l.applyWrite(&l.writeBatch[index])
+		if err = l.applyWrite(&l.writeBatch[index]); err == nil && len(l.advances.changed) > 0 {
+			err = l.repayAdvances()
+		}
 	}
 	return err
 }
@@ -226,6 +232,10 @@ const (
 	AccountUnknown
 	// ShardFull means that nothing was recorded, because the region has opened MaxAccountsPerOwner accounts here.
 	ShardFull
+	// Summarized means that nothing was recorded, because a summary may include the write; see MayBeSummarized.
+	Summarized
+	// RestRefused means that a restore has kept a part of the write, and that the rest cannot be executed now.
+	RestRefused
 )
 
 // IsDeferred reports whether the write must wait for another region.
@@ -239,9 +249,11 @@ func HashWriteID(accountID, paymentName string) uint64 {
 // Result answers one write command.
 type Result struct {
 	Outcome Outcome
-	// Refusal and Timestamp are set for Decided.
+	// Refusal and Timestamp are set for Decided, and Refusal for RestRefused.
 	Refusal   pb.Reason
 	Timestamp cut.Timestamp
+	// PaidAmount is the part of an undecided write that a restore has kept.
+	PaidAmount int64
 	// Account is set for ShareTooSmall.
 	Account AccountKey
 	// IDHash is the HashWriteID of a deferred write.

@@ -61,9 +61,11 @@ func (k Kind) followsHold() bool { return k == KindCapture || k == KindVoid || k
 // namesPayees reports whether a request of this kind names payees, which the leader resolves.
 func (k Kind) namesPayees() bool { return k == KindDebit || k == KindHold || k == KindRefund }
 
-// GetSource returns the kind of the posting that made a credit, and the kind of any other posting.
+// GetSource returns the kind of the write that made p.
 func (p *Posting) GetSource() Kind {
 	switch {
+	case p.completesOpening():
+		return KindOpening
 	case p.Kind != KindCredit:
 		return p.Kind
 	case len(p.Derived) == 0:

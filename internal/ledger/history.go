@@ -195,14 +195,18 @@ func (l *Ledger) FindPayment(accountID []byte, origin int, paymentName []byte, r
 
 func (l *Ledger) findNamedPayment(accountID []byte, origin int, name *Name, record *Record) (bool, error) {
 	key := newPaymentKey(shortenIDHash(hashAccountID(accountID)), origin, name)
-	found, err := l.findRecord(key, record, func() bool {
+	matches := func() bool {
 		recordAccountID := record.AccountID
 		if !record.IsRefused() {
 			recordAccountID = l.accounts.getID(l.accounts.getRow(record.Account))
 		}
 		return record.isRequested() && record.origin == origin &&
 			record.PaymentName.isEqual(name) && string(recordAccountID) == string(accountID)
-	})
+	}
+	found, err := l.findRecord(key, record, matches)
+	if found != 0 && record.Role != 0 {
+		err = l.mergeParts(key, record, matches)
+	}
 	return found != 0, err
 }
 

@@ -100,6 +100,10 @@ func (l *Ledger) loadLastChange(hold *Hold) error {
 	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName.String())}
 	hold.Last = hold.Record
 	_, err := l.findLastFollowUp(&sibling, hold.origin, &hold.Last)
+	// After a restore, a part of a hold can be newer than its captures.
+	if hold.Role != 0 && hold.Last.GetProgress().Sequence <= hold.GetProgress().Sequence {
+		hold.Last = hold.Record
+	}
 	return err
 }
 
@@ -151,21 +155,26 @@ func (p *Progress) getNext(captured int64, keepOpen bool) Progress {
 	return next
 }
 
-func (l *Ledger) applyExpire(offset uint64) error {
-	var hold Hold
+// readOwnHold returns the hold at offset in this region's stream.
+func (l *Ledger) readOwnHold(offset uint64) (hold Hold, err error) {
 	hold.origin, hold.offset = l.options.Region, offset
 	if offset < l.origins[hold.origin].length {
 		if err := l.readPosting(&hold.Record); err != nil {
-			return err
+			return hold, err
 		}
 	}
 	if hold.Kind != KindHold || hold.IsRefused() {
-		return fmt.Errorf("%w: there is no hold to expire at offset %d", ErrInvariant, offset)
+		return hold, fmt.Errorf("%w: there is no hold at offset %d", ErrInvariant, offset)
 	}
-	if err := l.loadLastChange(&hold); err != nil {
-		return err
+	err = l.loadLastChange(&hold)
+	return hold, err
+}
+
+func (l *Ledger) applyExpire(offset uint64) error {
+	hold, err := l.readOwnHold(offset)
+	if err == nil {
+		_, err = l.expireIfDue(&hold)
 	}
-	_, err := l.expireIfDue(&hold)
 	return err
 }
 

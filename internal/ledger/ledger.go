@@ -47,6 +47,7 @@ type Ledger struct {
 	arrivals historyLog
 	credits  []creditStream
 	totals   totals
+	advances advanceTable
 
 	accounts accountTable
 	index    *storage.Index
@@ -102,6 +103,8 @@ func (t *totals) add(record *Record, currency money.Currency, sign int64) {
 	}
 	if record.isPayment() {
 		t.paymentCount += uint64(sign)
+	} else if record.IsSummary() {
+		t.paymentCount += uint64(addSummaryTotals(t.inflows, &record.Posting, sign))
 	}
 	t.addToDigest(record, sign)
 }
@@ -119,7 +122,7 @@ func (p *Posting) isExternal() bool {
 
 // isPayment reports whether the audit counts p as a payment.
 func (p *Posting) isPayment() bool {
-	return p.Kind != KindCredit && p.Kind != KindOpening && p.GetBalanceChange() != 0
+	return p.Kind != KindCredit && p.Kind != KindOpening && p.GetBalanceChange() != 0 && p.Role != RoleCompletion && !p.IsSummary()
 }
 
 // GetClock returns the shard's hybrid logical clock. Every later posting of this shard has a higher timestamp.
@@ -228,12 +231,23 @@ func (l *Ledger) applyRecord(record *Record) error {
 		} else {
 			l.totals.add(record, account.getCurrency(), 1)
 		}
+		if record.Role != 0 || record.IsSummary() || len(l.advances.debts) > 0 {
+			l.updateRepairState(record)
+		}
 	}
 	l.arrivals.append(record.encode(&l.arrivalBuffer))
 	if l.observer != nil && !isBackfilled {
 		l.notifyObserver(record)
 	}
 	return l.deriveState(record, account)
+}
+
+// updateRepairState updates the replicated state that follows from the postings of restores.
+func (l *Ledger) updateRepairState(record *Record) {
+	if log := &l.origins[record.origin]; record.IsSummary() {
+		log.summaryTimestamp = max(log.summaryTimestamp, record.Timestamp)
+	}
+	l.advances.observePosting(&record.Posting, record.origin == l.options.Region)
 }
 
 // resolveAccount returns the row that record changes, creating it for an opening, or nil for a refusal.
@@ -243,7 +257,7 @@ func (l *Ledger) resolveAccount(record *Record) (row, error) {
 	}
 	if record.Kind == KindOpening && record.Account == l.accounts.getNextKey(record.origin) {
 		l.accounts.add(record.origin, record.AccountID, record.getCurrency())
-		if len(record.Annotation) > 0 {
+		if len(record.Annotation) > 0 || record.IsPartial() {
 			l.accounts.getRow(record.Account)[2] |= rowAnnotated
 		}
 	}
@@ -289,7 +303,9 @@ func (l *Ledger) deriveIdempotentState(record *Record, account row) {
 		l.accounts.mergeFreeze(record.Account, account, freezeRegister{record.Timestamp, uint8(record.origin), record.Kind == KindFreeze})
 	case record.origin != l.options.Region:
 	case record.Kind == KindHold:
-		l.openHolds.ReplaceOrInsert(record.GetProgress().Hold)
+		if progress := record.GetProgress(); progress.Remaining > 0 {
+			l.openHolds.ReplaceOrInsert(progress.Hold)
+		}
 	case record.Kind.followsHold():
 		if progress := record.GetProgress(); progress.Remaining == 0 {
 			l.openHolds.Delete(progress.Hold)

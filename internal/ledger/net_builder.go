@@ -195,7 +195,7 @@ func (b *NetBuilder) MergeRuns(budget *int) {
 }
 
 func (b *NetBuilder) addStreamRecord(current *scan, payload, record []byte) error {
-	if isMarker(payload) {
+	if isMarker(payload) || isPadding(payload) {
 		return nil
 	}
 	var posting Posting
@@ -222,6 +222,8 @@ func (b *NetBuilder) addPosting(posting *Posting, sign int64) {
 	})
 	if posting.isPayment() {
 		b.totals.paymentCount += sign
+	} else if posting.IsSummary() {
+		b.totals.paymentCount += addSummaryTotals(b.totals.inflows, posting, sign)
 	}
 	if posting.isExternal() {
 		key := accountInflow + inflowKey(posting.Account)
@@ -235,7 +237,7 @@ func (b *NetBuilder) addPosting(posting *Posting, sign int64) {
 func (b *NetBuilder) addNetRecord(current *scan, payload, record []byte) error {
 	applySign := func(sum money.Sum) money.Sum {
 		if current.sign < 0 {
-			return money.Sum{High: ^sum.High, Low: ^sum.Low}.AddAmount(1)
+			return negateSum(sum)
 		}
 		return sum
 	}

@@ -19,6 +19,8 @@ type originLog struct {
 	streamEnd
 	// stagedOffset is where the first posting that no applied cut covers starts.
 	stagedOffset uint64
+	// summaryTimestamp is that of the last summary that has been received.
+	summaryTimestamp cut.Timestamp
 
 	// ranges is in ascending order. The first filledCount of them are in the backfill log.
 	ranges       []nettedRange

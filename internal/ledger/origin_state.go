@@ -10,7 +10,7 @@ func (o *originLog) encodeState(regionCount int) *wire.OriginState {
 	state := &wire.OriginState{
 		End: o.end.Encode(), StagedOffset: o.stagedOffset, Latest: o.latest, Marker: o.marker.Encode(regionCount),
 		BackfillLength: o.backfill.length, BackfillHash: o.backfillHash, HistoryTimestamp: o.historyTimestamp,
-		NetLogLength: o.nets.length, PeerOffset: o.peerOffset,
+		NetLogLength: o.nets.length, PeerOffset: o.peerOffset, SummaryTimestamp: o.summaryTimestamp,
 	}
 	for _, bound := range o.offsetBounds[:regionCount] {
 		state.OffsetBounds = append(state.OffsetBounds, &wire.OffsetBound{
@@ -44,7 +44,7 @@ func getStreamLogLength(state *wire.OriginState) uint64 {
 // the account table lacks.
 func (l *Ledger) restoreOrigin(log *originLog, state *wire.OriginState) error {
 	log.streamEnd = streamEnd{end: stream.DecodeCursor(state.End), latest: state.Latest, marker: cut.Decode(state.Marker)}
-	log.stagedOffset, log.peerOffset = state.StagedOffset, state.PeerOffset
+	log.stagedOffset, log.peerOffset, log.summaryTimestamp = state.StagedOffset, state.PeerOffset, state.SummaryTimestamp
 	log.backfillHash, log.historyTimestamp = state.BackfillHash, state.HistoryTimestamp
 	clear(log.offsetBounds[:])
 	for origin, stored := range state.OffsetBounds[:min(len(state.OffsetBounds), len(l.origins))] {

@@ -19,22 +19,24 @@ type Kind uint8
 
 // Each comment gives the layout of Posting.Detail.
 const (
-	KindMarker     Kind = 1  // not a posting; see appendMarker
-	KindOpening    Kind = 2  // the currency (2 bytes), then a share list
-	KindDeposit    Kind = 3  // empty
-	KindWithdrawal Kind = 4  // empty
-	KindDebit      Kind = 5  // a payee list
-	KindCredit     Kind = 6  // the payer's ID
-	KindGrant      Kind = 7  // a share list
-	KindHold       Kind = 8  // the timeout in nanoseconds, then a payee list
-	KindCapture    Kind = 9  // the hold's name, then 1 if the hold stays open, or else 0
-	KindVoid       Kind = 10 // the hold's name
-	KindExpiry     Kind = 11 // the hold's name
-	KindRefund     Kind = 12 // the original payment's name, then a payee list of its payer
-	KindFreeze     Kind = 13 // empty
-	KindUnfreeze   Kind = 14 // empty
-	kindEscape     Kind = 15 // not a kind; see kindMask
-	kindLimit      Kind = 16
+	KindMarker        Kind = 1  // not a posting; see appendMarker
+	KindOpening       Kind = 2  // the currency (2 bytes), then a share list
+	KindDeposit       Kind = 3  // empty
+	KindWithdrawal    Kind = 4  // empty
+	KindDebit         Kind = 5  // a payee list
+	KindCredit        Kind = 6  // the payer's ID
+	KindGrant         Kind = 7  // a share list
+	KindHold          Kind = 8  // the timeout in nanoseconds, then a payee list
+	KindCapture       Kind = 9  // the hold's name, then 1 if the hold stays open, or else 0
+	KindVoid          Kind = 10 // the hold's name
+	KindExpiry        Kind = 11 // the hold's name
+	KindRefund        Kind = 12 // the original payment's name, then a payee list of its payer
+	KindFreeze        Kind = 13 // empty
+	KindUnfreeze      Kind = 14 // empty
+	kindEscape        Kind = 15 // not a kind; see kindMask
+	KindSummaryCredit Kind = 18 // a summaryDetail
+	KindSummaryDebit  Kind = 19 // a summaryDetail
+	kindLimit         Kind = 20
 )
 
 // The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Amount. For a
@@ -53,6 +55,7 @@ const (
 	flagAnnotation
 	flagDerived
 	flagOpensFrozen
+	flagRole
 	flagLimit
 )
 
@@ -68,11 +71,15 @@ type Posting struct {
 	LocalOnly bool
 	// OpensFrozen marks an opening that a freeze with the same timestamp follows. It has no effect of its own.
 	OpensFrozen bool
+	// Role is set on the postings that result from a restore.
+	Role RepairRole
 	// Refusal is set on a refused payment, which has no effect and no Account.
 	Refusal   pb.Reason
 	Timestamp cut.Timestamp
 	Account   AccountKey
 	Amount    int64
+	// WholeAmount is, with RoleCompletion, the amount of the write.
+	WholeAmount int64
 	// PaymentName is the payment's ID without its prefix, which is the origin. Openings and grants have none.
 	PaymentName Name
 	Detail      []byte
@@ -101,7 +108,7 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	buffer[kindIndex] |= byte(encoding) << nameEncodingShift
 	buffer = codec.AppendBytes(buffer, p.Detail)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.Account)), uint64(p.Amount))
-	if !p.LocalOnly && !p.OpensFrozen && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived) == 0 {
+	if !p.LocalOnly && !p.OpensFrozen && p.Role == 0 && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived) == 0 {
 		return buffer
 	}
 	buffer[kindIndex] |= hasFlagsBit
@@ -128,6 +135,10 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	if len(p.Derived) > 0 {
 		buffer[flagsIndex] |= flagDerived
 		buffer = codec.AppendBytes(buffer, p.Derived)
+	}
+	if p.Role != 0 {
+		buffer[flagsIndex] |= flagRole
+		buffer = binary.AppendUvarint(append(buffer, byte(p.Role)), uint64(p.WholeAmount))
 	}
 	return buffer
 }
@@ -162,6 +173,9 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
 	}
 	if flags&flagDerived != 0 {
 		p.Derived = reader.ReadBytes()
+	}
+	if flags&flagRole != 0 {
+		p.Role, p.WholeAmount = RepairRole(reader.ReadUvarint(uint64(RoleAdvance))), int64(reader.ReadUvarint(math.MaxInt64))
 	}
 	if flags >= flagLimit {
 		reader.FailWith(fmt.Errorf("posting flags %#x are %w", flags, version.ErrUnsupported))
@@ -199,7 +213,7 @@ func (p *Posting) IsRefused() bool { return p.Refusal != pb.Reason_none }
 
 // isRequested reports whether a client's request made p, so that a retry must find it.
 func (p *Posting) isRequested() bool {
-	return p.Kind != KindCredit && p.Kind != KindGrant && p.Kind != KindExpiry
+	return p.Kind != KindCredit && p.Kind != KindGrant && p.Kind != KindExpiry && !p.IsSummary()
 }
 
 // HasSameBody reports whether p and other, which have the same ID, stand for the same request.
@@ -221,9 +235,9 @@ func (p *Posting) getCurrency() money.Currency {
 // GetBalanceChange returns what p adds to its account's balance.
 func (p *Posting) GetBalanceChange() int64 {
 	switch p.Kind {
-	case KindOpening, KindDeposit, KindCredit:
+	case KindOpening, KindDeposit, KindCredit, KindSummaryCredit:
 		return p.Amount
-	case KindWithdrawal, KindDebit, KindCapture, KindRefund:
+	case KindWithdrawal, KindDebit, KindCapture, KindRefund, KindSummaryDebit:
 		return -p.Amount
 	default:
 		return 0
@@ -245,6 +259,9 @@ func (p *Posting) visitChanges(origin int, visit func(region int, share, held in
 	case KindCapture, KindVoid, KindExpiry:
 		released := p.GetProgress().Released
 		visit(origin, released, -released-p.Amount)
+	case KindSummaryCredit, KindSummaryDebit:
+		held := p.getSummaryDetail().held
+		visit(origin, p.GetBalanceChange()-held, held)
 	default:
 		visit(origin, p.GetBalanceChange(), 0)
 	}

@@ -21,15 +21,21 @@ type Rebuilder struct {
 	Shards []*Ledger
 	// Floor is the oldest of the last markers of the region's own streams.
 	Floor cut.Cut
-	// NamePrefix, such as "restore-1", starts the names of the payments and accounts that Repair creates.
+	// NamePrefix, such as "restore-1", starts the names of the repairs.
 	NamePrefix string
 	RegionName string
+	// SummarizedPeriods is set by ReplayRecords.
+	SummarizedPeriods []SummarizedPeriod
 
 	// cuts holds the cuts after Floor, oldest first.
 	cuts []cut.Cut
 	// credits and holds are the region's postings above Floor. expectedCredits are those that its debits there imply.
 	credits, expectedCredits, holds []tailPosting
 	repairs                         []Repair
+	// fillers has the shards whose own stream has a filler.
+	fillers map[int]*fillerReplay
+	// nameCount is the number of repair names that are used or skipped.
+	nameCount int
 }
 
 // tailPosting is a credit or a hold, with the IDs of the accounts that it links.
@@ -48,7 +54,7 @@ func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
 	} else {
 		err = stream.VisitRecords(records, func(payload []byte) error { return r.replayOwnRecord(l, payload) })
 	}
-	if err == nil && l.GetReceiveCursor(origin) != start.Advance(records) {
+	if err == nil && !r.isDeferring(shard) && l.GetReceiveCursor(origin) != start.Advance(records) {
 		err = fmt.Errorf("%w: the replay of origin %d differs from its stream after offset %d", ErrInvariant, origin, start.Offset)
 	}
 	return err
@@ -57,16 +63,26 @@ func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
 func (r *Rebuilder) replayOwnRecord(l *Ledger, payload []byte) error {
 	if isMarker(payload) {
 		marker, err := decodeMarker(payload, len(l.origins))
+		if err == nil {
+			err = r.replayDeferred(l, &marker)
+		}
 		if err != nil {
 			return err
 		}
 		if marker.Number > r.GetLastCut().Number {
 			r.cuts = append(r.cuts, marker)
 		}
-		// The numbers skip in a stream from a StreamTrimmer.
+		// The numbers skip after a filler, and in a stream from a StreamTrimmer.
 		l.cut.Number = marker.Number - 1
 		return l.applyCut(&marker)
 	}
+	if r.deferRecord(l, payload) {
+		return nil
+	}
+	return r.replayOwnPosting(l, payload)
+}
+
+func (r *Rebuilder) replayOwnPosting(l *Ledger, payload []byte) error {
 	var record Record
 	if err := record.Decode(payload); err != nil {
 		return err
@@ -87,6 +103,9 @@ func (r *Rebuilder) replayOwnRecord(l *Ledger, payload []byte) error {
 		if posting.Kind == KindHold {
 			r.holds = append(r.holds, tailPosting{posting, accountID, string(payeeID)})
 			return
+		}
+		if amount == 0 {
+			return // The completion of a capture only closes its hold.
 		}
 		credit := posting.newCredit([]byte(accountID), posting.Timestamp)
 		credit.Amount = amount

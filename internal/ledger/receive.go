@@ -17,6 +17,9 @@ func ValidateRecords(records []byte, regionCount int) error {
 			_, err := decodeMarker(payload, regionCount)
 			return err
 		}
+		if isPadding(payload) {
+			return nil
+		}
 		return posting.Decode(payload)
 	})
 }
@@ -74,7 +77,9 @@ func (l *Ledger) receivePostings(origin int, batch stream.Batch) error {
 		case isMarker(payload):
 			tail.marker, err = decodeMarker(payload, len(l.origins))
 		default:
-			tail.latest = max(tail.latest, GetTimestamp(payload))
+			if tail.latest = max(tail.latest, GetTimestamp(payload)); isEncodedSummary(payload) {
+				log.summaryTimestamp = max(log.summaryTimestamp, GetTimestamp(payload))
+			}
 		}
 		return err
 	})
@@ -98,6 +103,19 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 	if next.Number != l.cut.Number+1 {
 		return nil
 	}
+	if err := l.applyRemotePostings(next); err != nil {
+		return err
+	}
+	l.advanceOffsetBounds()
+	l.cut, l.origins[l.options.Region].marker = *next, *next
+	l.clock = max(l.clock, next.Clock) + 1
+	l.payloadBuffer = appendMarker(l.payloadBuffer[:0], next, l.options.Region, len(l.origins))
+	l.appendOwnRecord(l.payloadBuffer)
+	return nil
+}
+
+// applyRemotePostings applies the postings and net changes of other origins that next covers and l.cut does not.
+func (l *Ledger) applyRemotePostings(next *cut.Cut) error {
 	l.covered = l.covered[:0]
 	var ends [config.MaxRegions]int
 	var nets []*stagedNet
@@ -126,12 +144,6 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 	}
 	clear(l.stagedChunks)
 	l.stagedChunks = l.stagedChunks[:0]
-
-	l.advanceOffsetBounds()
-	l.cut, l.origins[l.options.Region].marker = *next, *next
-	l.clock = max(l.clock, next.Clock) + 1
-	l.payloadBuffer = appendMarker(l.payloadBuffer[:0], next, l.options.Region, len(l.origins))
-	l.appendOwnRecord(l.payloadBuffer)
 	return nil
 }
 

@@ -10,34 +10,39 @@ import (
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/stream"
 )
 
 // RepairKind says what a Repair posted.
 type RepairKind string
 
-// The first two kinds complete a payment as it was made. The others need the operator's attention.
+// Only the last two kinds need the operator's attention.
 const (
 	// RepairCredit is the credit of a surviving debit.
 	RepairCredit RepairKind = "credit"
 	// RepairDebit is the debit of surviving credits.
 	RepairDebit RepairKind = "debit"
-	// RepairFunding is a deposit that replaces the lost funding of a RepairDebit.
-	RepairFunding RepairKind = "funding"
-	// RepairSuspense opens an account that stands in for one whose opening is lost.
-	RepairSuspense RepairKind = "suspense"
-	// RepairVoid closes a hold whose payee's opening is lost.
+	// RepairOpening opens, without its opening balance, an account that a surviving posting names.
+	RepairOpening RepairKind = "opening"
+	// RepairHold is the part of a lost hold that a RepairDebit captures.
+	RepairHold RepairKind = "hold"
+	// RepairAdvance is a deposit that replaces the lost funding of a RepairDebit or a RepairHold.
+	RepairAdvance RepairKind = "advance"
+	// RepairVoid closes a hold whose payee's opening is lost, or whose follow-ups a summary may include.
 	RepairVoid RepairKind = "void"
+	// RepairRelease releases the held amount of the holds that a summary includes.
+	RepairRelease RepairKind = "release"
 )
 
 // Repair describes a posting that a rebuild added.
 type Repair struct {
+	// ID is unique. An advance, a void and a release are posted under it.
+	ID   string     `json:"id"`
 	Kind RepairKind `json:"kind"`
-	// PaymentID is the payment that needed the posting.
-	PaymentID string `json:"payment_id"`
+	// PaymentID is the payment that needed the posting. A release has none.
+	PaymentID string `json:"payment_id,omitempty"`
 	AccountID string `json:"account_id"`
 	Amount    int64  `json:"amount"`
-	// LostAccountID is the account for which a suspense account stands in.
-	LostAccountID string `json:"lost_account_id,omitempty"`
 }
 
 // Repair completes every transfer of which a half survives, and brings all shards to the same cut. An added posting
@@ -88,9 +93,19 @@ func (r *Rebuilder) Repair() ([]Repair, error) {
 		unmatched = unmatched[count:]
 	}
 	err := r.applyCutsBefore(math.MaxUint64)
+	for _, l := range r.Shards {
+		if err == nil {
+			err = r.releaseSummarizedHolds(l)
+		}
+	}
 	for _, hold := range r.holds {
 		if err == nil {
 			err = r.voidOrphanedHold(hold)
+		}
+	}
+	for _, l := range r.Shards {
+		if err == nil {
+			err = l.repayAdvances()
 		}
 	}
 	return r.repairs, err
@@ -105,114 +120,208 @@ func (r *Rebuilder) getCurrency(accountID string) money.Currency {
 	return r.getShard(accountID).GetCurrency(key)
 }
 
-func (r *Rebuilder) reportRepair(kind RepairKind, cause *tailPosting, accountID string, amount int64) {
-	r.repairs = append(r.repairs, Repair{
-		Kind: kind, PaymentID: r.RegionName + "." + cause.PaymentName.String(), AccountID: accountID, Amount: amount,
-	})
+// reportRepair returns the name in the repair's ID, which no payment of the account has.
+func (r *Rebuilder) reportRepair(kind RepairKind, cause Name, accountID string, amount int64) (name Name, err error) {
+	l := r.getShard(accountID)
+	for isUsed := true; isUsed && err == nil; r.nameCount++ {
+		name = NewName(fmt.Appendf(nil, "%s-%d", r.NamePrefix, r.nameCount))
+		isUsed, err = l.findNamedPayment([]byte(accountID), l.options.Region, &name, new(Record))
+	}
+	repair := Repair{ID: r.RegionName + "." + name.String(), Kind: kind, AccountID: accountID, Amount: amount}
+	if cause.String() != "" {
+		repair.PaymentID = r.RegionName + "." + cause.String()
+	}
+	r.repairs = append(r.repairs, repair)
+	return name, err
 }
 
-// newName returns a payment name that is unique as long as each is followed by a report.
-func (r *Rebuilder) newName() Name {
-	return NewName(fmt.Appendf(nil, "%s-%d", r.NamePrefix, len(r.repairs)))
+// postRepair reports and appends posting. An advance or a void gets the repair's name.
+func (r *Rebuilder) postRepair(kind RepairKind, cause Name, accountID string, posting Posting) error {
+	amount := posting.Amount
+	if posting.Kind == KindVoid {
+		amount = posting.GetProgress().Released
+	}
+	name, err := r.reportRepair(kind, cause, accountID, amount)
+	if err != nil {
+		return err
+	}
+	if posting.Kind == KindVoid || kind == RepairAdvance {
+		posting.PaymentName = name
+	}
+	l := r.getShard(accountID)
+	l.clock = max(l.clock, posting.Timestamp)
+	return l.appendPosting(&posting)
 }
 
-// resolveAccount returns an account that a payment names or, if its opening is lost, a new suspense account on its shard.
-func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, cause *tailPosting) (string, AccountKey, error) {
+// resolveAccount returns the key of an account that cause names. If the account's opening is lost, it posts a partial one.
+func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, cause *tailPosting) (AccountKey, error) {
 	l := r.getShard(accountID)
 	if key, found := l.FindAccount([]byte(accountID)); found {
-		return accountID, key, nil
+		return key, nil
+	}
+	if owner, _ := ids.Split(accountID); owner != r.RegionName {
+		return r.adoptOpening(l, accountID)
 	}
 	if cause.Timestamp < l.GetLatest(l.options.Region) {
-		return "", 0, fmt.Errorf("%w: account %q is unknown, although its shard has later postings", ErrInvariant, accountID)
+		return 0, fmt.Errorf("%w: account %q is unknown, although its shard has later postings", ErrInvariant, accountID)
 	}
-	suspenseID := ""
-	for attempt := 0; suspenseID == "" || r.getShard(suspenseID) != l; attempt++ {
-		suspenseID = fmt.Sprintf("%s.%s-%d", r.RegionName, r.newName(), attempt)
-	}
-	r.reportRepair(RepairSuspense, cause, suspenseID, 0)
-	r.repairs[len(r.repairs)-1].LostAccountID = accountID
 	key := l.accounts.getNextKey(l.options.Region)
-	return suspenseID, key, l.postRepair(&Posting{
-		Kind: KindOpening, Timestamp: cause.Timestamp, Account: key, AccountID: []byte(suspenseID),
+	return key, r.postRepair(RepairOpening, cause.PaymentName, accountID, Posting{
+		Kind: KindOpening, Role: RolePartial, Timestamp: cause.Timestamp, Account: key, AccountID: []byte(accountID),
 		Detail: AppendOpeningDetail(nil, currency, nil),
 	})
 }
 
-func (l *Ledger) postRepair(posting *Posting) error {
-	l.clock = max(l.clock, posting.Timestamp)
-	return l.appendPosting(posting)
+// adoptOpening replaces the lost cut that covered the opening of another region's account on l. The new cut adopts the
+// first marker of that region that covers the opening.
+func (r *Rebuilder) adoptOpening(l *Ledger, accountID string) (AccountKey, error) {
+	for origin := range l.origins {
+		marker, found, err := l.findMarkerAfterOpening(origin, accountID)
+		if err != nil {
+			return 0, err
+		}
+		if next := r.GetLastCut(); found {
+			next.Number++
+			next.Vector.Merge(&marker.Vector)
+			r.cuts = append(r.cuts, next)
+			err = r.applyCutsBefore(math.MaxUint64)
+			key, _ := l.FindAccount([]byte(accountID))
+			return key, err
+		}
+	}
+	return 0, fmt.Errorf("the opening of account %q is in no source", accountID)
+}
+
+// findMarkerAfterOpening searches the staged records of origin.
+func (l *Ledger) findMarkerAfterOpening(origin int, accountID string) (marker cut.Cut, found bool, err error) {
+	log, openingTimestamp := &l.origins[origin], cut.Timestamp(math.MaxUint64)
+	for offset := log.stagedOffset; origin != l.options.Region && offset < log.end.Offset; {
+		records, err := stream.ReadRecords(new(log.getSpan(offset)), offset, stagedChunkSize)
+		if err != nil {
+			return marker, false, err
+		}
+		for offset += uint64(len(records)); len(records) > 0; {
+			payload, size := stream.SplitRecord(records)
+			if isMarker(payload) && GetTimestamp(payload) >= openingTimestamp {
+				marker, err = decodeMarker(payload, len(l.origins))
+				return marker, true, err
+			}
+			var posting Posting
+			if posting.Decode(payload) == nil && posting.Kind == KindOpening && string(posting.AccountID) == accountID {
+				openingTimestamp = posting.Timestamp
+			}
+			records = records[size:]
+		}
+	}
+	return marker, false, nil
 }
 
 func (r *Rebuilder) addCredit(credit tailPosting) (err error) {
-	if credit.payeeID, credit.Account, err = r.resolveAccount(credit.payeeID, r.getCurrency(credit.payerID), &credit); err != nil {
+	if credit.Account, err = r.resolveAccount(credit.payeeID, r.getCurrency(credit.payerID), &credit); err != nil {
 		return err
 	}
-	r.reportRepair(RepairCredit, &credit, credit.payeeID, credit.Amount)
-	return r.getShard(credit.payeeID).postRepair(&credit.Posting)
+	return r.postRepair(RepairCredit, credit.PaymentName, credit.payeeID, credit.Posting)
 }
 
 // addDebit posts the debit of credits, which are all that survive of one payment.
 func (r *Rebuilder) addDebit(credits []tailPosting) error {
 	first := &credits[0]
-	l := r.getShard(first.payerID)
-	payerID, key, err := r.resolveAccount(first.payerID, r.getCurrency(first.payeeID), first)
+	key, err := r.resolveAccount(first.payerID, r.getCurrency(first.payeeID), first)
 	if err != nil {
 		return err
 	}
-	debit := Posting{Kind: KindDebit, Timestamp: first.Timestamp, Account: key, PaymentName: first.PaymentName, Annotation: first.Annotation}
-	if payerID != first.payerID {
-		debit.PaymentName = r.newName()
+	debit := Posting{
+		Kind: first.GetSource(), Role: RolePartial, Timestamp: first.Timestamp, Account: key, PaymentName: first.PaymentName,
+		Annotation: first.Annotation,
 	}
 	var payees []*pb.Payee
 	for _, credit := range credits {
 		payees, debit.Amount = append(payees, &pb.Payee{To: credit.payeeID, Amount: credit.Amount}), debit.Amount+credit.Amount
 	}
-	debit.Detail = AppendPayeeList(nil, payees)
-	if err := l.restoreFollowUp(&debit, first, payerID, payees); err != nil {
+	switch debit.Kind {
+	case KindCapture:
+		err = r.prepareCapture(&debit, first, payees)
+	case KindRefund:
+		err = cmp.Or(r.prepareRefund(&debit, first, payees), r.addAdvance(&debit, first))
+	default:
+		debit.Detail, err = AppendPayeeList(nil, payees), r.addAdvance(&debit, first)
+	}
+	if err != nil {
 		return err
 	}
-	share := l.accounts.getShare(key, l.accounts.getRow(key), l.options.Region).Clamp()
-	if debit.Kind != KindCapture && share < debit.Amount {
-		funding := Posting{
-			Kind: KindDeposit, Timestamp: debit.Timestamp, Account: key, Amount: debit.Amount - share, PaymentName: r.newName(),
+	return r.postRepair(RepairDebit, first.PaymentName, first.payerID, debit)
+}
+
+// addAdvance deposits what the payer's share lacks for debit.
+func (r *Rebuilder) addAdvance(debit *Posting, credit *tailPosting) error {
+	l := r.getShard(credit.payerID)
+	shortfall := debit.Amount - l.GetShare(debit.Account, l.options.Region)
+	if shortfall <= 0 {
+		return nil
+	}
+	return r.postRepair(RepairAdvance, credit.PaymentName, credit.payerID, Posting{
+		Kind: KindDeposit, Role: RoleAdvance, Timestamp: debit.Timestamp, Account: debit.Account, Amount: shortfall,
+	})
+}
+
+// prepareCapture sets the Detail and Progress of the capture that made credit. Its hold stays open, since the credit does
+// not tell whether it was final. If the hold is lost, it first posts the captured part of that.
+func (r *Rebuilder) prepareCapture(capture *Posting, credit *tailPosting, payees []*pb.Payee) error {
+	l, holdName := r.getShard(credit.payerID), credit.GetRelatedName()
+	var hold Hold
+	found, err := l.FindHold([]byte(credit.payerID), l.options.Region, holdName, &hold)
+	if err != nil {
+		return err
+	}
+	progress := Progress{PayeeKey: credit.Account}
+	if found {
+		progress = hold.Last.GetProgress()
+	}
+	if progress.Remaining < capture.Amount {
+		part := Posting{
+			Kind: KindHold, Role: RolePartial, Timestamp: capture.Timestamp, Account: capture.Account,
+			Amount: capture.Amount - progress.Remaining, PaymentName: NewName(holdName), Detail: AppendHoldDetail(nil, 0, payees),
 		}
-		r.reportRepair(RepairFunding, first, payerID, funding.Amount)
-		if err := l.postRepair(&funding); err != nil {
+		if err := r.addAdvance(&part, credit); err != nil {
+			return err
+		}
+		if progress.Remaining == 0 {
+			progress.Hold = OpenHold{Deadline: part.Timestamp, Offset: l.origins[l.options.Region].length}
+		}
+		progress.Remaining, progress.Released = capture.Amount, 0
+		part.Derived = progress.appendTo(nil)
+		if err := r.postRepair(RepairHold, part.PaymentName, credit.payerID, part); err != nil {
 			return err
 		}
 	}
-	r.reportRepair(RepairDebit, first, payerID, debit.Amount)
-	return l.postRepair(&debit)
+	next := progress.getNext(capture.Amount, true)
+	next.PayeeID = []byte(credit.payeeID)
+	capture.Detail, capture.Derived = AppendCaptureDetail(nil, string(holdName), true), next.appendTo(nil)
+	return nil
 }
 
-// restoreFollowUp turns debit into the capture or refund that made credit. What the credit does not tell is chosen so
-// that no money is freed: a hold stays open, and a first refund ends the refunds of its payment. A capture whose hold
-// is lost stays a plain debit.
-func (l *Ledger) restoreFollowUp(debit *Posting, credit *tailPosting, payerID string, payees []*pb.Payee) error {
-	switch relatedName := credit.GetRelatedName(); credit.GetSource() {
-	case KindCapture:
-		var hold Hold
-		found, err := l.FindHold([]byte(payerID), l.options.Region, relatedName, &hold)
-		if progress := hold.Last.GetProgress(); found && progress.Remaining >= debit.Amount {
-			next := progress.getNext(debit.Amount, true)
-			next.PayeeID = []byte(credit.payeeID)
-			debit.Kind, debit.Detail = KindCapture, AppendCaptureDetail(nil, string(relatedName), next.Remaining > 0)
-			debit.Derived = next.appendTo(nil)
-		}
+// prepareRefund sets the Detail and Progress of the refund that made credit. The original payment precedes credit on its
+// shard. Only a summary hides it, and nothing is then left to refund.
+func (r *Rebuilder) prepareRefund(refund *Posting, credit *tailPosting, payees []*pb.Payee) error {
+	l := r.getShard(credit.payerID)
+	refund.Detail = AppendRefundDetail(nil, string(credit.GetRelatedName()), payees)
+	var original, last Record
+	var previous Progress
+	found, err := r.getShard(credit.payeeID).FindPayment([]byte(credit.payeeID), l.options.Region, credit.GetRelatedName(), &original)
+	if err != nil {
 		return err
-	case KindRefund:
-		debit.Kind, debit.Detail = KindRefund, AppendRefundDetail(nil, string(relatedName), payees)
-		var last Record
-		found, err := l.findLastFollowUp(debit, l.options.Region, &last)
-		next := Progress{Sequence: 1}
-		if previous := last.GetProgress(); found {
-			next = Progress{Sequence: previous.Sequence + 1, Remaining: max(0, previous.Remaining-debit.Amount)}
-		}
-		debit.Derived = next.appendTo(nil)
-		return err
-	default:
-		return nil
 	}
+	original.visitPayees(func(payeeID []byte, amount int64) {
+		if found && string(payeeID) == credit.payerID {
+			previous.Remaining = amount
+		}
+	})
+	if found, err = l.findLastFollowUp(refund, l.options.Region, &last); found {
+		previous = last.GetProgress()
+	}
+	next := Progress{Sequence: previous.Sequence + 1, Remaining: max(0, previous.Remaining-refund.Amount)}
+	refund.Derived = next.appendTo(nil)
+	return err
 }
 
 // voidOrphanedHold closes an open hold whose stored key no longer is that of its payee.
@@ -223,12 +332,15 @@ func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
 	l := r.getShard(posting.payerID)
 	var hold Hold
 	_, err := l.FindHold([]byte(posting.payerID), l.options.Region, []byte(posting.PaymentName.String()), &hold)
-	remaining := hold.Last.GetProgress().Remaining
-	if err != nil || remaining == 0 {
+	last := hold.Last.GetProgress()
+	if err != nil || last.Remaining == 0 {
 		return err
 	}
-	void := Posting{Kind: KindVoid, AccountID: []byte(posting.payerID), PaymentName: r.newName(), Detail: AppendVoidDetail(nil,
-		posting.PaymentName.String())}
-	r.reportRepair(RepairVoid, &posting, posting.payerID, remaining)
-	return l.Apply(AppendWrite(nil, &Write{Posting: void}))
+	return r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, new(last.getNext(0, false)))
+}
+
+func (r *Rebuilder) postVoid(kind RepairKind, l *Ledger, key AccountKey, holdName Name, progress *Progress) error {
+	return r.postRepair(kind, holdName, string(l.GetAccountID(key)), Posting{
+		Kind: KindVoid, Timestamp: l.clock + 1, Account: key, Detail: AppendVoidDetail(nil, holdName.String()), Derived: progress.appendTo(nil),
+	})
 }

@@ -105,11 +105,11 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 			r.loseRest(0)
 			r.execute(0, KindDeposit, "a", 50)
 			r.execute(0, KindDebit, "b", 120)
-		}, []RepairKind{RepairFunding, RepairDebit}, 0, 0},
+		}, []RepairKind{RepairAdvance, RepairDebit}, 0, 0},
 		"lost payer": {func(r *repairRegion) { r.loseRest(0); r.openAccounts(); r.execute(0, KindDebit, "a", 30) },
-			[]RepairKind{RepairSuspense, RepairFunding, RepairDebit}, -1, -1},
+			[]RepairKind{RepairOpening, RepairAdvance, RepairDebit}, 0, 0},
 		"lost payee": {func(r *repairRegion) { r.loseRest(1); r.openAccounts(); r.execute(0, KindDebit, "a", 30) },
-			[]RepairKind{RepairSuspense, RepairCredit}, 70, 0},
+			[]RepairKind{RepairOpening, RepairCredit}, 70, 0},
 		"lost payee of a hold": {func(r *repairRegion) { r.loseRest(1); r.openAccounts(); r.execute(0, KindHold, "hold", 30) },
 			[]RepairKind{RepairVoid}, 100, 0},
 		"lost capture": {func(r *repairRegion) {
@@ -140,9 +140,11 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 			repairs, err := rebuilder.Repair()
 			require.NoError(t, err)
 			var kinds []RepairKind
+			repairIDs := map[string]bool{}
 			for _, repair := range repairs {
-				kinds = append(kinds, repair.Kind)
+				kinds, repairIDs[repair.ID] = append(kinds, repair.Kind), true
 			}
+			require.Len(t, repairIDs, len(repairs))
 			require.Equal(t, testCase.expected, kinds)
 
 			available, held := int64(-1), int64(-1)

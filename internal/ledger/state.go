@@ -18,7 +18,7 @@ func (l *Ledger) buildState() *wire.LedgerState {
 	regionCount := len(l.origins)
 	state := &wire.LedgerState{
 		Clock: l.clock, Cut: l.cut.Encode(regionCount), ArrivalCount: l.GetArrivalCount(),
-		PaymentCount: l.totals.paymentCount, HistoryDigest: l.totals.historyDigest,
+		PaymentCount: l.totals.paymentCount, HistoryDigest: l.totals.historyDigest, Debts: l.advances.encodeDebts(),
 	}
 	for index := range l.origins {
 		state.Origins = append(state.Origins, l.origins[index].encodeState(regionCount))
@@ -77,6 +77,7 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 			return fmt.Errorf("restore origin %d of shard %d: %w", index, l.options.Shard, err)
 		}
 	}
+	l.advances.decodeDebts(state.Debts)
 	clear(l.credits)
 	for _, stored := range state.CreditStreams {
 		if int(stored.Shard) >= len(l.credits) {

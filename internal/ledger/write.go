@@ -17,6 +17,9 @@ func (l *Ledger) applyWrite(write *Write) error {
 		if err != nil {
 			return err
 		}
+		if found && first.IsPartial() && first.isPartOf(&write.Posting) {
+			return l.completeWrite(*write, first)
+		}
 		if found && first.HasSameBody(&write.Posting) {
 			result := Result{Refusal: first.Refusal, Timestamp: first.Timestamp}
 			if first.Kind == KindCapture {
@@ -26,6 +29,9 @@ func (l *Ledger) applyWrite(write *Write) error {
 		}
 		if found || write.Kind == KindOpening {
 			return l.addResult(Result{Outcome: Conflict})
+		}
+		if l.MayBeSummarized(l.options.Region, &write.PaymentName) {
+			return l.addResult(Result{Outcome: Summarized})
 		}
 	}
 

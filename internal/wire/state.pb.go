@@ -433,6 +433,7 @@ type LedgerState struct {
 	Inflows       []*Inflow            `protobuf:"bytes,6,rep,name=inflows,proto3" json:"inflows,omitempty"`
 	PaymentCount  uint64               `protobuf:"varint,7,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
 	HistoryDigest uint64               `protobuf:"fixed64,8,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	Debts         []*Debt              `protobuf:"bytes,14,rep,name=debts,proto3" json:"debts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +524,66 @@ func (x *LedgerState) GetHistoryDigest() uint64 {
 	return 0
 }
 
+func (x *LedgerState) GetDebts() []*Debt {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
+}
+
+// Debt is what an account owes for the advances of restores.
+type Debt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Amount        int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debt) Reset() {
+	*x = Debt{}
+	mi := &file_internal_wire_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debt) ProtoMessage() {}
+
+func (x *Debt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
+func (*Debt) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Debt) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Debt) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type OriginState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	End   *Cursor                `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
@@ -540,14 +601,16 @@ type OriginState struct {
 	// An offset of this region's stream that the origin is known to have committed.
 	PeerOffset uint64 `protobuf:"varint,11,opt,name=peer_offset,json=peerOffset,proto3" json:"peer_offset,omitempty"`
 	// The same for the stream of each third region, indexed by region.
-	OffsetBounds  []*OffsetBound `protobuf:"bytes,12,rep,name=offset_bounds,json=offsetBounds,proto3" json:"offset_bounds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OffsetBounds []*OffsetBound `protobuf:"bytes,12,rep,name=offset_bounds,json=offsetBounds,proto3" json:"offset_bounds,omitempty"`
+	// The timestamp of the last summary of lost postings.
+	SummaryTimestamp uint64 `protobuf:"fixed64,15,opt,name=summary_timestamp,json=summaryTimestamp,proto3" json:"summary_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +622,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +635,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -659,6 +722,13 @@ func (x *OriginState) GetOffsetBounds() []*OffsetBound {
 	return nil
 }
 
+func (x *OriginState) GetSummaryTimestamp() uint64 {
+	if x != nil {
+		return x.SummaryTimestamp
+	}
+	return 0
+}
+
 // OffsetBound is a lower bound on a peer's offset in the stream of a third region.
 type OffsetBound struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -672,7 +742,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +754,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +767,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -736,7 +806,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +818,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +831,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -814,7 +884,7 @@ type StagedNet struct {
 
 func (x *StagedNet) Reset() {
 	*x = StagedNet{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +896,7 @@ func (x *StagedNet) String() string {
 func (*StagedNet) ProtoMessage() {}
 
 func (x *StagedNet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +909,7 @@ func (x *StagedNet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNet.ProtoReflect.Descriptor instead.
 func (*StagedNet) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StagedNet) GetSource() uint32 {
@@ -897,7 +967,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +979,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +992,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -964,7 +1034,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1046,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1059,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -1026,7 +1096,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1108,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1121,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -1085,7 +1155,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1167,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1180,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -1140,7 +1210,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1222,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1235,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -1204,7 +1274,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1286,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1299,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -1281,7 +1351,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1363,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1376,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -1376,7 +1446,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1458,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1471,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -1428,7 +1498,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1510,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1523,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -1473,7 +1543,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1555,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1568,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -1551,7 +1621,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"checkpoint\x12\x14\n" +
 	"\x05files\x18\x06 \x01(\fR\x05files\":\n" +
 	"\x10CoordinatorState\x12&\n" +
-	"\x04cuts\x18\x01 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xea\x02\n" +
+	"\x04cuts\x18\x01 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\x95\x03\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -1560,7 +1630,11 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0ecredit_streams\x18\x05 \x03(\v2 .escrowdb.wire.CreditStreamStateR\rcreditStreams\x12/\n" +
 	"\ainflows\x18\x06 \x03(\v2\x15.escrowdb.wire.InflowR\ainflows\x12#\n" +
 	"\rpayment_count\x18\a \x01(\x04R\fpaymentCount\x12%\n" +
-	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\"\x9c\x04\n" +
+	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\x12)\n" +
+	"\x05debts\x18\x0e \x03(\v2\x13.escrowdb.wire.DebtR\x05debts\"8\n" +
+	"\x04Debt\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xc9\x04\n" +
 	"\vOriginState\x12'\n" +
 	"\x03end\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12#\n" +
 	"\rstaged_offset\x18\x02 \x01(\x04R\fstagedOffset\x12\x16\n" +
@@ -1576,7 +1650,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	" \x01(\v2\x18.escrowdb.wire.StagedNetR\tstagedNet\x12\x1f\n" +
 	"\vpeer_offset\x18\v \x01(\x04R\n" +
 	"peerOffset\x12?\n" +
-	"\roffset_bounds\x18\f \x03(\v2\x1a.escrowdb.wire.OffsetBoundR\foffsetBounds\"m\n" +
+	"\roffset_bounds\x18\f \x03(\v2\x1a.escrowdb.wire.OffsetBoundR\foffsetBounds\x12+\n" +
+	"\x11summary_timestamp\x18\x0f \x01(\x06R\x10summaryTimestamp\"m\n" +
 	"\vOffsetBound\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -1655,7 +1730,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),            // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),               // 1: escrowdb.wire.Cut
@@ -1664,52 +1739,54 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*GroupRecord)(nil),       // 4: escrowdb.wire.GroupRecord
 	(*CoordinatorState)(nil),  // 5: escrowdb.wire.CoordinatorState
 	(*LedgerState)(nil),       // 6: escrowdb.wire.LedgerState
-	(*OriginState)(nil),       // 7: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),       // 8: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),       // 9: escrowdb.wire.NettedRange
-	(*StagedNet)(nil),         // 10: escrowdb.wire.StagedNet
-	(*CreditStreamState)(nil), // 11: escrowdb.wire.CreditStreamState
-	(*Inflow)(nil),            // 12: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),       // 13: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),           // 14: escrowdb.wire.LogFile
-	(*AccountImage)(nil),      // 15: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),      // 16: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),        // 17: escrowdb.wire.NodeRecord
-	(*HostedReplica)(nil),     // 18: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),      // 19: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),     // 20: escrowdb.wire.WitnessRecord
+	(*Debt)(nil),              // 7: escrowdb.wire.Debt
+	(*OriginState)(nil),       // 8: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),       // 9: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),       // 10: escrowdb.wire.NettedRange
+	(*StagedNet)(nil),         // 11: escrowdb.wire.StagedNet
+	(*CreditStreamState)(nil), // 12: escrowdb.wire.CreditStreamState
+	(*Inflow)(nil),            // 13: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),       // 14: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),           // 15: escrowdb.wire.LogFile
+	(*AccountImage)(nil),      // 16: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),      // 17: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),        // 18: escrowdb.wire.NodeRecord
+	(*HostedReplica)(nil),     // 19: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),      // 20: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),     // 21: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	2,  // 0: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
 	3,  // 1: escrowdb.wire.GroupRecord.checkpoint:type_name -> escrowdb.wire.RaftSnapshot
 	1,  // 2: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	1,  // 3: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	7,  // 4: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	11, // 5: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	12, // 6: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	0,  // 7: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 8: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	9,  // 9: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	10, // 10: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
-	8,  // 11: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	0,  // 12: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 13: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 14: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 15: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
-	0,  // 16: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 17: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	14, // 18: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	15, // 19: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	14, // 20: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	16, // 21: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	18, // 22: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	20, // 23: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	16, // 24: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 4: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	12, // 5: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	13, // 6: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	7,  // 7: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	0,  // 8: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 9: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	10, // 10: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	11, // 11: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
+	9,  // 12: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	0,  // 13: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 14: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 15: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 16: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
+	0,  // 17: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 18: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	15, // 19: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	16, // 20: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	15, // 21: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	17, // 22: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	19, // 23: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	21, // 24: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	17, // 25: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1723,7 +1800,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

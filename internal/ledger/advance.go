@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// advanceTable holds what accounts owe for the advances of this region's restores.
+//
+// A restore deposits an advance where a surviving payment's funding is lost. The account repays it as soon as it has a
+// local share again, so that repeating the lost funding does not leave it with that money twice.
+type advanceTable struct {
+	debts map[AccountKey]int64
+	// changed lists the debtors with new postings. It is empty between commands.
+	changed []AccountKey
+}
+
+func (t *advanceTable) observePosting(posting *Posting, isOwn bool) {
+	debt := t.debts[posting.Account]
+	if isOwn && posting.Role == RoleAdvance {
+		debt = money.NewSum(debt).AddAmount(posting.GetBalanceChange()).Clamp()
+		t.setDebt(posting.Account, debt)
+	}
+	if debt > 0 {
+		t.changed = append(t.changed, posting.Account)
+	}
+}
+
+func (t *advanceTable) setDebt(key AccountKey, debt int64) {
+	if t.debts == nil {
+		t.debts = map[AccountKey]int64{}
+	}
+	if t.debts[key] = debt; debt <= 0 {
+		delete(t.debts, key)
+	}
+}
+
+func (t *advanceTable) encodeDebts() (debts []*wire.Debt) {
+	for _, key := range slices.Sorted(maps.Keys(t.debts)) {
+		debts = append(debts, &wire.Debt{Account: uint32(key), Amount: t.debts[key]})
+	}
+	return debts
+}
+
+func (t *advanceTable) decodeDebts(debts []*wire.Debt) {
+	*t = advanceTable{}
+	for _, debt := range debts {
+		t.setDebt(AccountKey(debt.Account), debt.Amount)
+	}
+}
+
+// repayAdvances withdraws the debts of the changed accounts, as far as their local shares reach.
+func (l *Ledger) repayAdvances() error {
+	for table := &l.advances; len(table.changed) > 0; table.changed = table.changed[1:] {
+		key := table.changed[0]
+		amount := min(table.debts[key], l.GetShare(key, l.options.Region))
+		if amount <= 0 {
+			continue
+		}
+		l.clock++
+		err := l.appendPosting(&Posting{
+			Kind: KindWithdrawal, Role: RoleAdvance, Timestamp: l.clock, Account: key, Amount: amount,
+			PaymentName: NewName(fmt.Appendf(nil, "restore-repayment-%d", l.clock)),
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

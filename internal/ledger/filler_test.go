@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+func (c *testCluster) mintName() string {
+	c.now++
+	_, name := ids.Split(ids.MintOrdered("us", time.Unix(0, int64(c.now)), func() uint64 { return c.now }))
+	return name
+}
+
+// sendAsNets makes eu apply all that it lacks of us as net changes, and returns them by shard.
+func (c *testCluster) sendAsNets() (nets [testShardCount]*Net) {
+	c.applyCut(us)
+	for shard, source := range c.replicas[us] {
+		target, budget := c.replicas[eu][shard], math.MaxInt
+		builder, err := source.NewNetBuilder(us, target.GetStreamEnd(us).Offset, 16)
+		require.NoError(c.t, err)
+		require.NoError(c.t, builder.MoveEnd(source.GetStreamEnd(us).Offset))
+		require.NoError(c.t, builder.RunStep(&budget))
+		encoder := builder.NewEncoder(1)
+		encoder.RunStep(&budget)
+		c.applyEntry(target, AppendNet(nil, us, us, encoder.Batch))
+		nets[shard] = new(Net)
+		require.NoError(c.t, nets[shard].Extend(encoder.Records))
+	}
+	c.replicate()
+	for _, target := range c.replicas[eu] {
+		next := *target.GetCut()
+		next.Number, next.Vector[us] = next.Number+1, target.origins[us].staged.tail.marker.Vector[us]
+		c.applyEntry(target, AppendCut(nil, &next, testRegionCount))
+	}
+	return nets
+}
+
+// restoreFromNets restores us without the records that nets stand for, except for at most backfilledCount at their start.
+// It then backfills eu.
+func (c *testCluster) restoreFromNets(nets [testShardCount]*Net, backfilledCount int) []Repair {
+	var streams [testShardCount][]byte
+	for shard, net := range nets {
+		records, start, openings := c.readStream(us, shard), net.RangeStart.Offset, OpeningTable{}
+		for count := 0; count < backfilledCount && start+uint64(stream.GetRecordSize(records[start:])) < net.RangeEnd.Offset; count++ {
+			start += uint64(stream.GetRecordSize(records[start:]))
+		}
+		gap, err := NewGap(us, testRegionCount, net)
+		require.NoError(c.t, err)
+		require.NoError(c.t, gap.RemoveRecords(records[net.RangeStart.Offset:start]))
+		require.NoError(c.t, openings.AddRecords(slices.Concat(records[:start], c.readStream(eu, shard))))
+		nextCut, _, err := FindFirstMarker(records[net.RangeEnd.Offset:], testRegionCount)
+		require.NoError(c.t, err)
+		filler, err := gap.BuildFiller(openings, &nextCut)
+		require.NoError(c.t, err)
+		streams[shard] = slices.Concat(records[:start], filler, records[net.RangeEnd.Offset:])
+	}
+	repairs := c.rebuildRegion(streams)
+	for shard, net := range nets {
+		batch := stream.Batch{Start: net.RangeStart, Records: c.readStream(us, shard)[net.RangeStart.Offset:net.RangeEnd.Offset]}
+		require.NoError(c.t, ValidateRecords(batch.Records, testRegionCount))
+		c.applyEntry(c.replicas[eu][shard], AppendBackfill(nil, us, batch))
+		require.Zero(c.t, c.replicas[eu][shard].GetMissingHistory(us).Size)
+	}
+	return repairs
+}
+
+func TestFillerHasTheEffectOfTheLostRecords(t *testing.T) {
+	for seed := range uint64(200) {
+		c, random := newTestCluster(t), rand.New(rand.NewPCG(seed, 0))
+		accountIDs := []string{"us.old", "eu.old"}
+		c.requireConfirmed(us, newOpening("us.old", 500, 500))
+		c.requireConfirmed(eu, newOpening("eu.old", 500, 500))
+		c.replicate()
+		var holds []Write
+		for range random.IntN(60) {
+			from, to := accountIDs[random.IntN(len(accountIDs))], accountIDs[random.IntN(len(accountIDs))]
+			switch amount := 1 + random.Int64N(300); random.IntN(8) {
+			case 0:
+				accountIDs = append(accountIDs, fmt.Sprint("us.new", len(accountIDs)))
+				c.requireConfirmed(us, newOpening(accountIDs[len(accountIDs)-1], amount, 9))
+			case 1:
+				c.requireConfirmed(us, newWrite(KindDeposit, from, c.mintName(), []int64{amount, math.MaxInt64}[seed%2], nil))
+			case 2:
+				c.grantRights(us, from, amount)
+			case 3:
+				holds = append(holds, newHold(from, c.mintName(), to, amount))
+				c.applyWrites(us, holds[len(holds)-1])
+			case 4:
+				for _, hold := range holds {
+					c.applyWrites(us, newCapture(string(hold.AccountID), c.mintName(), hold.PaymentName.String(), 1+amount/8, amount%4 > 0))
+				}
+			case 5:
+				c.applyCut(us)
+			default:
+				c.applyWrites(us, newTransfer(from, c.mintName(), to, amount))
+			}
+		}
+		nets, expected := c.sendAsNets(), map[string]money.Sum{}
+		for _, accountID := range accountIDs {
+			expected[accountID] = new(c.getAccount(us, accountID)).GetBalance()
+		}
+		c.restoreFromNets(nets, random.IntN(20))
+		require.Empty(t, c.restoreRegion(streamLengths{wholeStream, wholeStream}), "seed %d: repairs of a second restore", seed)
+		c.now += cut.Timestamp(2 * testHoldTimeout)
+		c.expireHolds(us, 100)
+		c.describeAccounts()
+		for _, accountID := range accountIDs {
+			for region := range testRegionCount {
+				records, err := c.getReplica(region, accountID).ListPostings(c.getKey(region, accountID), 1, 1000)
+				require.NoError(t, err)
+				var entrySum money.Sum
+				for _, record := range records {
+					entrySum = entrySum.AddAmount(record.GetBalanceChange())
+				}
+				require.Equal(t, expected[accountID], entrySum, "seed %d: entries of %s in region %d", seed, accountID, region)
+				require.Equal(t, expected[accountID], new(c.getAccount(region, accountID)).GetAvailable(), "seed %d: %s", seed, accountID)
+			}
+		}
+	}
+}
+
+func TestRestoreFromNetsReleasesHoldsAndRejectsOldIDs(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireConfirmed(us, append(listOpenings(), newHold(payer, "before", farPayee, 50))...)
+	c.replicate()
+	transfer := newTransfer(payer, c.mintName(), farPayee, 100)
+	c.requireConfirmed(us, transfer, newCapture(payer, "first", "before", 10, true), newHold(payer, "during", farPayee, 7))
+	nets := c.sendAsNets()
+	c.requireConfirmed(us, newCapture(payer, "second", "before", 10, true), newHold(payer, "after", farPayee, 5))
+	require.Equal(t, []Repair{
+		{ID: fmt.Sprintf("us.restore-%d-0", c.now), Kind: RepairVoid, PaymentID: "us.before", AccountID: payer, Amount: 37},
+		{ID: fmt.Sprintf("us.restore-%d-1", c.now), Kind: RepairVoid, PaymentID: "us.before", AccountID: payer},
+	}, c.restoreFromNets(nets, 0))
+	c.restartReplica(us, 0)
+	require.Equal(t, Summarized, c.applyWrites(us, transfer)[0].Outcome)
+	c.requireOutcome(us, newCapture(payer, "third", "before", 1, true), pb.Reason_hold_closed)
+	c.requireBalance(us, payer, 880, 5)
+	c.now += cut.Timestamp(2 * maxClientClockLead)
+	c.requireConfirmed(us, newCapture(payer, c.mintName(), "after", 5, false))
+}

@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+// RepairRole marks the postings that result from a restore. The values are stored.
+//
+// A surviving credit proves that a write was confirmed, but not all of its body: not the other payees of a transfer, the
+// balance of an opening, the amount of a hold, or whether a capture was final. So a restore posts what is proven, under the
+// write's own ID, as RolePartial. A repeat of the write that agrees with that posts only the rest, as RoleCompletion.
+type RepairRole uint8
+
+const (
+	// RolePartial is the part of a lost write that surviving postings prove.
+	RolePartial RepairRole = 1
+	// RoleCompletion is the rest of that write. It also stores the whole body; see expandCompletion.
+	RoleCompletion RepairRole = 2
+	// RoleAdvance is a deposit that funds a RolePartial posting, or a withdrawal that repays it; see advanceTable.
+	RoleAdvance RepairRole = 3
+)
+
+// IsPartial reports whether p is a write that a restore has reconstructed, and that no repeat has completed.
+func (p *Posting) IsPartial() bool { return p.Role == RolePartial }
+
+func (p *Posting) completesOpening() bool { return p.Role == RoleCompletion && p.Kind == KindDeposit }
+
+// mergeParts replaces record, which is one of several postings that satisfy matches, with the write that they form.
+func (l *Ledger) mergeParts(key storage.IndexKey, record *Record, matches func() bool) error {
+	var parts []Record
+	_, err := l.findRecord(key, record, func() bool {
+		if matches() {
+			parts = append(parts, *record)
+		}
+		return false
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(parts, func(a, b Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	if *record = parts[len(parts)-1]; record.Role == RoleCompletion {
+		l.expandCompletion(&record.Posting)
+		return nil
+	}
+	var payees []*pb.Payee
+	record.Amount = 0
+	for index := range parts {
+		payees, record.Amount = append(payees, parts[index].GetPayees()...), record.Amount+parts[index].Amount
+	}
+	if record.Kind == KindDebit {
+		record.Detail = AppendPayeeList(nil, payees)
+	}
+	return nil
+}
+
+// expandCompletion turns a completion into the whole write. That of an opening is a deposit. Where the Detail of the
+// write differs from that of the posting, it is in Derived.
+func (l *Ledger) expandCompletion(p *Posting) {
+	if p.Amount = p.WholeAmount; p.completesOpening() {
+		p.Kind, p.AccountID = KindOpening, l.GetAccountID(p.Account)
+	}
+	if p.Kind == KindOpening || p.Kind == KindDebit {
+		p.Detail, p.Derived = p.Derived, nil
+	}
+}
+
+// isPartOf reports whether write can be the lost write of which p is a part.
+func (p *Posting) isPartOf(write *Posting) bool {
+	switch {
+	case p.Kind != write.Kind:
+		return false
+	case p.Kind == KindOpening:
+		return p.getCurrency() == write.getCurrency()
+	case p.Kind == KindHold:
+		return p.Amount <= write.Amount && slices.EqualFunc(p.GetPayees(), write.GetPayees(), func(a, b *pb.Payee) bool { return a.To == b.To })
+	case !bytes.Equal(p.Annotation, write.Annotation) || !bytes.Equal(p.GetRelatedName(), write.GetRelatedName()):
+		return false
+	case p.Kind == KindCapture:
+		return p.Amount == write.Amount
+	default:
+		payees := write.GetPayees()
+		return len(p.listUnpaidIndexes(payees)) == len(payees)-len(p.GetPayees())
+	}
+}
+
+// listUnpaidIndexes returns the indexes of the payees that p does not pay.
+func (p *Posting) listUnpaidIndexes(payees []*pb.Payee) (indexes []int) {
+	paid := p.GetPayees()
+	for index, payee := range payees {
+		if match := slices.IndexFunc(paid, func(other *pb.Payee) bool { return other.To == payee.To && other.Amount == payee.Amount }); match >= 0 {
+			paid = slices.Delete(paid, match, match+1)
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// completeWrite posts what write has beyond partial. A refusal is not recorded, since a part of the write stays in effect.
+func (l *Ledger) completeWrite(write Write, partial Record) error {
+	rest, result := write, Result{Timestamp: partial.Timestamp}
+	rest.Role, rest.Account, rest.WholeAmount, rest.Amount = RoleCompletion, partial.Account, write.Amount, write.Amount-partial.Amount
+	var err error
+	hasRest := true
+	switch write.Kind {
+	case KindOpening:
+		rest.Kind, rest.Detail, rest.Derived = KindDeposit, nil, write.Detail
+	case KindHold:
+		err = l.prepareHoldCompletion(&rest)
+	case KindCapture:
+		result.PayeeID = partial.GetProgress().PayeeID
+		hasRest, err = l.prepareCaptureCompletion(&rest, result.PayeeID)
+	default:
+		hasRest = rest.Amount > 0
+		prepareDebitCompletion(&rest, write.GetPayees(), &partial.Posting)
+	}
+	if err != nil || !hasRest {
+		return cmp.Or(err, l.addResult(result))
+	}
+	if rest.Amount > 0 {
+		if check := l.checkWrite(&rest, rest.Account, true); check.Outcome != Decided {
+			check.IDHash, check.PaidAmount = HashWriteID(string(write.AccountID), write.PaymentName.String()), partial.Amount
+			return l.addResult(check)
+		} else if check.Refusal != pb.Reason_none {
+			return l.addResult(Result{Outcome: RestRefused, Refusal: check.Refusal, PaidAmount: partial.Amount})
+		}
+	}
+	l.clock++
+	posting := rest.Posting
+	posting.Timestamp, posting.Refusal, posting.AccountID, result.Timestamp = l.clock, pb.Reason_none, nil, l.clock
+	if err = l.appendPosting(&posting); err == nil && posting.Kind == KindDebit {
+		err = l.issueCredits(&rest)
+	} else if err == nil && posting.OpensFrozen {
+		err = l.appendOpeningFreeze(&posting)
+	}
+	return cmp.Or(err, l.addResult(result))
+}
+
+// prepareDebitCompletion makes rest pay those of the named payees that partial does not.
+func prepareDebitCompletion(rest *Write, named []*pb.Payee, partial *Posting) {
+	var unpaid []*pb.Payee
+	var resolved []Payee
+	for _, index := range partial.listUnpaidIndexes(named) {
+		if unpaid = append(unpaid, named[index]); len(rest.Payees) == len(named) {
+			resolved = append(resolved, rest.Payees[index])
+		}
+	}
+	rest.Derived, rest.Detail, rest.Payees = rest.Detail, AppendPayeeList(nil, unpaid), resolved
+}
+
+// prepareHoldCompletion reserves what the captures have left of a hold, unless a final capture has been repeated already.
+func (l *Ledger) prepareHoldCompletion(rest *Write) error {
+	var hold Hold
+	if _, err := l.FindHold(rest.AccountID, l.options.Region, []byte(rest.PaymentName.String()), &hold); err != nil {
+		return err
+	}
+	last, reader := hold.Last.GetProgress(), codec.NewReader(rest.Detail)
+	progress := Progress{Sequence: last.Sequence, Remaining: rest.Amount, PayeeKey: last.PayeeKey, Hold: OpenHold{
+		Deadline: l.clock + 1 + reader.ReadUvarint(math.MaxInt64), Offset: l.origins[l.options.Region].length,
+	}}
+	if !hold.Last.keepsHoldOpen() {
+		rest.Amount, progress.Remaining, progress.Released = 0, 0, rest.Amount
+	}
+	l.setProgress(&rest.Posting, &progress)
+	return nil
+}
+
+// prepareCaptureCompletion reports whether rest is a final capture that has yet to close its hold, and sets its Progress.
+func (l *Ledger) prepareCaptureCompletion(rest *Write, payeeID []byte) (bool, error) {
+	var hold Hold
+	found, err := l.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
+	last := hold.Last.GetProgress()
+	if !found || rest.keepsHoldOpen() || (last.Remaining == 0 && !hold.Last.keepsHoldOpen()) {
+		return false, err
+	}
+	next := last.getNext(0, false)
+	next.PayeeID = payeeID
+	l.setProgress(&rest.Posting, &next)
+	return true, err
+}

@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// SummarizedPeriod is a period in which the writes of a shard are in effect, but survive only as summaries.
+type SummarizedPeriod struct {
+	Shard int
+	// The period excludes After and includes Until.
+	After, Until cut.Timestamp
+}
+
+// fillerReplay is what a Rebuilder knows about the fillers in the region's stream on one shard.
+type fillerReplay struct {
+	// deferred holds the records from the start of a filler on, until the next marker is known.
+	deferred stream.Backlog
+	// staleHolds were open before a filler, which may stand for their follow-ups.
+	staleHolds []OpenHold
+}
+
+func (r *Rebuilder) isDeferring(shard int) bool {
+	return r.fillers[shard] != nil && len(r.fillers[shard].deferred.Records) > 0
+}
+
+// deferRecord reports whether payload, which is no marker, must wait for the next marker.
+func (r *Rebuilder) deferRecord(l *Ledger, payload []byte) bool {
+	shard := l.options.Shard
+	if !r.isDeferring(shard) && !isPadding(payload) && !isEncodedSummary(payload) && !l.needsLostCut(payload) {
+		return false
+	}
+	if r.fillers == nil {
+		r.fillers = map[int]*fillerReplay{}
+	}
+	if r.fillers[shard] == nil {
+		r.fillers[shard] = new(fillerReplay)
+	}
+	r.fillers[shard].deferred.Append(payload)
+	return true
+}
+
+// needsLostCut reports whether payload is a grant that the state does not cover. Only a filler can start with one.
+func (l *Ledger) needsLostCut(payload []byte) bool {
+	var grant Posting
+	return Kind(payload[0]&kindMask) == KindGrant && grant.Decode(payload) == nil &&
+		(!l.HasAccount(grant.Account) || l.GetShare(grant.Account, l.options.Region) < grant.Amount)
+}
+
+// replayDeferred replays a filler and the records up to the marker next. The cuts of the gap are lost, so it first applies
+// the other origins' postings that next covers, which include theirs.
+func (r *Rebuilder) replayDeferred(l *Ledger, next *cut.Cut) error {
+	replay, region := r.fillers[l.options.Shard], l.options.Region
+	if !r.isDeferring(l.options.Shard) {
+		return nil
+	}
+	period := SummarizedPeriod{Shard: l.options.Shard, After: l.cut.Vector[region]}
+	if err := l.applyRemotePostings(next); err != nil {
+		return err
+	}
+	l.cut.Vector = next.Vector
+	records, earlierHolds := replay.deferred.Records, l.openHolds.Clone()
+	replay.deferred = stream.Backlog{}
+	err := stream.VisitRecords(records, func(payload []byte) error {
+		if isPadding(payload) {
+			l.appendOwnRecord(payload)
+			return nil
+		}
+		return r.replayOwnPosting(l, payload)
+	})
+	if period.Until = l.GetSummaryTimestamp(region); period.Until > period.After {
+		r.SummarizedPeriods = append(r.SummarizedPeriods, period)
+		earlierHolds.Ascend(func(hold OpenHold) bool {
+			replay.staleHolds = append(replay.staleHolds, hold)
+			return true
+		})
+	}
+	return err
+}
+
+// releaseSummarizedHolds voids the holds whose state a filler hides, and releases the held amounts that have no record.
+func (r *Rebuilder) releaseSummarizedHolds(l *Ledger) error {
+	replay := r.fillers[l.options.Shard]
+	if replay == nil {
+		return nil
+	}
+	if r.isDeferring(l.options.Shard) {
+		return fmt.Errorf("%w: no marker follows the last filler of shard %d", ErrInvariant, l.options.Shard)
+	}
+	unexplained, err := l.computeUnexplainedHeld(replay.staleHolds)
+	if err != nil {
+		return err
+	}
+	for _, open := range replay.staleHolds {
+		// A void can take the sequence number of a lost follow-up, and so expose later ones.
+		for {
+			hold, err := l.readOwnHold(open.Offset)
+			if err != nil {
+				return err
+			}
+			last := hold.Last.GetProgress()
+			if last.Remaining == 0 {
+				break
+			}
+			next := last.getNext(0, false)
+			next.Released = min(next.Released, unexplained[hold.Account].Clamp())
+			unexplained[hold.Account] = unexplained[hold.Account].AddAmount(-next.Released)
+			if err := r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, &next); err != nil {
+				return err
+			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(unexplained)) {
+		for _, amount := range splitSum(unexplained[key]) {
+			if err := r.postVoid(RepairRelease, l, key, Name{}, &Progress{Released: amount}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// computeUnexplainedHeld returns this region's held amounts, less what remains of its open holds other than staleHolds.
+func (l *Ledger) computeUnexplainedHeld(staleHolds []OpenHold) (unexplained map[AccountKey]money.Sum, err error) {
+	unexplained = map[AccountKey]money.Sum{}
+	for key, held := range l.accounts.heldAmounts {
+		if int(key.region) == l.options.Region {
+			unexplained[key.account] = held
+		}
+	}
+	current := l.openHolds.Clone()
+	for _, open := range staleHolds {
+		current.Delete(open)
+	}
+	current.Ascend(func(open OpenHold) bool {
+		var hold Hold
+		if hold, err = l.readOwnHold(open.Offset); err == nil {
+			unexplained[hold.Account] = unexplained[hold.Account].AddAmount(-hold.Last.GetProgress().Remaining)
+		}
+		return err == nil
+	})
+	return unexplained, err
+}
