@@ -19,6 +19,9 @@ REQUIRED_RULES = """account_frozen account_unfrozen atomic_snapshot captures_wit
     local_only local_write_available lookup new_account_known no_false_refusal no_safety_alarm read_your_writes
     refunds_within_payment unused_id""".split()
 REQUIRED_CATCH_UP_RULES = ["catch_up_balance", "catch_up_convergence", "net_changes_used"]
+# In the order of the dev cluster's configuration. A node has a witness in each of the REMOTE_WITNESS_COUNT regions after its own.
+REGIONS = ["us", "eu", "sa", "ap", "af"]
+REMOTE_WITNESS_COUNT = 2
 
 record = json.loads(Path(sys.argv[1]).read_text())
 calls, faults = record["calls"], record["faults"]
@@ -54,13 +57,19 @@ def find_node_outages() -> list[Interval]:
     return find_intervals(["kill", "stop"], "start", "end") + find_intervals(["pause"], "resume", "end")
 
 
+def is_witness_link(region: str, link: list[str]) -> bool:
+    """Returns whether link connects region, in either direction, to a region that has witnesses of its nodes."""
+    return any(set(link) == {region, REGIONS[(REGIONS.index(region) + distance) % len(REGIONS)]}
+               for distance in range(1, REMOTE_WITNESS_COUNT + 1))
+
+
 def find_witness_wait_end(region: str, restart_time: float) -> float:
     """Returns when a node of region that starts at restart_time must have stopped waiting for its witnesses.
 
-    A blocked link can silence a witness. The wait then lasts at most 1 s, and has ended once region confirms a write.
+    A blocked link to a witness silences it. The wait then lasts at most 1 s, and has ended once region confirms a write.
     """
     blocks = [fault for fault in faults if fault["arguments"][0] == "block"]
-    if not any(region in block["arguments"] and start < restart_time < end
+    if not any(is_witness_link(region, block["arguments"][1:]) and start < restart_time < end
                for block, (_, start, end) in zip(blocks, find_intervals(["block"], "heal"))):
         return restart_time
     confirmation_times = [call["end"] for call in select_calls("write") if call["region"] == region and call["end"] > restart_time]
