@@ -95,6 +95,7 @@ func (g *Group) Tick(now time.Duration) {
 		g.timers.observeStall(stall)
 	}
 	g.now = now
+	g.announceID()
 	if g.checkpoints.appliedBytes >= g.CheckpointBytes {
 		g.StartCheckpoint()
 	}

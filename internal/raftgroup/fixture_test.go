@@ -30,12 +30,13 @@ type testCluster struct {
 
 // testNode implements Node, and a StateMachine whose state is the concatenation of the entries.
 type testNode struct {
-	cluster     *testCluster
-	id          config.NodeID
-	incarnation uint64
-	group       *Group
-	state       []byte
-	counters    map[string]int
+	cluster      *testCluster
+	id           config.NodeID
+	incarnation  uint64
+	rebuildCount uint64
+	group        *Group
+	state        []byte
+	counters     map[string]int
 
 	isLeading, isIsolated, isStalled, isStopping bool
 
@@ -67,7 +68,7 @@ func (n *testNode) restart() {
 	n.isLeading, n.pendingWrites, n.outbox = false, nil, map[config.NodeID]*wire.Envelope{}
 	n.group, err = Start(Options{
 		Self: n.id, Placement: testPlacement, JoinVersions: testJoinVersions, CheckpointBytes: 1000, Node: n,
-		Random: rand.New(rand.NewPCG(1, uint64(n.id))), Logger: slog.New(slog.DiscardHandler),
+		RebuildCount: n.rebuildCount, Random: rand.New(rand.NewPCG(1, uint64(n.id))), Logger: slog.New(slog.DiscardHandler),
 		OnLeadership: func(leading bool) { n.isLeading = leading },
 	}, stored, n, n.cluster.now)
 	require.NoError(n.cluster.t, err)

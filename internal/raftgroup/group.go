@@ -69,6 +69,8 @@ type Options struct {
 	JoinVersions []uint64
 	// JoinVersion is that of this replica, which is not in Placement while it departs.
 	JoinVersion uint64
+	// RebuildCount is the number of replicas that the node's disk had discarded for a rebuild when this one was created.
+	RebuildCount uint64
 	// CheckpointBytes is the volume of applied entries between checkpoints.
 	CheckpointBytes int
 	Node            Node
@@ -78,16 +80,6 @@ type Options struct {
 	// false when that ends. In between, applied entries are exactly those that Propose accepted, in order.
 	OnLeadership func(leading bool)
 }
-
-// A Raft ID is the sum of a node's incarnation and a replica's join version, followed by the NodeID. Both only rise, so
-// neither a node that lost its disk nor one that deleted its replica reuses an ID.
-const nodeIDBits = 16
-
-func newRaftID(node config.NodeID, incarnation, joinVersion uint64) uint64 {
-	return (incarnation+joinVersion)<<nodeIDBits | uint64(node)
-}
-
-func getNodeID(raftID uint64) config.NodeID { return config.NodeID(raftID) }
 
 // Group is one replica of a Raft group.
 type Group struct {
@@ -102,24 +94,28 @@ type Group struct {
 	stopped bool
 	// applied is the index of the last entry that machine includes.
 	applied uint64
+	// snapshotIndex is the index of the last snapshot that was installed since Start, or 0.
+	snapshotIndex uint64
 	// pendingApplies wait for machine.CanApply.
 	pendingApplies []*raftpb.Message
 	// probed lists the followers that were sent an empty append since the last heartbeat.
 	probed []uint64
 
-	now         time.Duration
-	timers      timers
-	reads       readQueue
-	checkpoints checkpointState
-	transfer    transferState
-	membership  membershipState
+	now           time.Duration
+	timers        timers
+	reads         readQueue
+	checkpoints   checkpointState
+	transfer      transferState
+	membership    membershipState
+	announcements announcements
 }
 
 // Start returns a running replica whose machine is in the state of stored's checkpoint.
 func Start(options Options, stored *Stored, machine StateMachine, now time.Duration) (*Group, error) {
 	g := &Group{
 		Options: options, machine: machine, now: now, applied: stored.checkpoint.GetIndex(),
-		id: newRaftID(options.Self, options.Node.GetIncarnation(options.Self), options.JoinVersion),
+		id:            newRaftID(options.Self, options.Node.GetIncarnation(options.Self), options.JoinVersion+options.RebuildCount),
+		announcements: announcements{ids: map[config.NodeID]uint64{}},
 	}
 	var err error
 	if g.log, err = newLogStore(g, stored); err != nil {
@@ -142,6 +138,9 @@ func Start(options Options, stored *Stored, machine StateMachine, now time.Durat
 
 // Receive processes a message from another replica.
 func (g *Group) Receive(encoded *wire.RaftMessage) {
+	if encoded.IsAnnouncement {
+		g.announcements.recordID(encoded.From)
+	}
 	if encoded.To != g.id {
 		return
 	}
@@ -352,7 +351,9 @@ type Status struct {
 	Role         string
 	Term         uint64
 	AppliedIndex uint64
-	VoterCount   int
+	// SnapshotIndex is the index of the last snapshot that was installed since Start, or 0.
+	SnapshotIndex uint64
+	VoterCount    int
 	// IsPlaced means that the members are exactly the placement, as voters.
 	IsPlaced bool
 }
@@ -360,6 +361,7 @@ type Status struct {
 // GetStatus describes the replica.
 func (g *Group) GetStatus() Status {
 	status := Status{Role: "candidate", Term: g.GetTerm(), AppliedIndex: g.applied, VoterCount: len(g.log.members.Voters)}
+	status.SnapshotIndex = g.snapshotIndex
 	status.IsPlaced = g.hasPlacedVoters() && status.VoterCount == len(g.Placement) && len(g.log.members.Learners) == 0
 	switch {
 	case !g.machine.CanApply() || g.transfer.snapshot != nil:

@@ -36,15 +36,6 @@ type membershipState struct {
 
 func (g *Group) isVoter(id uint64) bool { return slices.Contains(g.log.members.Voters, id) }
 
-// getCurrentID returns the newest known Raft ID of this group on node.
-func (g *Group) getCurrentID(node config.NodeID) uint64 {
-	joinVersion := uint64(0)
-	if index := slices.Index(g.Placement, node); index >= 0 {
-		joinVersion = g.JoinVersions[index]
-	}
-	return newRaftID(node, g.Node.GetIncarnation(node), joinVersion)
-}
-
 func (g *Group) hasPlacedVoters() bool {
 	return !slices.ContainsFunc(g.Placement, func(node config.NodeID) bool { return !g.isVoter(g.getCurrentID(node)) })
 }

@@ -111,7 +111,7 @@ func (g *Group) installSnapshot(message *raftpb.Message) {
 		g.Node.Fail(fmt.Errorf("install snapshot %d of group %d: %w", metadata.GetIndex(), g.Group, err))
 		return
 	}
-	g.applied, g.log.members = metadata.GetIndex(), metadata.ConfState
+	g.applied, g.snapshotIndex, g.log.members = metadata.GetIndex(), metadata.GetIndex(), metadata.ConfState
 	g.storeCheckpoint(message.Snapshot, g.transfer.files)
 	g.Node.IncrementCounter("snapshots_installed")
 }

@@ -296,8 +296,10 @@ type Fingerprint struct {
 	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The part of the account table that hash covers.
-	Window        uint32 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
-	Hash          uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	Window uint32 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
+	Hash   uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The index at which the sender last copied another replica's state, or 0.
+	SnapshotIndex uint64 `protobuf:"varint,5,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,24 +362,33 @@ func (x *Fingerprint) GetHash() uint64 {
 	return 0
 }
 
+func (x *Fingerprint) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
 // RaftMessage mirrors raftpb.Message.
 type RaftMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Type          int32                  `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
-	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	From          uint64                 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	Entries       []*RaftEntry           `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
-	Commit        uint64                 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
-	Snapshot      *RaftSnapshot          `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Reject        bool                   `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64                 `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte                 `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Type       int32                  `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
+	To         uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	From       uint64                 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	Term       uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm    uint64                 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Entries    []*RaftEntry           `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
+	Commit     uint64                 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	Snapshot   *RaftSnapshot          `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Reject     bool                   `protobuf:"varint,11,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64                 `protobuf:"varint,12,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte                 `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
+	// The message is not for Raft. It only says that from replaces the earlier Raft IDs of its node.
+	IsAnnouncement bool `protobuf:"varint,14,opt,name=is_announcement,json=isAnnouncement,proto3" json:"is_announcement,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -499,6 +510,13 @@ func (x *RaftMessage) GetContext() []byte {
 		return x.Context
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetIsAnnouncement() bool {
+	if x != nil {
+		return x.IsAnnouncement
+	}
+	return false
 }
 
 // LogChunk is a range of one history log of a group. A request has no data.
@@ -1812,12 +1830,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"field_size\x18\x02 \x01(\x04R\tfieldSize\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"t\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x9b\x01\n" +
 	"\vFingerprint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\rR\x06window\x12\x12\n" +
-	"\x04hash\x18\x04 \x01(\x06R\x04hash\"\xf8\x02\n" +
+	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12%\n" +
+	"\x0esnapshot_index\x18\x05 \x01(\x04R\rsnapshotIndex\"\xa1\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1833,7 +1852,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06reject\x18\v \x01(\bR\x06reject\x12\x1f\n" +
 	"\vreject_hint\x18\f \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
-	"\acontext\x18\r \x01(\fR\acontext\"^\n" +
+	"\acontext\x18\r \x01(\fR\acontext\x12'\n" +
+	"\x0fis_announcement\x18\x0e \x01(\bR\x0eisAnnouncement\"^\n" +
 	"\bLogChunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\rR\x03log\x12\x16\n" +
