@@ -16,12 +16,12 @@ import (
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 const (
-	formatVersion = 2
-	manifestName  = "manifest.json"
-	chunkSize     = 1 << 20
+	manifestName = "manifest.json"
+	chunkSize    = 1 << 20
 )
 
 // Archive is a directory with a prefix of the stream of each origin on each shard. Streams are append-only and carry a
@@ -35,8 +35,9 @@ type Archive struct {
 
 // Manifest describes an Archive.
 type Manifest struct {
-	FormatVersion int    `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
+	// FormatVersion is the cluster version at which the archive was last extended.
+	FormatVersion version.Number `json:"format_version"`
+	ClusterID     string         `json:"cluster_id"`
 	// Cut is set in a backup: a consistent state that the streams contain.
 	Cut    *cut.Cut        `json:"cut,omitempty"`
 	Shards []ShardManifest `json:"shards"`
@@ -86,27 +87,40 @@ func (a *Archive) loadManifest(cluster *config.Cluster, create bool) error {
 		if names, _ := a.lock.Readdirnames(1); len(names) > 0 {
 			return fmt.Errorf("it contains %s but no %s, expected an archive or an empty directory", names[0], manifestName)
 		}
-		a.Manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ID, Shards: make([]ShardManifest, cluster.ShardCount)}
+		a.FormatVersion, a.ClusterID, a.Shards = cluster.GetClusterVersion(), cluster.ID, make([]ShardManifest, cluster.ShardCount)
 		for shard := range a.Shards {
 			a.Shards[shard].Streams = make([]ledger.StreamSummary, len(cluster.Regions))
 		}
 		return a.Save()
 	}
 	if err == nil {
-		err = json.Unmarshal(content, &a.Manifest)
+		err = a.decodeManifest(content)
 	}
+	a.FormatVersion = max(a.FormatVersion, cluster.GetClusterVersion())
 	hasOtherOrigins := func(shard ShardManifest) bool { return len(shard.Streams) != len(cluster.Regions) }
 	switch {
 	case err != nil:
 		return err
-	case a.FormatVersion != formatVersion:
-		return fmt.Errorf("format_version is %d, expected %d", a.FormatVersion, formatVersion)
 	case a.ClusterID != cluster.ID:
 		return fmt.Errorf("cluster_id is %q, expected %q", a.ClusterID, cluster.ID)
 	case len(a.Shards) != cluster.ShardCount || slices.ContainsFunc(a.Shards, hasOtherOrigins):
 		return fmt.Errorf("expected %d shards of %d streams", cluster.ShardCount, len(cluster.Regions))
 	}
 	return nil
+}
+
+// decodeManifest checks the version first, since a later one may give the other fields different types.
+func (a *Archive) decodeManifest(content []byte) error {
+	var header struct {
+		FormatVersion version.Number `json:"format_version"`
+	}
+	if err := json.Unmarshal(content, &header); err != nil {
+		return err
+	}
+	if err := (version.Range{Min: version.Initial, Max: version.Latest}).Check("format_version", header.FormatVersion); err != nil {
+		return err
+	}
+	return json.Unmarshal(content, &a.Manifest)
 }
 
 // Close releases the lock.
