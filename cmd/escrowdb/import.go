@@ -13,17 +13,26 @@ import (
 
 func newImportCommand() *cobra.Command {
 	var flags apiFlags
-	var checkOnly bool
+	var options importer.Options
+	var expectedCount int
+	var expectedTotals []string
 	command := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Open the accounts of a CSV file; repeating the command resumes it",
 		Long: "Open the accounts of a CSV file with the columns id, currency and opening_balance, in minor units.\n" +
-			"No account is opened unless every row is valid. Repeating the command is safe, and resumes it.",
-		Example: "  escrowdb import --endpoints endpoints.json accounts.csv",
+			"The columns frozen, reference, metadata (a JSON object) and metadata.KEY are optional.\n" +
+			"No account is opened unless every row is valid and the control totals match. Repeating the command is safe, and resumes it.",
+		Example: "  escrowdb import --endpoints endpoints.json accounts.csv --expect-count 2 --expect-total USD=10000 --expect-total EUR=0",
 		Args:    requireArgumentCount(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			endpoints, err := flags.loadEndpoints()
-			if err != nil {
+			var err error
+			if options.ControlTotals.Balances, err = importer.ParseBalances(expectedTotals); err != nil {
+				return err
+			}
+			if command.Flags().Changed("expect-count") {
+				options.ControlTotals.AccountCount = &expectedCount
+			}
+			if options.Endpoints, err = flags.loadEndpoints(); err != nil {
 				return err
 			}
 			file, err := os.Open(arguments[0])
@@ -31,9 +40,7 @@ func newImportCommand() *cobra.Command {
 				return err
 			}
 			defer file.Close()
-			options := importer.Options{
-				Input: file, Endpoints: endpoints, Timeout: flags.timeout, CheckOnly: checkOnly, Progress: command.ErrOrStderr(),
-			}
+			options.Input, options.Timeout, options.Progress = file, flags.timeout, command.ErrOrStderr()
 			if directory, err := os.UserCacheDir(); err == nil {
 				options.CheckpointDirectory = filepath.Join(directory, "escrowdb")
 			}
@@ -41,12 +48,20 @@ func newImportCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
-			table := outputTable{{"ROWS", "CONFIRMED", "OF THOSE EARLIER", "SECONDS"}}
-			table.addRow(result.RowCount, result.ConfirmedCount, result.SkippedCount, fmt.Sprintf("%.1f", result.Seconds))
-			return flags.printOutput(command.OutOrStdout(), result, table)
+			table := outputTable{{"ROWS", "ACCOUNTS", "CONFIRMED", "OF THOSE EARLIER", "SECONDS"}}
+			table.addRow(result.RowCount, result.AccountCount, result.ConfirmedCount, result.SkippedCount, fmt.Sprintf("%.1f", result.Seconds))
+			totals := outputTable{{"CURRENCY", "ACCOUNTS", "FROZEN", "MINOR UNITS", "MAJOR UNITS"}}
+			for _, total := range result.Totals {
+				totals.addRow(total.Currency, total.AccountCount, total.FrozenCount, total.MinorUnits, total.MajorUnits)
+			}
+			return flags.printOutput(command.OutOrStdout(), result, table, totals)
 		},
 	}
 	flags.registerClusterFlags(command, time.Minute)
-	command.Flags().BoolVar(&checkOnly, "check", false, "check the file and open nothing")
+	command.Flags().BoolVar(&options.CheckOnly, "check", false, "check the file, print its totals and open nothing")
+	command.Flags().IntVar(&expectedCount, "expect-count", 0, "open nothing unless the file has this `number` of accounts")
+	command.Flags().StringArrayVar(&expectedTotals, "expect-total", nil,
+		"open nothing unless the balances sum to `CURRENCY=MINOR_UNITS`; repeat it for every currency of the file")
+	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "do not read the column with this `name`; may be repeated")
 	return command
 }

@@ -8,11 +8,14 @@ import (
 	"hash/maphash"
 	"io"
 	"slices"
-	"strings"
+
+	"woodhaven.example/escrowdb/internal/annotation"
 )
 
 // maxListedErrors bounds the errors in a report.
 const maxListedErrors = 20
+
+var errFileChanged = errors.New("the file has changed since it was checked")
 
 // errorList collects errors of rows.
 type errorList struct {
@@ -49,54 +52,154 @@ type fingerprint struct {
 	line     uint32
 }
 
-// fileSummary describes a valid file.
-type fileSummary struct {
-	rowCount int
-	digest   []byte
+func newFingerprint(seed maphash.Seed, row *Row) fingerprint {
+	type body struct {
+		currency, annotation string
+		openingBalance       int64
+		frozen               bool
+	}
+	bodyHash := maphash.Comparable(seed, body{row.Currency, string(annotation.Encode(row.Reference, row.Metadata)), row.OpeningBalance, row.Frozen})
+	return fingerprint{maphash.String(seed, row.ID), uint32(bodyHash), uint32(row.Line)}
 }
 
-// checkFile validates every row, since an opening cannot be undone.
-func (i *importer) checkFile(size int64) (fileSummary, error) {
-	digest, counter := sha256.New(), new(byteCounter)
-	reader, err := NewReader(io.TeeReader(i.Input, io.MultiWriter(digest, counter)), i.regions)
-	if err != nil {
-		return fileSummary{}, err
+// fileSummary describes a valid file.
+type fileSummary struct {
+	rowCount, accountCount int
+	totals                 totalsByCurrency
+	// digest is the SHA-256 hash of the file's bytes.
+	digest []byte
+	seed   maphash.Seed
+	// batchHashes has the sum of the fingerprints' hashes for each batchSize rows.
+	batchHashes []uint64
+}
+
+// matchesBatch reports whether rows are those that the file had at batchIndex when it was checked. Past its end, it had none.
+func (s *fileSummary) matchesBatch(batchIndex int, rows []Row) bool {
+	if batchIndex >= len(s.batchHashes) {
+		return len(rows) == 0
 	}
-	if ignored := reader.ListIgnoredColumns(); len(ignored) > 0 {
-		fmt.Fprintf(i.Progress, "Ignoring the columns %s\n", strings.Join(ignored, ", "))
+	var sum uint64
+	for index := range rows {
+		sum += maphash.Comparable(s.seed, newFingerprint(s.seed, &rows[index]))
+	}
+	return sum == s.batchHashes[batchIndex]
+}
+
+func (s *fileSummary) addRow(row *Row) fingerprint {
+	if s.rowCount%batchSize == 0 {
+		s.batchHashes = append(s.batchHashes, 0)
+	}
+	added := newFingerprint(s.seed, row)
+	s.batchHashes[s.rowCount/batchSize] += maphash.Comparable(s.seed, added)
+	s.rowCount++
+	s.totals.addRow(row, 1)
+	return added
+}
+
+// checkFile validates every row and the control totals, since an opening cannot be undone.
+func (i *importer) checkFile(size int64) (*fileSummary, error) {
+	digest, counter := sha256.New(), new(byteCounter)
+	reader, err := NewReader(io.TeeReader(i.Input, io.MultiWriter(digest, counter)), i.regions, i.IgnoredColumns)
+	if err != nil {
+		return nil, err
 	}
 	i.display.StartPhase("Checking the file", size)
+	summary := &fileSummary{totals: totalsByCurrency{}, seed: maphash.MakeSeed()}
 	var defects errorList
 	var fingerprints []fingerprint
-	for seed := maphash.MakeSeed(); ; {
+	for {
 		row, err := reader.ReadRow()
-		if rowError, found := errors.AsType[*RowError](err); found {
+		if rowError, found := errors.AsType[*RowError](err); found && i.ctx.Err() == nil {
 			defects.add(rowError)
 			continue
 		}
 		if errors.Is(err, io.EOF) {
 			break
 		}
-		if err = cmp.Or(err, i.ctx.Err()); err != nil {
-			return fileSummary{}, err
+		if err = cmp.Or(i.ctx.Err(), err); err != nil {
+			return nil, err
 		}
-		bodyHash := maphash.Comparable(seed, Row{Currency: row.Currency, OpeningBalance: row.OpeningBalance})
-		fingerprints = append(fingerprints, fingerprint{maphash.String(seed, row.ID), uint32(bodyHash), uint32(row.Line)})
-		if len(fingerprints)%batchSize == 0 {
+		if fingerprints = append(fingerprints, summary.addRow(&row)); len(fingerprints)%batchSize == 0 {
 			i.display.UpdatePhase(int64(*counter), func() string { return fmt.Sprintf("%d accounts", len(fingerprints)) })
 		}
 	}
+	i.display.FinishPhase()
+	i.reportAmbiguities(reader, &defects)
+	repeatedLines := findRepeatedLines(fingerprints)
+	summary.digest, summary.accountCount = digest.Sum(nil), summary.rowCount-len(repeatedLines)
+	if err := i.checkRepeatedRows(repeatedLines, summary.totals, &defects); err != nil {
+		return nil, err
+	}
+	if defects.count > 0 {
+		return nil, defects.joinErrors(fmt.Sprintf("no account was opened, because of %d invalid rows:", defects.count))
+	}
+	return summary, i.ControlTotals.checkTotals(summary.accountCount, summary.totals)
+}
+
+// reportAmbiguities reports what reader, which is at the end of the file, could not decide. Control totals decide the amounts.
+func (i *importer) reportAmbiguities(reader *Reader, defects *errorList) {
+	if len(reader.unknownColumns) > 0 {
+		fmt.Fprintf(i.Progress, "Ignoring the columns %q\n", reader.unknownColumns)
+	}
+	if len(i.ControlTotals.Balances) > 0 {
+		return
+	}
+	for _, err := range reader.splitAmounts.listErrors() {
+		defects.add(err)
+	}
+	if line := reader.unterminatedBalanceLine; line != 0 {
+		fmt.Fprintf(i.Progress, "Line %d has no line break after its opening_balance; --expect-total would detect a truncated file\n", line)
+	}
+}
+
+// repeatedLine is a row whose ID first occurs on firstLine.
+type repeatedLine struct {
+	line, firstLine uint32
+	hasSameBody     bool
+}
+
+// findRepeatedLines reorders fingerprints. Its result is sorted by line.
+func findRepeatedLines(fingerprints []fingerprint) (repeated []repeatedLine) {
 	slices.SortFunc(fingerprints, func(a, b fingerprint) int {
-		return cmp.Or(cmp.Compare(a.idHash, b.idHash), cmp.Compare(a.line, b.line))
+		if a.idHash != b.idHash {
+			return cmp.Compare(a.idHash, b.idHash)
+		}
+		return cmp.Compare(a.line, b.line)
 	})
-	for index := 1; index < len(fingerprints); index++ {
-		if first, second := fingerprints[index-1], fingerprints[index]; first.idHash == second.idHash && first.bodyHash != second.bodyHash {
-			defects.add(reader.newCellError(int(second.line), idColumn,
-				fmt.Errorf("line %d has the same id with another currency or opening_balance", first.line)))
+	var first fingerprint
+	for index, current := range fingerprints {
+		if index == 0 || current.idHash != first.idHash {
+			first = current
+		} else {
+			repeated = append(repeated, repeatedLine{current.line, first.line, current.bodyHash == first.bodyHash})
 		}
 	}
-	return fileSummary{len(fingerprints), digest.Sum(nil)},
-		defects.joinErrors(fmt.Sprintf("no account was opened, because of %d invalid rows:", defects.count))
+	slices.SortFunc(repeated, func(a, b repeatedLine) int { return cmp.Compare(a.line, b.line) })
+	return repeated
+}
+
+// checkRepeatedRows reads the file again up to the last of repeated. It subtracts those rows from totals, and adds the
+// ones with another body to defects.
+func (i *importer) checkRepeatedRows(repeated []repeatedLine, totals totalsByCurrency, defects *errorList) error {
+	if err := i.rewindInput(); err != nil {
+		return err
+	}
+	for len(repeated) > 0 {
+		row, err := i.reader.ReadRow()
+		switch _, isRowError := errors.AsType[*RowError](err); {
+		case isRowError:
+		case errors.Is(err, io.EOF):
+			return errFileChanged
+		case err != nil:
+			return err
+		case row.Line == int(repeated[0].line):
+			if totals.addRow(&row, -1); !repeated[0].hasSameBody {
+				defects.add(&RowError{row.Line, row.IDColumn, fmt.Errorf("line %d has the id %q with other values", repeated[0].firstLine, row.ID)})
+			}
+			repeated = repeated[1:]
+		}
+	}
+	return nil
 }
 
 type byteCounter int64

@@ -38,6 +38,10 @@ type Options struct {
 	Timeout time.Duration
 	// CheckpointDirectory keeps the position of an unfinished import. If it is empty, an import starts at the first row.
 	CheckpointDirectory string
+	// ControlTotals must match the file, or no account is opened.
+	ControlTotals ControlTotals
+	// IgnoredColumns are not read, even if they have the name of an imported column.
+	IgnoredColumns []string
 	// CheckOnly stops after the file is checked.
 	CheckOnly bool
 	// Progress receives the progress bar and notices. It may be nil.
@@ -47,6 +51,10 @@ type Options struct {
 // Result describes an import.
 type Result struct {
 	RowCount int `json:"row_count"`
+	// AccountCount is RowCount less the rows that repeat an earlier one.
+	AccountCount int `json:"account_count"`
+	// Totals is sorted by currency.
+	Totals []CurrencyTotal `json:"totals"`
 	// ConfirmedCount includes the accounts that were already open with the same body, and SkippedCount.
 	ConfirmedCount int `json:"confirmed_count"`
 	// SkippedCount is the number of rows that an earlier, interrupted run had confirmed.
@@ -61,7 +69,10 @@ type importer struct {
 	clients map[string]*client.Client
 	display *progress.Display
 	reader  *Reader
+	summary *fileSummary
 	result  Result
+	// nextBatchIndex counts batches from the start of the file.
+	nextBatchIndex int
 
 	rejections errorList
 	// checkpointPath is empty if no checkpoint is kept.
@@ -94,9 +105,12 @@ func (i *importer) importFile() error {
 	if err != nil {
 		return fmt.Errorf("the file is read twice, so it cannot be a pipe: %w", err)
 	}
-	summary, err := i.checkFile(size)
-	if i.result.RowCount = summary.rowCount; err != nil || i.CheckOnly {
+	if i.summary, err = i.checkFile(size); err != nil {
 		return err
+	}
+	i.result = Result{RowCount: i.summary.rowCount, AccountCount: i.summary.accountCount, Totals: i.summary.totals.listTotals()}
+	if i.CheckOnly {
+		return nil
 	}
 	for _, region := range i.regions {
 		regionClient, err := client.New(i.Endpoints, client.Options{Region: region, Timeout: i.Timeout, DisableConsistencyToken: true})
@@ -106,16 +120,19 @@ func (i *importer) importFile() error {
 		i.clients[region] = regionClient
 	}
 	if i.CheckpointDirectory != "" {
-		key := sha256.Sum256(fmt.Appendf(summary.digest, "%s%v", i.Endpoints.Token, i.Endpoints.Regions))
+		key := sha256.Sum256(fmt.Appendf(i.summary.digest, "%s%v%q", i.Endpoints.Token, i.Endpoints.Regions, i.IgnoredColumns))
 		i.checkpointPath = filepath.Join(i.CheckpointDirectory, fmt.Sprintf("import-%x", key[:16]))
 	}
-	if err := i.seekToCheckpoint(); err != nil {
+	if err := i.loadCheckpoint(); err != nil {
+		return err
+	}
+	if err := i.rewindInput(); err != nil {
 		return err
 	}
 	if err := i.openAccounts(); err != nil {
 		i.saveCheckpoint()
 		return fmt.Errorf("stopped after %d of %d accounts; run the same command to resume: %w", i.result.ConfirmedCount,
-			summary.rowCount, err)
+			i.summary.rowCount, err)
 	}
 	// A checkpoint that remains only makes the next run skip confirmed rows.
 	_ = os.Remove(i.checkpointPath)
@@ -125,13 +142,13 @@ func (i *importer) importFile() error {
 
 func (i *importer) rewindInput() (err error) {
 	if _, err = i.Input.Seek(0, io.SeekStart); err == nil {
-		i.reader, err = NewReader(i.Input, i.regions)
+		i.reader, err = NewReader(i.Input, i.regions, i.IgnoredColumns)
 	}
 	return err
 }
 
-// seekToCheckpoint skips the rows that the checkpoint counts, provided that the cluster has the last of them.
-func (i *importer) seekToCheckpoint() error {
+// loadCheckpoint sets SkippedCount to the rows that the checkpoint counts, provided that the cluster has the last of them.
+func (i *importer) loadCheckpoint() error {
 	// A missing or damaged checkpoint counts no row.
 	text, _ := os.ReadFile(i.checkpointPath)
 	rowCount, _ := strconv.Atoi(string(text))
@@ -147,7 +164,7 @@ func (i *importer) seekToCheckpoint() error {
 	}
 	owner, _ := ids.Split(last.ID)
 	if _, err := i.clients[owner].GetAccount(i.ctx, last.ID); errors.Is(err, client.ErrNotFound) {
-		return i.rewindInput()
+		return nil
 	} else if err != nil {
 		return err
 	}
@@ -194,22 +211,39 @@ func (i *importer) openAccounts() error {
 	}
 }
 
+// readBatch returns the next rows that the checkpoint does not count, or none at the end of the file. They are as they were checked.
+func (i *importer) readBatch() ([]Row, error) {
+	for rows := make([]Row, 0, batchSize); ; rows = rows[:0] {
+		for len(rows) < batchSize {
+			row, err := i.reader.ReadRow()
+			if errors.Is(err, io.EOF) {
+				break
+			} else if err != nil {
+				return nil, err
+			}
+			rows = append(rows, row)
+		}
+		if !i.summary.matchesBatch(i.nextBatchIndex, rows) {
+			return nil, errFileChanged
+		}
+		skippedCount := max(0, i.result.SkippedCount-i.nextBatchIndex*batchSize)
+		if i.nextBatchIndex++; skippedCount < len(rows) || len(rows) == 0 {
+			return rows[skippedCount:], nil
+		}
+	}
+}
+
 // submitBatch returns nil at the end of the file.
 func (i *importer) submitBatch() (*batch, error) {
-	b := &batch{rows: make([]Row, 0, batchSize), errs: make([]error, batchSize), done: make(chan struct{})}
-	indexesByOwner := map[string][]int{}
-	for len(b.rows) < batchSize {
-		row, err := i.reader.ReadRow()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		owner, _ := ids.Split(row.ID)
-		indexesByOwner[owner], b.rows = append(indexesByOwner[owner], len(b.rows)), append(b.rows, row)
+	rows, err := i.readBatch()
+	if len(rows) == 0 {
+		return nil, err
 	}
-	if len(b.rows) == 0 {
-		return nil, nil
+	b := &batch{rows: rows, errs: make([]error, len(rows)), done: make(chan struct{})}
+	indexesByOwner := map[string][]int{}
+	for index := range rows {
+		owner, _ := ids.Split(rows[index].ID)
+		indexesByOwner[owner] = append(indexesByOwner[owner], index)
 	}
 	b.pendingCount.Store(int32(len(b.rows)))
 	for owner, indexes := range indexesByOwner {
@@ -217,7 +251,10 @@ func (i *importer) submitBatch() (*batch, error) {
 		for position, index := range indexes {
 			row := &b.rows[index]
 			operations[position] = &pb.Operation{Request: &pb.Operation_CreateAccount{
-				CreateAccount: &pb.CreateAccountRequest{Id: row.ID, Currency: row.Currency, OpeningBalance: row.OpeningBalance},
+				CreateAccount: &pb.CreateAccountRequest{
+					Id: row.ID, Currency: row.Currency, OpeningBalance: row.OpeningBalance,
+					Frozen: row.Frozen, Reference: row.Reference, Metadata: row.Metadata,
+				},
 			}}
 		}
 		i.clients[owner].Submit(i.ctx, operations, client.SubmitOptions{}, func(position int, _ *pb.Result, err error) {
@@ -237,9 +274,9 @@ func (i *importer) finishBatch(b *batch) error {
 		case err == nil:
 			i.result.ConfirmedCount++
 		case errors.Is(err, client.ErrConflict):
-			i.rejections.add(i.reader.newCellError(row.Line, idColumn, fmt.Errorf("account %q was already opened with other values", row.ID)))
+			i.rejections.add(&RowError{row.Line, row.IDColumn, newConflictError(&row)})
 		case errors.Is(err, client.ErrInvalid):
-			i.rejections.add(i.reader.newCellError(row.Line, idColumn, err))
+			i.rejections.add(&RowError{row.Line, row.IDColumn, err})
 		default:
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
@@ -249,4 +286,11 @@ func (i *importer) finishBatch(b *batch) error {
 		i.saveCheckpoint()
 	}
 	return nil
+}
+
+func newConflictError(row *Row) error {
+	if row.Frozen {
+		return fmt.Errorf("account %q was already opened with other values, so this row has not frozen it; run: escrowdb account freeze %[1]s", row.ID)
+	}
+	return fmt.Errorf("account %q was already opened with other values", row.ID)
 }

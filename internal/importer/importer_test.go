@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"sync"
@@ -26,6 +27,12 @@ func (l *scriptedLedger) reset(opened map[string]bool, deniedID string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.opened, l.deniedID = opened, deniedID
+}
+
+func (l *scriptedLedger) countAccounts() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.opened)
 }
 
 func (l *scriptedLedger) handleOperation(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
@@ -71,7 +78,8 @@ func TestInterruptedImportResumesOnTheSameClusterOnly(t *testing.T) {
 		ledger.reset(opened, "")
 		result, err := Run(t.Context(), options)
 		require.NoError(t, err)
-		require.Equal(t, Result{rowCount, rowCount, expectedSkippedCount, result.Seconds}, result)
+		expectedTotals := []CurrencyTotal{{"USD", rowCount, 0, "6144", "61.44"}}
+		require.Equal(t, Result{rowCount, rowCount, expectedTotals, rowCount, expectedSkippedCount, result.Seconds}, result)
 		ledger.reset(map[string]bool{}, "")
 		require.Len(t, opened, rowCount)
 		checkpoints, err := os.ReadDir(options.CheckpointDirectory)
@@ -83,7 +91,99 @@ func TestInterruptedImportResumesOnTheSameClusterOnly(t *testing.T) {
 func TestInvalidFileOpensNothing(t *testing.T) {
 	options, ledger := newImportOptions(t, plainHeader+"us.a,USD,1\nus.b,USD,2\nus.b,USD,2\nus.a,USD,3\nus.c,USD,0.5\n")
 	_, err := Run(t.Context(), options)
-	require.ErrorContains(t, err, "2 invalid rows:\nline 5, column 1: line 2 has the same id with another currency or opening_balance\n"+
+	require.ErrorContains(t, err, "2 invalid rows:\nline 5, column 1: line 2 has the id \"us.a\" with other values\n"+
 		"line 6, column 3:")
 	require.Empty(t, ledger.opened)
+}
+
+func TestRepeatedIDMustHaveTheSameOptionalColumns(t *testing.T) {
+	for _, column := range []string{"frozen", "reference", "metadata.key"} {
+		options, ledger := newImportOptions(t, addColumn(column)+"us.a,USD,1,\nus.a,USD,1,true\n")
+		_, err := Run(t.Context(), options)
+		require.ErrorContains(t, err, `line 3, column 1: line 2 has the id "us.a" with other values`)
+		require.Empty(t, ledger.opened)
+	}
+}
+
+func TestTotalsCountEachAccountOnce(t *testing.T) {
+	options, ledger := newImportOptions(t, addColumn("frozen")+"us.a,HUF,123456,1\nus.b,IQD,5,0\nus.a,HUF,123456,1\nus.a,HUF,123456,1\n"+
+		"us.c,JPY,9223372036854775807,0\nus.d,JPY,9223372036854775807,1\n")
+	options.CheckOnly = true
+	result, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, Result{RowCount: 6, AccountCount: 4, Seconds: result.Seconds, Totals: []CurrencyTotal{
+		{"HUF", 1, 1, "123456", "1234.56"}, {"IQD", 1, 0, "5", "0.005"}, {"JPY", 2, 1, "18446744073709551614", "18446744073709551614"},
+	}}, result)
+	require.Empty(t, ledger.opened)
+}
+
+func TestWholeFileIsCheckedBeforeAnyOpening(t *testing.T) {
+	const complete = plainHeader + "us.a,EUR,7\nus.b,USD,125000\n"
+	totals, splitAmount := []string{"usd=125000", "EUR=7"}, addColumn("branch")+"us.a,USD,1,250\n"
+	for name, test := range map[string]struct {
+		text, expectedError    string
+		count                  *int
+		totals, ignoredColumns []string
+	}{
+		"complete":          {text: complete, count: new(2), totals: totals},
+		"truncated amount":  {text: strings.TrimSuffix(complete, "5000\n"), totals: totals, expectedError: "the USD total is 12 minor units, expected 125000"},
+		"missing currency":  {text: plainHeader + "us.a,EUR,7\n", totals: totals, expectedError: "the USD total is 0 minor units, expected 125000"},
+		"unlisted currency": {text: complete, totals: totals[:1], expectedError: "the EUR total is 7 minor units, and no --expect-total"},
+		"other count":       {text: complete, count: new(0), expectedError: "the account count is 2, expected 0"},
+
+		"split amount":             {text: splitAmount + "us.b,USD,900,north\n", expectedError: "line 2, column 3: 1,250 is either one amount"},
+		"column of digit groups":   {text: splitAmount + "us.b,USD,9000,251\n"},
+		"digit group with a total": {text: splitAmount + "us.b,USD,2,251\n", totals: []string{"USD=3"}},
+		"digit group after quotes": {text: addColumn("branch") + "us.a,USD,\"1\",250\nus.b,USD,2,\n"},
+		"explicitly ignored columns": {
+			text:           addColumn("Was Frozen,status,metadata") + "us.a,USD,1,x,frozen,x\nus.b,USD,1,,,\n",
+			ignoredColumns: []string{"was_frozen", "status", "metadata"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options, ledger := newImportOptions(t, test.text)
+			balances, err := ParseBalances(test.totals)
+			require.NoError(t, err)
+			options.ControlTotals, options.IgnoredColumns = ControlTotals{test.count, balances}, test.ignoredColumns
+			if _, err = Run(t.Context(), options); test.expectedError == "" {
+				require.NoError(t, err)
+				require.Equal(t, 2, ledger.countAccounts())
+			} else {
+				require.ErrorContains(t, err, test.expectedError)
+				require.Zero(t, ledger.countAccounts())
+			}
+		})
+	}
+}
+
+func TestInvalidControlTotals(t *testing.T) {
+	for _, values := range []string{"USD", "USD=12.50", "USD=1,250", "USD=-1", "US=1", "125", "USD=1 usd=1"} {
+		_, err := ParseBalances(strings.Fields(values))
+		require.ErrorContains(t, err, "--expect-total", values)
+	}
+}
+
+// replacedFile has the content replacement once it has been read to its end.
+type replacedFile struct {
+	*strings.Reader
+	replacement string
+}
+
+func (f replacedFile) Read(buffer []byte) (int, error) {
+	count, err := f.Reader.Read(buffer)
+	if err == io.EOF {
+		f.Reset(f.replacement)
+	}
+	return count, err
+}
+
+func TestRowsThatChangedAfterTheCheckAreNotOpened(t *testing.T) {
+	const checked = plainHeader + "us.a,USD,12"
+	for _, replacement := range []string{checked + "5000\n", checked + "\nus.b,USD,1\n", plainHeader} {
+		options, ledger := newImportOptions(t, "")
+		options.Input = replacedFile{strings.NewReader(checked), replacement}
+		_, err := Run(t.Context(), options)
+		require.ErrorIs(t, err, errFileChanged)
+		require.Zero(t, ledger.countAccounts())
+	}
 }

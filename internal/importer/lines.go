@@ -1,0 +1,104 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const maxLineSize = 64 << 10
+
+var byteOrderMark = []byte("\uFEFF")
+
+// lineScanner splits text at LF, CRLF or CR. The text is UTF-8, unless it starts with another byte order mark.
+type lineScanner struct {
+	scanner *bufio.Scanner
+	// lineNumber is that of the last line returned, from 1.
+	lineNumber int
+	// isUnterminated is set once the input has ended without a line break.
+	isUnterminated bool
+	// remainder, unless it is nil, is a suffix of the last line that readLine returns next.
+	remainder []byte
+}
+
+func newLineScanner(input io.Reader) *lineScanner {
+	s := &lineScanner{scanner: bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))}
+	s.scanner.Buffer(make([]byte, maxLineSize), maxLineSize)
+	s.scanner.Split(s.splitLine)
+	return s
+}
+
+func (s *lineScanner) splitLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	end := bytes.IndexAny(data, "\r\n")
+	if end >= 0 && end+1 < len(data) && data[end] == '\r' && data[end+1] != '\n' {
+		return end + 1, data[:end], nil
+	}
+	s.isUnterminated = s.isUnterminated || (atEOF && end < 0 && len(data) > 0)
+	return bufio.ScanLines(data, atEOF)
+}
+
+// readLine returns the next line without its line break, or io.EOF. The line is valid until the next call.
+func (s *lineScanner) readLine() (line []byte, err error) {
+	switch {
+	case s.remainder != nil:
+		line, s.remainder = s.remainder, nil
+		return line, nil
+	case s.scanner.Scan():
+		s.lineNumber++
+		return s.scanner.Bytes(), nil
+	case errors.Is(s.scanner.Err(), bufio.ErrTooLong):
+		return nil, fmt.Errorf("line %d exceeds the limit of %d bytes", s.lineNumber+1, maxLineSize)
+	default:
+		return nil, cmp.Or(s.scanner.Err(), io.EOF)
+	}
+}
+
+// sectionReader joins lines with LF up to the next byte order mark outside quotes, where a concatenated file starts.
+type sectionReader struct {
+	lines      *lineScanner
+	pending    bytes.Buffer
+	quoteCount int
+	// unterminatedLine is the number of the section's last line if that has no line break, and otherwise 0.
+	unterminatedLine int
+	// err is returned once pending is empty.
+	err error
+}
+
+func (r *sectionReader) Read(buffer []byte) (int, error) {
+	for r.pending.Len() < len(buffer) && r.err == nil {
+		r.err = r.appendLine()
+	}
+	if r.pending.Len() == 0 {
+		return 0, r.err
+	}
+	return r.pending.Read(buffer)
+}
+
+func (r *sectionReader) appendLine() error {
+	line, err := r.lines.readLine()
+	if err != nil {
+		return err
+	}
+	defer r.pending.WriteByte('\n')
+	for {
+		before, after, hasMark := bytes.Cut(line, byteOrderMark)
+		r.pending.Write(before)
+		r.quoteCount += bytes.Count(before, []byte{'"'})
+		isSectionEnd := (hasMark && r.quoteCount%2 == 0) || (!hasMark && r.lines.isUnterminated)
+		if isSectionEnd {
+			r.lines.remainder, r.unterminatedLine = after, r.lines.lineNumber
+			return io.EOF
+		}
+		if !hasMark {
+			return nil
+		}
+		r.pending.Write(byteOrderMark)
+		line = after
+	}
+}
