@@ -10,6 +10,9 @@ import (
 // clock does not separate.
 type Timestamp = uint64
 
+// MinWallTimestamp is above the timestamps of a new cluster that has no wall time yet, which only count its cuts.
+const MinWallTimestamp Timestamp = 1 << 36
+
 // Vector holds one timestamp per origin. It stands for all postings at or below those timestamps.
 type Vector [config.MaxRegions]Timestamp
 

@@ -2,14 +2,12 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -46,10 +44,11 @@ const (
 	idPositionMask = 1<<40 - 1
 	// rowAnnotated means that the opening has an annotation.
 	rowAnnotated = 1 << 40
-	// rowHasFreeze means that accountTable.freezes has the account, and rowFrozen copies its value.
-	rowHasFreeze  = 1 << 41
-	rowFrozen     = 1 << 42
-	heldMaskShift = 48
+	// rowHasFreezeRegister and rowHasFreezeList mean that the map of that name in accountTable has the account.
+	rowHasFreezeRegister = 1 << 41
+	rowFrozen            = 1 << 42
+	rowHasFreezeList     = 1 << 43
+	heldMaskShift        = 48
 )
 
 func (r row) getNewest() link             { return link(r[0] & (1<<48 - 1)) }
@@ -90,16 +89,18 @@ type accountTable struct {
 	keys       keyIndex
 	wideShares map[shareKey]money.Sum
 	// heldAmounts has no zero values.
-	heldAmounts map[shareKey]money.Sum
-	freezes     map[AccountKey]freezeRegister
+	heldAmounts     map[shareKey]money.Sum
+	freezeRegisters map[AccountKey]freezeRegister
+	freezeLists     map[AccountKey][]byte
 }
 
 func newAccountTable(regionCount int) accountTable {
 	return accountTable{
-		rowWords:    rowHeaderWords + regionCount,
-		wideShares:  map[shareKey]money.Sum{},
-		heldAmounts: map[shareKey]money.Sum{},
-		freezes:     map[AccountKey]freezeRegister{},
+		rowWords:        rowHeaderWords + regionCount,
+		wideShares:      map[shareKey]money.Sum{},
+		heldAmounts:     map[shareKey]money.Sum{},
+		freezeRegisters: map[AccountKey]freezeRegister{},
+		freezeLists:     map[AccountKey][]byte{},
 	}
 }
 
@@ -236,24 +237,6 @@ func (t *accountTable) addChange(key AccountKey, account row, region int, shareC
 	held := t.getHeld(key, account, region).AddAmount(heldChange)
 	t.setHeld(key, account, region, held)
 	return share.High >= 0 && held.High >= 0
-}
-
-// freezeRegister is the last freeze or unfreeze of an account, by (timestamp, origin).
-type freezeRegister struct {
-	timestamp cut.Timestamp
-	origin    uint8
-	frozen    bool
-}
-
-// mergeFreeze keeps the later of update and the account's register. It is commutative and idempotent.
-func (t *accountTable) mergeFreeze(key AccountKey, account row, update freezeRegister) {
-	if current := t.freezes[key]; cmp.Or(cmp.Compare(update.timestamp, current.timestamp), cmp.Compare(update.origin, current.origin)) < 0 {
-		return
-	}
-	t.freezes[key] = update
-	if account[2] = account[2]&^rowFrozen | rowHasFreeze; update.frozen {
-		account[2] |= rowFrozen
-	}
 }
 
 func (t *accountTable) countAccounts() int { return t.keys.count }

@@ -32,6 +32,8 @@ const (
 	commandNet         = 9
 	commandBackfill    = 10
 	commandPeerOffset  = 11
+	commandAgreedTime  = 12
+	commandElapsedTime = 13
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -171,6 +173,10 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	switch command := reader.ReadUint8(); command {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
+	case commandAgreedTime:
+		l.expiry.applyAgreedTime(reader.ReadUint64())
+	case commandElapsedTime:
+		l.applyElapsedTime(reader.ReadUint64())
 	case commandWrite:
 		return l.applyWrites(reader)
 	case commandExpire:

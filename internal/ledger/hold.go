@@ -62,23 +62,6 @@ func (p *Posting) keepsHoldOpen() bool {
 // CountOpenHolds returns the number of this region's open holds.
 func (l *Ledger) CountOpenHolds() int { return l.openHolds.Len() }
 
-// AppendDueExpiries appends the commands to expire the holds of this region whose deadline is at or before now, at
-// most limit of them. Applying one has no result, and no effect if the hold has been closed meanwhile.
-func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit int) []byte {
-	l.openHolds.AscendLessThan(OpenHold{Deadline: now + 1}, func(hold OpenHold) bool {
-		entry = binary.AppendUvarint(append(entry, commandExpire), hold.Offset)
-		limit--
-		return limit > 0
-	})
-	return entry
-}
-
-// HasDueHold reports whether a hold of this region has a deadline at or before now.
-func (l *Ledger) HasDueHold(now cut.Timestamp) bool {
-	first, found := l.openHolds.Min()
-	return found && first.Deadline <= now
-}
-
 // Hold is a confirmed hold, and the posting that last changed it.
 type Hold struct {
 	Record
@@ -109,13 +92,15 @@ func (l *Ledger) loadLastChange(hold *Hold) error {
 
 // prepareHold is checkWrite for a hold. It also sets the hold's Progress.
 func (l *Ledger) prepareHold(write *Write, exists bool) Result {
-	if len(write.Payees) > 0 {
+	result := l.checkWrite(write, write.Account, exists)
+	if result.Outcome == Decided && result.Refusal == pb.Reason_none {
 		reader := codec.NewReader(write.Detail)
 		// The hold takes the next timestamp.
 		open := OpenHold{Deadline: l.clock + 1 + reader.ReadUvarint(math.MaxInt64), Offset: l.origins[l.options.Region].length}
 		l.setProgress(&write.Posting, &Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
+		l.expiry.observeHold(open)
 	}
-	return l.checkWrite(write, write.Account, exists)
+	return result
 }
 
 // prepareSettlement is checkWrite for a capture or a void. It also sets the write's Progress and payee. A freeze does
@@ -181,7 +166,7 @@ func (l *Ledger) applyExpire(offset uint64) error {
 // expireIfDue releases a hold of this region that is open at or after its deadline, and reports whether it did.
 func (l *Ledger) expireIfDue(hold *Hold) (bool, error) {
 	progress := hold.Last.GetProgress()
-	if progress.Remaining == 0 || l.clock < progress.Hold.Deadline {
+	if progress.Remaining == 0 || !l.isHoldDue(progress.Hold) {
 		return false, nil
 	}
 	l.clock++

@@ -122,11 +122,7 @@ func (l *Ledger) appendImageAccount(block []byte, key AccountKey) []byte {
 			block = appendSum(block, l.accounts.getHeld(key, account, region))
 		}
 	}
-	if account[2]&rowHasFreeze != 0 {
-		freeze := l.accounts.freezes[key]
-		block = append(binary.LittleEndian.AppendUint64(block, freeze.timestamp), freeze.origin)
-	}
-	return block
+	return l.accounts.appendImageFreezes(block, key, account)
 }
 
 func appendSum(block []byte, sum money.Sum) []byte {
@@ -179,9 +175,7 @@ func (l *Ledger) loadImageBlock(block []byte) error {
 				l.accounts.setHeld(key, account, region, readSum(&reader))
 			}
 		}
-		if account[2]&rowHasFreeze != 0 {
-			l.accounts.freezes[key] = freezeRegister{reader.ReadUint64(), reader.ReadUint8(), account[2]&rowFrozen != 0}
-		}
+		l.accounts.loadImageFreezes(&reader, key, account)
 	}
 	return reader.Err()
 }

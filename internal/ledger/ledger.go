@@ -42,6 +42,7 @@ type Ledger struct {
 	options Options
 
 	clock    cut.Timestamp
+	expiry   expiryClock
 	cut      cut.Cut
 	origins  []originLog
 	arrivals historyLog
@@ -284,6 +285,9 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 	if account.setNewest(self, record.ordinal); l.isBackfilled(record) {
 		return nil
 	}
+	if record.Kind.changesFreezes() {
+		l.accounts.applyFreezeChange(record, account)
+	}
 	valid := true
 	record.visitChanges(record.origin, func(region int, share, held int64) {
 		valid = valid && region < len(l.origins) && (l.accounts.addChange(record.Account, account, region, share, held) || len(l.folds) > 0)
@@ -295,12 +299,10 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 	return nil
 }
 
-// deriveIdempotentState updates the freeze register and the open holds. Replaying the history from any earlier point
-// leaves both the same, so it does not matter which postings an image includes.
+// deriveIdempotentState updates the open holds. Replaying the history from any earlier point
+// leaves them the same, so it does not matter which postings an image includes.
 func (l *Ledger) deriveIdempotentState(record *Record, account row) {
 	switch {
-	case record.Kind == KindFreeze || record.Kind == KindUnfreeze:
-		l.accounts.mergeFreeze(record.Account, account, freezeRegister{record.Timestamp, uint8(record.origin), record.Kind == KindFreeze})
 	case record.origin != l.options.Region:
 	case record.Kind == KindHold:
 		if progress := record.GetProgress(); progress.Remaining > 0 {

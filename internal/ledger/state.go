@@ -18,7 +18,7 @@ func (l *Ledger) buildState() *wire.LedgerState {
 	regionCount := len(l.origins)
 	state := &wire.LedgerState{
 		Clock: l.clock, Cut: l.cut.Encode(regionCount), ArrivalCount: l.GetArrivalCount(),
-		PaymentCount: l.totals.paymentCount, HistoryDigest: l.totals.historyDigest, Debts: l.advances.encodeDebts(),
+		PaymentCount: l.totals.paymentCount, HistoryDigest: l.totals.historyDigest, ExpiryClock: l.expiry.encodeState(), Debts: l.advances.encodeDebts(),
 	}
 	for index := range l.origins {
 		state.Origins = append(state.Origins, l.origins[index].encodeState(regionCount))
@@ -71,7 +71,7 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 		}
 		log.length = length
 	}
-	l.clock, l.cut = state.Clock, cut.Decode(state.Cut)
+	l.clock, l.cut, l.expiry = state.Clock, cut.Decode(state.Cut), decodeExpiryClock(state.ExpiryClock)
 	for index, stored := range state.Origins {
 		if err := l.restoreOrigin(&l.origins[index], stored); err != nil {
 			return fmt.Errorf("restore origin %d of shard %d: %w", index, l.options.Shard, err)

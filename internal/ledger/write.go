@@ -42,6 +42,8 @@ func (l *Ledger) applyWrite(write *Write) error {
 		result = l.prepareHold(write, exists)
 	case write.Kind.followsHold():
 		result, err = l.prepareSettlement(write, exists)
+	case write.Kind.changesFreezes():
+		result, err = l.prepareFreezeChange(write, exists)
 	case write.Kind == KindRefund:
 		result, err = l.prepareRefund(write, exists)
 	case write.Kind == KindOpening && write.OpensFrozen:

@@ -433,6 +433,7 @@ type LedgerState struct {
 	Inflows       []*Inflow            `protobuf:"bytes,6,rep,name=inflows,proto3" json:"inflows,omitempty"`
 	PaymentCount  uint64               `protobuf:"varint,7,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
 	HistoryDigest uint64               `protobuf:"fixed64,8,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	ExpiryClock   *ExpiryClock         `protobuf:"bytes,12,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
 	Debts         []*Debt              `protobuf:"bytes,14,rep,name=debts,proto3" json:"debts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -524,6 +525,13 @@ func (x *LedgerState) GetHistoryDigest() uint64 {
 	return 0
 }
 
+func (x *LedgerState) GetExpiryClock() *ExpiryClock {
+	if x != nil {
+		return x.ExpiryClock
+	}
+	return nil
+}
+
 func (x *LedgerState) GetDebts() []*Debt {
 	if x != nil {
 		return x.Debts
@@ -584,6 +592,138 @@ func (x *Debt) GetAmount() int64 {
 	return 0
 }
 
+// ExpiryClock is the time by which a shard's holds expire.
+type ExpiryClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Time  uint64                 `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
+	// Present while the shard has no agreed time. Its delay is not known yet.
+	Pending       *Postponement   `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	Postponements []*Postponement `protobuf:"bytes,3,rep,name=postponements,proto3" json:"postponements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryClock) Reset() {
+	*x = ExpiryClock{}
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryClock) ProtoMessage() {}
+
+func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
+func (*ExpiryClock) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ExpiryClock) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ExpiryClock) GetPending() *Postponement {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *ExpiryClock) GetPostponements() []*Postponement {
+	if x != nil {
+		return x.Postponements
+	}
+	return nil
+}
+
+// Postponement delays the expiry of the holds in a range of the region's own stream.
+type Postponement struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	StartOffset  uint64                 `protobuf:"varint,1,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	EndOffset    uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	LastDeadline uint64                 `protobuf:"fixed64,3,opt,name=last_deadline,json=lastDeadline,proto3" json:"last_deadline,omitempty"`
+	// In nanoseconds.
+	Delay         uint64 `protobuf:"varint,4,opt,name=delay,proto3" json:"delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Postponement) Reset() {
+	*x = Postponement{}
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Postponement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Postponement) ProtoMessage() {}
+
+func (x *Postponement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
+func (*Postponement) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Postponement) GetStartOffset() uint64 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *Postponement) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *Postponement) GetLastDeadline() uint64 {
+	if x != nil {
+		return x.LastDeadline
+	}
+	return 0
+}
+
+func (x *Postponement) GetDelay() uint64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
 type OriginState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	End   *Cursor                `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
@@ -610,7 +750,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +762,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +775,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -742,7 +882,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +894,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +907,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -806,7 +946,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +958,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +971,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -884,7 +1024,7 @@ type StagedNet struct {
 
 func (x *StagedNet) Reset() {
 	*x = StagedNet{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1036,7 @@ func (x *StagedNet) String() string {
 func (*StagedNet) ProtoMessage() {}
 
 func (x *StagedNet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1049,7 @@ func (x *StagedNet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNet.ProtoReflect.Descriptor instead.
 func (*StagedNet) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StagedNet) GetSource() uint32 {
@@ -967,7 +1107,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1119,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1132,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -1034,7 +1174,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1186,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1199,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -1096,7 +1236,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1248,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1261,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -1155,7 +1295,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1307,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1320,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -1210,7 +1350,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1362,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1375,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -1274,7 +1414,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1426,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1439,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -1351,7 +1491,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1503,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1516,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -1446,7 +1586,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1598,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1611,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -1498,7 +1638,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1650,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1663,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -1543,7 +1683,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1695,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1708,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -1621,7 +1761,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"checkpoint\x12\x14\n" +
 	"\x05files\x18\x06 \x01(\fR\x05files\":\n" +
 	"\x10CoordinatorState\x12&\n" +
-	"\x04cuts\x18\x01 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\x95\x03\n" +
+	"\x04cuts\x18\x01 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xd4\x03\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -1630,11 +1770,22 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0ecredit_streams\x18\x05 \x03(\v2 .escrowdb.wire.CreditStreamStateR\rcreditStreams\x12/\n" +
 	"\ainflows\x18\x06 \x03(\v2\x15.escrowdb.wire.InflowR\ainflows\x12#\n" +
 	"\rpayment_count\x18\a \x01(\x04R\fpaymentCount\x12%\n" +
-	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\x12)\n" +
+	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\x12=\n" +
+	"\fexpiry_clock\x18\f \x01(\v2\x1a.escrowdb.wire.ExpiryClockR\vexpiryClock\x12)\n" +
 	"\x05debts\x18\x0e \x03(\v2\x13.escrowdb.wire.DebtR\x05debts\"8\n" +
 	"\x04Debt\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xc9\x04\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\x9b\x01\n" +
+	"\vExpiryClock\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x06R\x04time\x125\n" +
+	"\apending\x18\x02 \x01(\v2\x1b.escrowdb.wire.PostponementR\apending\x12A\n" +
+	"\rpostponements\x18\x03 \x03(\v2\x1b.escrowdb.wire.PostponementR\rpostponements\"\x8b\x01\n" +
+	"\fPostponement\x12!\n" +
+	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12#\n" +
+	"\rlast_deadline\x18\x03 \x01(\x06R\flastDeadline\x12\x14\n" +
+	"\x05delay\x18\x04 \x01(\x04R\x05delay\"\xc9\x04\n" +
 	"\vOriginState\x12'\n" +
 	"\x03end\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12#\n" +
 	"\rstaged_offset\x18\x02 \x01(\x04R\fstagedOffset\x12\x16\n" +
@@ -1730,7 +1881,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),            // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),               // 1: escrowdb.wire.Cut
@@ -1740,53 +1891,58 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*CoordinatorState)(nil),  // 5: escrowdb.wire.CoordinatorState
 	(*LedgerState)(nil),       // 6: escrowdb.wire.LedgerState
 	(*Debt)(nil),              // 7: escrowdb.wire.Debt
-	(*OriginState)(nil),       // 8: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),       // 9: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),       // 10: escrowdb.wire.NettedRange
-	(*StagedNet)(nil),         // 11: escrowdb.wire.StagedNet
-	(*CreditStreamState)(nil), // 12: escrowdb.wire.CreditStreamState
-	(*Inflow)(nil),            // 13: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),       // 14: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),           // 15: escrowdb.wire.LogFile
-	(*AccountImage)(nil),      // 16: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),      // 17: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),        // 18: escrowdb.wire.NodeRecord
-	(*HostedReplica)(nil),     // 19: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),      // 20: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),     // 21: escrowdb.wire.WitnessRecord
+	(*ExpiryClock)(nil),       // 8: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),      // 9: escrowdb.wire.Postponement
+	(*OriginState)(nil),       // 10: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),       // 11: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),       // 12: escrowdb.wire.NettedRange
+	(*StagedNet)(nil),         // 13: escrowdb.wire.StagedNet
+	(*CreditStreamState)(nil), // 14: escrowdb.wire.CreditStreamState
+	(*Inflow)(nil),            // 15: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),       // 16: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),           // 17: escrowdb.wire.LogFile
+	(*AccountImage)(nil),      // 18: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),      // 19: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),        // 20: escrowdb.wire.NodeRecord
+	(*HostedReplica)(nil),     // 21: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),      // 22: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),     // 23: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	2,  // 0: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
 	3,  // 1: escrowdb.wire.GroupRecord.checkpoint:type_name -> escrowdb.wire.RaftSnapshot
 	1,  // 2: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	1,  // 3: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	8,  // 4: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	12, // 5: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	13, // 6: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	7,  // 7: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	0,  // 8: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 9: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	10, // 10: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	11, // 11: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
-	9,  // 12: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	0,  // 13: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 14: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 15: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 16: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
-	0,  // 17: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 18: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	15, // 19: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	16, // 20: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	15, // 21: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	17, // 22: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	19, // 23: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	21, // 24: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	17, // 25: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	10, // 4: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	14, // 5: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	15, // 6: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	8,  // 7: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	7,  // 8: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	9,  // 9: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	9,  // 10: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 11: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 12: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	12, // 13: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	13, // 14: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
+	11, // 15: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	0,  // 16: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 17: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 18: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 19: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
+	0,  // 20: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 21: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	17, // 22: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	18, // 23: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	17, // 24: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	19, // 25: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	21, // 26: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	23, // 27: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	19, // 28: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1800,7 +1956,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

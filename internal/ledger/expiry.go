@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/walltime"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// maxPostponements bounds the replicated state. Above it, two are merged, which makes some holds expire later.
+	maxPostponements = 8
+	// maxSkippedHolds bounds one search for the due holds of a postponement.
+	maxSkippedHolds = 4096
+)
+
+// expiryClock is the time by which this region's holds expire.
+//
+// It is separate from the hybrid logical clock, which other regions raise. It takes the agreed time from each entry, or
+// without one advances by the leader's monotonic time. It may then be behind, as after a restart, and so may the
+// deadlines of the holds that are made meanwhile. When the agreed time returns and the clock jumps, those holds are
+// postponed by the jump, so that each lasts its whole timeout.
+type expiryClock struct {
+	// time is at most the hybrid logical clock, which stands in for it while it is 0.
+	time cut.Timestamp
+	// pending covers the holds since the last entry with an agreed time. It is nil if that is the last entry.
+	pending *wire.Postponement
+	// postponements is in the order of their ranges.
+	postponements []*wire.Postponement
+
+	// searchStarts is, by findPostponement, at or before its first open hold. It is a cache, and is not replicated.
+	searchStarts [maxPostponements + 1]OpenHold
+}
+
+// AppendTime appends the commands that set the shard's clocks. Their size does not depend on reading.
+func AppendTime(entry []byte, reading walltime.Reading) []byte {
+	if entry = AppendClock(entry, reading.Timestamp); reading.Agreed == 0 {
+		return binary.LittleEndian.AppendUint64(append(entry, commandElapsedTime), uint64(reading.Elapsed))
+	}
+	return binary.LittleEndian.AppendUint64(append(entry, commandAgreedTime), reading.Agreed)
+}
+
+func (l *Ledger) getExpiryTime() cut.Timestamp { return cmp.Or(l.expiry.time, l.clock) }
+
+// PredictExpiryTime returns the time by which an entry with reading would expire holds.
+func (l *Ledger) PredictExpiryTime(reading walltime.Reading) cut.Timestamp {
+	return cmp.Or(reading.Agreed, l.getExpiryTime()+uint64(reading.Elapsed))
+}
+
+func (l *Ledger) applyElapsedTime(elapsed uint64) {
+	if l.expiry.pending == nil {
+		l.expiry.pending = new(wire.Postponement)
+	}
+	if l.clock >= cut.MinWallTimestamp {
+		l.expiry.time = min(l.getExpiryTime()+elapsed, l.clock)
+	}
+}
+
+func (c *expiryClock) applyAgreedTime(agreed cut.Timestamp) {
+	if c.pending.GetEndOffset() != 0 && agreed > c.time {
+		c.pending.Delay = agreed - c.time
+		c.addPostponement(c.pending)
+	}
+	c.time, c.pending = agreed, nil
+	c.postponements = slices.DeleteFunc(c.postponements, func(postponement *wire.Postponement) bool {
+		isOver := agreed >= postponement.LastDeadline+postponement.Delay
+		if isOver {
+			clear(c.searchStarts[:])
+		}
+		return isOver
+	})
+}
+
+// addPostponement makes room by merging the two neighbours with the shortest delays.
+func (c *expiryClock) addPostponement(added *wire.Postponement) {
+	clear(c.searchStarts[:])
+	if c.postponements = append(c.postponements, added); len(c.postponements) <= maxPostponements {
+		return
+	}
+	getMergedDelay := func(index int) uint64 { return max(c.postponements[index].Delay, c.postponements[index+1].Delay) }
+	best := 0
+	for index := range maxPostponements {
+		if getMergedDelay(index) < getMergedDelay(best) {
+			best = index
+		}
+	}
+	first, second := c.postponements[best], c.postponements[best+1]
+	first.EndOffset, first.LastDeadline, first.Delay = second.EndOffset, max(first.LastDeadline, second.LastDeadline), getMergedDelay(best)
+	c.postponements = slices.Delete(c.postponements, best+1, best+2)
+}
+
+// observeHold is called with each new hold of this region.
+func (c *expiryClock) observeHold(hold OpenHold) {
+	if c.pending == nil {
+		return
+	}
+	if c.pending.EndOffset == 0 {
+		c.pending.StartOffset = hold.Offset
+	}
+	c.pending.EndOffset, c.pending.LastDeadline = hold.Offset+1, max(c.pending.LastDeadline, hold.Deadline)
+}
+
+// findPostponement returns the index of the postponement of hold plus 1, or 0 if it has none.
+func (c *expiryClock) findPostponement(hold OpenHold) int {
+	return 1 + slices.IndexFunc(c.postponements, func(postponement *wire.Postponement) bool {
+		return postponement.StartOffset <= hold.Offset && hold.Offset < postponement.EndOffset
+	})
+}
+
+// getDelay takes a result of findPostponement.
+func (c *expiryClock) getDelay(number int) uint64 {
+	if number == 0 {
+		return 0
+	}
+	return c.postponements[number-1].Delay
+}
+
+func (l *Ledger) isHoldDue(hold OpenHold) bool {
+	return l.getExpiryTime() >= hold.Deadline+l.expiry.getDelay(l.expiry.findPostponement(hold))
+}
+
+// AppendDueExpiries appends the commands to expire the holds of this region that are due at the expiry time now, at
+// most limit of them. Applying one has no result, and no effect if the hold has been closed meanwhile.
+func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit int) []byte {
+	for number := 0; number <= len(l.expiry.postponements) && limit > 0; number++ {
+		start, delay, initialLimit, skippedCount := &l.expiry.searchStarts[number], l.expiry.getDelay(number), limit, 0
+		l.openHolds.AscendGreaterOrEqual(*start, func(hold OpenHold) bool {
+			if hold.Deadline+delay > now {
+				return false
+			}
+			// The deadline of a later hold is above the hybrid logical clock.
+			if limit == initialLimit && hold.Deadline <= l.clock {
+				*start = hold
+			}
+			if l.expiry.findPostponement(hold) == number {
+				entry, limit = binary.AppendUvarint(append(entry, commandExpire), hold.Offset), limit-1
+			} else {
+				skippedCount++
+			}
+			return limit > 0 && skippedCount < maxSkippedHolds
+		})
+	}
+	return entry
+}
+
+// HasDueHold reports whether AppendDueExpiries would append a command.
+func (l *Ledger) HasDueHold(now cut.Timestamp) bool { return len(l.AppendDueExpiries(nil, now, 1)) > 0 }
+
+// encodeState returns a message that refers to the state of c.
+func (c *expiryClock) encodeState() *wire.ExpiryClock {
+	if c.time == 0 && c.pending == nil {
+		return nil
+	}
+	return &wire.ExpiryClock{Time: c.time, Pending: c.pending, Postponements: c.postponements}
+}
+
+func decodeExpiryClock(state *wire.ExpiryClock) expiryClock {
+	decoded := expiryClock{time: state.GetTime(), pending: state.GetPending()}
+	for _, postponement := range state.GetPostponements() {
+		decoded.addPostponement(postponement)
+	}
+	return decoded
+}
