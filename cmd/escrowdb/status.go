@@ -12,6 +12,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // nodeStatusResult is one element of the output of status --json.
@@ -58,12 +59,12 @@ func fetchNodeStatuses(ctx context.Context, ledger *client.Client) (results []no
 
 // reportNodeStatuses prints results, and returns an error if no node answered.
 func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusResult) error {
-	nodes := outputTable{{"NODE", "REGION", "STATE", "REPLICAS", "LEADS", "PEER REGIONS"}}
+	nodes := outputTable{{"NODE", "REGION", "STATE", "REPLICAS", "LEADS", "PEER REGIONS", "VERSION"}}
 	problems := outputTable{{"NODE", "PROBLEM"}}
 	failure := errors.New("no node answered")
 	for _, result := range results {
 		if !result.Reachable {
-			nodes.addRow(result.Name, result.Region, "unreachable", "", "", "")
+			nodes.addRow(result.Name, result.Region, "unreachable", "", "", "", "")
 			problems.addRow(result.Name, result.Error)
 			continue
 		}
@@ -83,12 +84,22 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 			}
 		}
 		nodes.addRow(result.Name, result.Region, state, len(result.status.GetReplicas()), strings.Join(ledGroups, ","),
-			formatPeerRegions(result.status.GetPeers()))
+			formatPeerRegions(result.status.GetPeers()), formatNodeVersion(result.status.GetVersion()))
 		for _, alarm := range result.status.GetAlarms() {
 			problems.addRow(result.Name, alarm)
 		}
 	}
 	return errors.Join(failure, flags.printOutput(output, map[string]any{"nodes": results}, nodes, problems))
+}
+
+func formatNodeVersion(node *pb.NodeVersion) string {
+	switch {
+	case node == nil:
+		return fmt.Sprintf("%d (first release)", version.Initial)
+	case node.GetMaxVersion() > node.GetClusterVersion():
+		return fmt.Sprintf("%d (%s, supports %d)", node.GetClusterVersion(), node.GetRelease(), node.GetMaxVersion())
+	}
+	return fmt.Sprintf("%d (%s)", node.GetClusterVersion(), node.GetRelease())
 }
 
 func formatPeerRegions(peers []*pb.PeerRegionStatus) string {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -25,10 +26,10 @@ const (
 // is full, there is no host, or the host misses a deadline, as it does while it opens or reads from a stalled disk.
 type backend struct {
 	inbox *inbox
-	// addCounters adds the process's counters to those of a STATUS response.
-	addCounters func(counters map[string]uint64)
-	reloader    *reloader
-	auditor     auditor
+	// describeProcess adds the state of the process and its connections to a STATUS response.
+	describeProcess func(status *pb.NodeStatus)
+	reloader        *reloader
+	auditor         auditor
 	// unavailableReason is non-nil while there is no host.
 	unavailableReason atomic.Pointer[string]
 
@@ -96,7 +97,7 @@ func (s *submission) answerRequest(index int, response *wire.Response) {
 		if status.Counters == nil {
 			status.Counters = map[string]uint64{}
 		}
-		s.backend.addCounters(status.Counters)
+		s.backend.describeProcess(status)
 		s.backend.auditor.describeAudits(status)
 		if alarm := s.backend.reloader.alarm.Load(); alarm != nil {
 			status.Alarms = append(status.Alarms, *alarm)

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"time"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/credentials"
 	"woodhaven.example/escrowdb/internal/replica"
@@ -183,7 +184,9 @@ func newEventLoop(ctx context.Context, options Options, id config.NodeID, direct
 	return &eventLoop{
 		directory: directory,
 		logger:    options.Logger,
-		backend: &backend{inbox: inbox, reloader: reloader, addCounters: func(counters map[string]uint64) {
+		backend: &backend{inbox: inbox, reloader: reloader, describeProcess: func(status *pb.NodeStatus) {
+			describePeerVersions(status, reloader.current.Load(), network)
+			counters := status.Counters
 			addProcessCounters(counters, ballast)
 			statistics := network.GetStatistics()
 			counters["wan_bytes_sent"], counters["lan_bytes_sent"] = statistics.WANBytesSent, statistics.LANBytesSent

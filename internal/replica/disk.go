@@ -13,12 +13,10 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 	"woodhaven.example/escrowdb/internal/witness"
 )
-
-// formatVersion covers the records in the write-ahead log, the Raft entries, and the history logs.
-const formatVersion = 2
 
 // The keys of the write-ahead log are the group numbers and these.
 const (
@@ -58,14 +56,15 @@ func newNodeRecord(cluster *config.Cluster, node config.NodeID) *wire.NodeRecord
 		layout += " " + region.Name
 	}
 	return &wire.NodeRecord{
-		FormatVersion: formatVersion, ClusterId: cluster.ID, NodeName: cluster.GetNode(node).Name, Layout: xxhash.Sum64String(layout),
+		FormatVersion: cluster.GetClusterVersion(),
+		ClusterId:     cluster.ID, NodeName: cluster.GetNode(node).Name, Layout: xxhash.Sum64String(layout),
 		RestoreVersion: cluster.Regions[node.Region()].Restore.Version,
 	}
 }
 
 // openDisk opens the write-ahead log, creating it on an empty disk, and returns the groups' records.
 func openDisk(options *Options) (*disk, map[uint32][][]byte, error) {
-	walOptions := storage.WALOptions{SegmentSize: options.Tuning.SegmentSize}
+	walOptions := storage.WALOptions{SegmentSize: options.Tuning.SegmentSize, CheckRecords: newFormatCheck(version.Latest)}
 	wal, records, err := storage.OpenWAL(options.FS, options.Scheduler, walOptions)
 	if errors.Is(err, os.ErrNotExist) {
 		if err = requireNoHistory(options.FS); err == nil {
@@ -89,6 +88,7 @@ func openDisk(options *Options) (*disk, map[uint32][][]byte, error) {
 			return nil, nil, err
 		}
 		opened.record = stored
+		opened.migrateTo(options.Cluster.GetClusterVersion())
 	} else if err := requireNoHistory(options.FS); err != nil {
 		return nil, nil, err
 	}
@@ -109,9 +109,6 @@ func requireNoHistory(fs storage.FS) error {
 
 func compareNodeRecords(stored, expected *wire.NodeRecord) error {
 	switch {
-	case stored.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("%w: it has format version %d, this program reads version %d", ErrWrongDisk, stored.FormatVersion,
-			expected.FormatVersion)
 	case stored.ClusterId != expected.ClusterId || stored.NodeName != expected.NodeName:
 		return fmt.Errorf("%w: it belongs to node %s of cluster %s, not to node %s of cluster %s",
 			ErrWrongDisk, stored.NodeName, stored.ClusterId, expected.NodeName, expected.ClusterId)

@@ -8,6 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -45,7 +46,7 @@ type SalvagedShard struct {
 // to be committed, since the replicas that knew may be lost. It stores no checkpoint, so the node could still start.
 func SalvageShards(fs storage.FS, cluster *config.Cluster, visit func(shard SalvagedShard) error) error {
 	scheduler := new(storage.InlineScheduler)
-	_, records, err := storage.OpenWAL(fs, scheduler, storage.WALOptions{})
+	_, records, err := storage.OpenWAL(fs, scheduler, storage.WALOptions{CheckRecords: newFormatCheck(version.Latest)})
 	if err != nil {
 		return fmt.Errorf("open the write-ahead log: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 	"woodhaven.example/escrowdb/internal/witness"
 )
@@ -27,11 +28,11 @@ func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
 // the files of the node's groups. Incarnations and Raft terms start above all those from before the restore.
 func FormatWithCheckpoints(fs storage.FS, cluster *config.Cluster, node config.NodeID, checkpoints []Checkpoint) error {
 	scheduler := new(storage.InlineScheduler)
-	if _, _, err := storage.OpenWAL(fs, scheduler, storage.WALOptions{}); !errors.Is(err, os.ErrNotExist) {
+	// The node grows the log to its configured segment size.
+	options := storage.WALOptions{SegmentSize: 64 << 10, CheckRecords: newFormatCheck(version.Latest)}
+	if _, _, err := storage.OpenWAL(fs, scheduler, options); !errors.Is(err, os.ErrNotExist) {
 		return errors.Join(ErrAlreadyFormatted, err)
 	}
-	// The node grows the log to its configured segment size.
-	options := storage.WALOptions{SegmentSize: 64 << 10}
 	if err := storage.FormatWAL(fs, options); err != nil {
 		return err
 	}

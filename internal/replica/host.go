@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -21,6 +22,7 @@ import (
 type Host struct {
 	Options
 	region, regionCount int
+	supportedVersions   version.Range
 	// placement lists, by region and group, the nodes that hold the replicas. The coordinator is the last group.
 	placement [][][]config.NodeID
 
@@ -77,6 +79,7 @@ func NewHost(options Options) (*Host, error) {
 		fragments:  fragmentAssembler{},
 		now:        options.Clock.Elapsed(),
 	}
+	h.supportedVersions = version.GetSupported()
 	h.router = newRouter(h)
 	h.wallTime = newWallClock(h)
 	var records map[uint32][][]byte
@@ -118,6 +121,13 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 	if err != nil {
 		h.raiseAlarm(fmt.Sprintf("node %s sent a malformed message", h.Cluster.GetNode(from).Name))
 		return
+	}
+	if envelope.ClusterVersion > h.disk.getClusterVersion() {
+		if err := h.supportedVersions.Check("a peer's cluster version", envelope.ClusterVersion); err != nil {
+			h.raiseAlarm(err.Error())
+			return
+		}
+		h.disk.migrateTo(envelope.ClusterVersion)
 	}
 	if !h.exchangeConfiguration(from, envelope) {
 		return
@@ -237,6 +247,7 @@ func (h *Host) Tick() {
 		return
 	}
 	h.wallTime.handleTick()
+	h.disk.migrateTo(h.Cluster.GetClusterVersion())
 	h.tickStartup()
 	if !h.startup.running {
 		return
@@ -275,7 +286,7 @@ func (h *Host) Flush() error {
 				worked = replica.getGroup().Process() || worked
 			}
 		}
-		if !worked && h.outbox.local == nil {
+		if !worked && h.outbox.local == nil && h.err == nil {
 			h.disk.flush(h.now)
 			h.sendEnvelopes()
 			break

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
@@ -30,6 +33,16 @@ type proposal struct {
 	grants           []*grant
 	openTime         time.Duration
 	hasRemoteBatches bool
+	// requiredVersion is the cluster version that the commands in entry[:checkedSize] need.
+	requiredVersion version.Number
+	checkedSize     int
+}
+
+// finishCommand adds the command that was appended last, if any, to requiredVersion.
+func (p *proposal) finishCommand() {
+	if p.checkedSize < len(p.entry) {
+		p.requiredVersion, p.checkedSize = max(p.requiredVersion, ledger.GetCommandVersion(p.entry[p.checkedSize])), len(p.entry)
+	}
 }
 
 // proposer packs a shard's commands into Raft entries.
@@ -52,15 +65,22 @@ type remoteBatch struct {
 	batch  stream.Batch
 }
 
-// getOpenProposal returns the proposal to which the caller appends one command.
+// getOpenProposal returns the proposal to which the caller appends one command, which the cluster version must allow.
 func (p *proposer) getOpenProposal() *proposal {
 	if len(p.queued) == 0 || len(p.queued[len(p.queued)-1].entry) >= maxEntrySize {
 		p.queued = append(p.queued, proposal{entry: ledger.AppendClock(make([]byte, 0, p.lastEntrySize+64), 0), openTime: p.host.now})
 	}
-	return &p.queued[len(p.queued)-1]
+	open := &p.queued[len(p.queued)-1]
+	open.finishCommand()
+	return open
 }
 
 func (p *proposer) addWrite(operation *operation, write *ledger.Write) {
+	if required, current := write.Kind.GetVersion(), p.host.disk.getClusterVersion(); required > current {
+		p.replyFailure(operation, wire.Code_UNAVAILABLE, "the cluster version is %d, but this write needs %d; run escrowdb cluster upgrade",
+			current, required)
+		return
+	}
 	open := p.getOpenProposal()
 	open.entry, open.writes = ledger.AppendWrite(open.entry, write), append(open.writes, operation)
 	p.writeCount++
@@ -87,6 +107,12 @@ func (p *proposer) flush() {
 		}
 		next := &p.queued[0]
 		if len(next.entry) < maxEntrySize && !p.beginRound() {
+			return
+		}
+		// Only this leader stops. Once committed, the command would stop every replica of an older release.
+		if next.finishCommand(); next.requiredVersion > p.host.disk.getClusterVersion() {
+			p.host.recordFailure(fmt.Errorf("%w: shard %d has a command of version %d to propose, but the cluster version is %d",
+				ledger.ErrInvariant, p.shard, next.requiredVersion, p.host.disk.getClusterVersion()))
 			return
 		}
 		if !next.hasRemoteBatches {

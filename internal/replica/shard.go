@@ -43,7 +43,9 @@ func (s *shardReplica) start() (err error) {
 }
 
 // CanApply implements raftgroup.StateMachine.
-func (s *shardReplica) CanApply() bool { return s.IsCurrent() && !s.IsBacklogged() }
+func (s *shardReplica) CanApply() bool {
+	return s.host.err == nil && s.IsCurrent() && !s.IsBacklogged()
+}
 
 // Apply implements raftgroup.StateMachine.
 func (s *shardReplica) Apply(entry []byte) error {

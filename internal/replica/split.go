@@ -22,6 +22,7 @@ const fragmentTimeout = 10 * time.Second
 func splitEnvelope(envelope *wire.Envelope, payload []byte, sizeLimit int) (parts [][]byte) {
 	header := wire.Marshal(&wire.Envelope{
 		Disk: envelope.Disk, WallTime: envelope.WallTime, CanLead: envelope.CanLead, ConfigurationVersion: envelope.ConfigurationVersion,
+		ClusterVersion: envelope.ClusterVersion,
 	})
 	for len(payload) > 0 {
 		fields := payload[:measureFields(payload, sizeLimit)]
@@ -82,6 +83,7 @@ func (a fragmentAssembler) dropExpired(now time.Duration) {
 }
 
 func (h *Host) sendEnvelope(to destination, envelope *wire.Envelope) {
+	envelope.ClusterVersion = h.disk.getClusterVersion()
 	parts := [][]byte{wire.Marshal(envelope)}
 	if len(parts[0]) > h.Tuning.EnvelopeSize {
 		parts = splitEnvelope(envelope, parts[0], h.Tuning.EnvelopeSize)

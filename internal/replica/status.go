@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // alarmLifetime is how long an alarm is reported after it was last raised.
@@ -27,6 +28,10 @@ func (h *Host) getStatus() *pb.NodeStatus {
 		Ready:    h.startup.running && h.err == nil && !h.disk.stalled && !h.stopping,
 		Counters: h.GetCounters(), ShardCount: uint32(len(h.shards)),
 		ConfigurationVersion: h.Cluster.Version, Nodes: h.listServingNodes(),
+	}
+	status.Version = &pb.NodeVersion{
+		Release: version.GetRelease(), MinVersion: h.supportedVersions.Min, MaxVersion: h.supportedVersions.Max,
+		ClusterVersion: h.disk.getClusterVersion(),
 	}
 	status.Counters["replica_mismatches"] = h.countMismatches()
 	status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence

@@ -47,8 +47,10 @@ type Envelope struct {
 	// The sender's cluster file, for a receiver with an older one.
 	Configuration []byte    `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	Fragment      *Fragment `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The highest cluster version that the sender has seen. Nothing in the envelope is newer.
+	ClusterVersion uint32 `protobuf:"varint,25,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -219,6 +221,13 @@ func (x *Envelope) GetFragment() *Fragment {
 		return x.Fragment
 	}
 	return nil
+}
+
+func (x *Envelope) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Fragment is a range of one encoded field of an Envelope, tag included, that exceeds the size limit by itself.
@@ -1798,7 +1807,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xde\b\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x87\t\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x12\x19\n" +
@@ -1823,7 +1832,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\ffingerprints\x18\x1e \x03(\v2\x1a.escrowdb.wire.FingerprintR\ffingerprints\x123\n" +
 	"\x15configuration_version\x18\x14 \x01(\x04R\x14configurationVersion\x12$\n" +
 	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\x123\n" +
-	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\"t\n" +
+	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12'\n" +
+	"\x0fcluster_version\x18\x19 \x01(\rR\x0eclusterVersion\"t\n" +
 	"\bFragment\x12\x1d\n" +
 	"\n" +
 	"field_hash\x18\x01 \x01(\x06R\tfieldHash\x12\x1d\n" +

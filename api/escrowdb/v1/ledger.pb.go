@@ -3479,6 +3479,86 @@ func (x *NodeAddress) GetGrpcAddress() string {
 	return ""
 }
 
+type NodeVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The release of the node's binary, as `escrowdb version` prints it.
+	Release string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// The range of wire and cluster versions that the binary supports.
+	MinVersion uint32 `protobuf:"varint,2,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	MaxVersion uint32 `protobuf:"varint,3,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// The version whose commands and formats are in use. It is also the format version of the node's disk.
+	ClusterVersion uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The wire version of the node's connection to each witness process, which has no API, by name.
+	WitnessWireVersions map[string]uint32 `protobuf:"bytes,5,rep,name=witness_wire_versions,json=witnessWireVersions,proto3" json:"witness_wire_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *NodeVersion) Reset() {
+	*x = NodeVersion{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeVersion) ProtoMessage() {}
+
+func (x *NodeVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
+func (*NodeVersion) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *NodeVersion) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeVersion) GetMinVersion() uint32 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
+}
+
+func (x *NodeVersion) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *NodeVersion) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeVersion) GetWitnessWireVersions() map[string]uint32 {
+	if x != nil {
+		return x.WitnessWireVersions
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3501,13 +3581,14 @@ type NodeStatus struct {
 	ShardLeaders []string `protobuf:"bytes,10,rep,name=shard_leaders,json=shardLeaders,proto3" json:"shard_leaders,omitempty"`
 	// Of the shards that this node leads: the busiest first, up to 2 MiB.
 	HotAccounts   []*HotAccount `protobuf:"bytes,20,rep,name=hot_accounts,json=hotAccounts,proto3" json:"hot_accounts,omitempty"`
+	Version       *NodeVersion  `protobuf:"bytes,25,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3600,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3613,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3626,6 +3707,13 @@ func (x *NodeStatus) GetHotAccounts() []*HotAccount {
 	return nil
 }
 
+func (x *NodeStatus) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client and echoed in the result.
@@ -3651,7 +3739,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3751,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3764,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -3890,7 +3978,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3990,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4003,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -3950,7 +4038,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4050,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4063,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -4008,7 +4096,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4108,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4121,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -4123,7 +4211,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4223,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4236,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -4490,7 +4578,18 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\"D\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\xd4\x04\n" +
+	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\xc1\x02\n" +
+	"\vNodeVersion\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1f\n" +
+	"\vmin_version\x18\x02 \x01(\rR\n" +
+	"minVersion\x12\x1f\n" +
+	"\vmax_version\x18\x03 \x01(\rR\n" +
+	"maxVersion\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12e\n" +
+	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
+	"\x18WitnessWireVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x88\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -4507,7 +4606,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x05nodes\x18\x0f \x03(\v2\x18.escrowdb.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\n" +
 	" \x03(\tR\fshardLeaders\x12:\n" +
-	"\fhot_accounts\x18\x14 \x03(\v2\x17.escrowdb.v1.HotAccountR\vhotAccounts\x1a;\n" +
+	"\fhot_accounts\x18\x14 \x03(\v2\x17.escrowdb.v1.HotAccountR\vhotAccounts\x122\n" +
+	"\aversion\x18\x19 \x01(\v2\x18.escrowdb.v1.NodeVersionR\aversion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb5\x06\n" +
@@ -4638,7 +4738,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                        // 0: escrowdb.v1.Status
 	(Reason)(0),                        // 1: escrowdb.v1.Reason
@@ -4687,151 +4787,155 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*ReadStreamRequest)(nil),          // 44: escrowdb.v1.ReadStreamRequest
 	(*ReadStreamResponse)(nil),         // 45: escrowdb.v1.ReadStreamResponse
 	(*NodeAddress)(nil),                // 46: escrowdb.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 47: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                  // 48: escrowdb.v1.Operation
-	(*OperationBatch)(nil),             // 49: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),             // 50: escrowdb.v1.OperationError
-	(*Result)(nil),                     // 51: escrowdb.v1.Result
-	(*ResultBatch)(nil),                // 52: escrowdb.v1.ResultBatch
-	nil,                                // 53: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                // 54: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                // 55: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                // 56: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                // 57: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                // 58: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                // 59: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                // 60: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                // 61: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                // 62: escrowdb.v1.Account.RightsEntry
-	nil,                                // 63: escrowdb.v1.Account.MetadataEntry
-	nil,                                // 64: escrowdb.v1.Payment.MetadataEntry
-	nil,                                // 65: escrowdb.v1.Hold.MetadataEntry
-	nil,                                // 66: escrowdb.v1.Entry.MetadataEntry
-	nil,                                // 67: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),        // 68: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 69: google.protobuf.Timestamp
+	(*NodeVersion)(nil),                // 47: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                 // 48: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                  // 49: escrowdb.v1.Operation
+	(*OperationBatch)(nil),             // 50: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),             // 51: escrowdb.v1.OperationError
+	(*Result)(nil),                     // 52: escrowdb.v1.Result
+	(*ResultBatch)(nil),                // 53: escrowdb.v1.ResultBatch
+	nil,                                // 54: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                // 55: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                // 56: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                // 57: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                // 58: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                // 59: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                // 60: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                // 61: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                // 62: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                // 63: escrowdb.v1.Account.RightsEntry
+	nil,                                // 64: escrowdb.v1.Account.MetadataEntry
+	nil,                                // 65: escrowdb.v1.Payment.MetadataEntry
+	nil,                                // 66: escrowdb.v1.Hold.MetadataEntry
+	nil,                                // 67: escrowdb.v1.Entry.MetadataEntry
+	nil,                                // 68: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                // 69: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),        // 70: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 71: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	53, // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	54, // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	55, // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	54, // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	55, // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	56, // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	7,  // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	56, // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	68, // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	57, // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	58, // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	59, // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	60, // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	61, // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	57, // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	70, // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	58, // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	59, // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	60, // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	61, // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	62, // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
 	0,  // 11: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,  // 12: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	14, // 13: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	62, // 14: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	63, // 15: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	63, // 14: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	64, // 15: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	17, // 16: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,  // 17: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,  // 18: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,  // 19: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	7,  // 20: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	69, // 21: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	64, // 22: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	69, // 23: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	71, // 21: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	65, // 22: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	71, // 23: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	3,  // 24: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	69, // 25: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	69, // 26: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	65, // 27: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	69, // 28: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	69, // 29: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	69, // 30: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	69, // 31: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	71, // 25: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	71, // 26: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	66, // 27: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	71, // 28: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	71, // 29: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	71, // 30: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	71, // 31: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	31, // 32: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	69, // 33: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	69, // 34: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	71, // 33: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	71, // 34: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
 	21, // 35: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	69, // 36: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	71, // 36: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,  // 37: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	7,  // 38: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	66, // 39: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	67, // 39: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	31, // 40: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
 	35, // 41: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	39, // 42: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	40, // 43: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	67, // 44: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	46, // 45: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	38, // 46: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	4,  // 47: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	5,  // 48: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	6,  // 49: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	8,  // 50: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	16, // 51: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	20, // 52: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	9,  // 53: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	10, // 54: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	11, // 55: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	12, // 56: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	13, // 57: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	13, // 58: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.FreezeRequest
-	48, // 59: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	15, // 60: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	17, // 61: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	21, // 62: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	50, // 63: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	51, // 64: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	4,  // 65: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	16, // 66: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	18, // 67: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	5,  // 68: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	6,  // 69: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	8,  // 70: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	9,  // 71: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	10, // 72: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	11, // 73: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	22, // 74: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	12, // 75: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	13, // 76: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	13, // 77: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	24, // 78: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	26, // 79: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	28, // 80: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	20, // 81: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	30, // 82: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	33, // 83: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	34, // 84: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	37, // 85: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	41, // 86: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	42, // 87: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	44, // 88: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	49, // 89: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	15, // 90: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	17, // 91: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	19, // 92: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	15, // 93: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	15, // 94: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	15, // 95: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	15, // 96: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	15, // 97: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	15, // 98: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	23, // 99: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	15, // 100: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	15, // 101: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	15, // 102: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	25, // 103: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	27, // 104: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	29, // 105: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	21, // 106: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	32, // 107: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	33, // 108: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	36, // 109: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	47, // 110: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	42, // 111: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	43, // 112: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	45, // 113: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	52, // 114: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	90, // [90:115] is the sub-list for method output_type
-	65, // [65:90] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	68, // 42: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	39, // 43: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	40, // 44: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	69, // 45: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	46, // 46: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	38, // 47: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	47, // 48: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	4,  // 49: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	5,  // 50: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	6,  // 51: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	8,  // 52: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	16, // 53: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	20, // 54: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	9,  // 55: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	10, // 56: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	11, // 57: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	12, // 58: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	13, // 59: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	13, // 60: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.FreezeRequest
+	49, // 61: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	15, // 62: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	17, // 63: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	21, // 64: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	51, // 65: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	52, // 66: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	4,  // 67: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	16, // 68: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	18, // 69: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	5,  // 70: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	6,  // 71: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	8,  // 72: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	9,  // 73: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	10, // 74: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	11, // 75: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	22, // 76: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	12, // 77: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	13, // 78: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	13, // 79: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	24, // 80: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	26, // 81: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	28, // 82: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	20, // 83: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	30, // 84: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	33, // 85: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	34, // 86: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	37, // 87: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	41, // 88: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	42, // 89: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	44, // 90: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	50, // 91: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	15, // 92: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	17, // 93: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	19, // 94: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	15, // 95: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	15, // 96: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	15, // 97: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	15, // 98: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	15, // 99: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	15, // 100: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	23, // 101: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	15, // 102: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	15, // 103: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	15, // 104: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	25, // 105: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	27, // 106: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	29, // 107: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	21, // 108: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	32, // 109: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	33, // 110: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	36, // 111: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	48, // 112: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	42, // 113: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	43, // 114: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	45, // 115: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	53, // 116: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	92, // [92:117] is the sub-list for method output_type
+	67, // [67:92] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -4842,7 +4946,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -4856,7 +4960,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_FreezeAccount)(nil),
 		(*Operation_UnfreezeAccount)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -4868,7 +4972,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   64,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

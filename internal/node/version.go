@@ -1,0 +1,25 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/transport"
+	"woodhaven.example/escrowdb/internal/version"
+)
+
+// describePeerVersions adds the results of the handshakes with peers to status.
+func describePeerVersions(status *pb.NodeStatus, cluster *config.Cluster, network *transport.Transport) {
+	status.Version.WitnessWireVersions = map[string]version.Number{}
+	for id, node := range cluster.IterateNodes() {
+		if wireVersion := network.GetWireVersion(id); node.Witness && wireVersion != 0 {
+			status.Version.WitnessWireVersions[node.Name] = wireVersion
+		}
+	}
+	if names := network.ListIncompatiblePeers(); len(names) > 0 {
+		status.Alarms = append(status.Alarms, fmt.Sprintf("incompatible peers, which lack wire version %s or have another cluster ID: %s",
+			version.GetSupported(), strings.Join(names, ", ")))
+	}
+}

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"io"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const nextVersion = version.Latest + 1
+
+func readAllFiles(t *testing.T, fs storage.FS) map[string][]byte {
+	names, err := fs.List()
+	require.NoError(t, err)
+	contents := map[string][]byte{}
+	for _, name := range names {
+		file, err := fs.Open(name)
+		require.NoError(t, err)
+		contents[name], err = io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+		require.NoError(t, err)
+	}
+	return contents
+}
+
+// formatAtVersion returns a disk of the first node with the given format version.
+func formatAtVersion(t *testing.T, cluster *fuzzCluster, formatVersion version.Number) storage.FS {
+	fs, record := memfs.New(), new(wire.NodeRecord)
+	require.NoError(t, Format(fs, cluster.configuration, 0))
+	wal, records, err := storage.OpenWAL(fs, &cluster.scheduler, storage.WALOptions{SegmentSize: 64 << 10})
+	require.NoError(t, err)
+	require.NoError(t, record.UnmarshalVT(records[nodeRecordKey][0]))
+	record.FormatVersion = formatVersion
+	wal.Append(nodeRecordKey, true, wire.Marshal(record))
+	wal.Flush()
+	require.NoError(t, cluster.scheduler.RunAll())
+	return fs
+}
+
+// checkStoredFormat returns the error of a release that supports up to latest, for a copy of the host's disk.
+func checkStoredFormat(host *Host, latest version.Number) error {
+	options := storage.WALOptions{CheckRecords: newFormatCheck(latest)}
+	_, _, err := storage.OpenWAL(host.FS.(*memfs.FS).Clone(), new(memfs.Scheduler), options)
+	return err
+}
+
+func TestNewerDiskIsLeftUnchanged(t *testing.T) {
+	cluster := newFuzzCluster()
+	fs := formatAtVersion(t, cluster, nextVersion)
+	require.NoError(t, storage.WriteFile(fs, "wal.added-by-next-release", []byte("data")))
+	expected := readAllFiles(t, fs)
+	_, openError := cluster.openHost(0, fs)
+	salvageError := SalvageShards(fs, cluster.configuration, func(SalvagedShard) error { return nil })
+	formatError := Format(fs, cluster.configuration, 0)
+	require.NoError(t, cluster.scheduler.RunAll())
+	require.Equal(t, expected, readAllFiles(t, fs))
+	for _, err := range []error{openError, salvageError, formatError} {
+		require.ErrorIs(t, err, version.ErrUnsupported)
+	}
+}
+
+func TestInitialDiskIsMigratedAtStart(t *testing.T) {
+	cluster := newFuzzCluster()
+	host, err := cluster.openHost(0, formatAtVersion(t, cluster, version.Initial))
+	require.NoError(t, err)
+	require.NoError(t, host.Flush())
+	require.NoError(t, cluster.scheduler.RunAll())
+	require.ErrorIs(t, checkStoredFormat(host, version.Initial), version.ErrUnsupported)
+	require.NoError(t, checkStoredFormat(host, version.Negotiated))
+}
+
+func TestClusterVersionSpreadsAndMigratesDisks(t *testing.T) {
+	cluster := newFuzzCluster()
+	cluster.startHosts(t)
+	upgraded, outdated := cluster.hosts[:len(cluster.hosts)-1], cluster.hosts[len(cluster.hosts)-1]
+	for _, host := range upgraded {
+		host.supportedVersions.Max = nextVersion
+	}
+	cluster.runTurns(t, 20, nil)
+	for _, host := range upgraded {
+		require.NoError(t, checkStoredFormat(host, version.Latest), "a downgrade must be possible until the cluster version is raised")
+	}
+
+	// Only the first host learns the version from its configuration.
+	upgraded[0].Cluster = upgraded[0].Cluster.Clone()
+	upgraded[0].Cluster.ClusterVersion = nextVersion
+	cluster.runTurns(t, 40, nil)
+	for _, host := range upgraded {
+		require.Equal(t, nextVersion, host.getStatus().GetVersion().GetClusterVersion())
+		require.ErrorIs(t, checkStoredFormat(host, version.Latest), version.ErrUnsupported)
+	}
+	require.NoError(t, outdated.Flush())
+	require.NoError(t, checkStoredFormat(outdated, version.Latest))
+	require.Regexp(t, "cluster version is .* not supported", outdated.getStatus().GetAlarms())
+}
+
+func TestClusterVersionGatesNewKindsAndCommands(t *testing.T) {
+	cluster := newFuzzCluster()
+	cluster.startHosts(t)
+	host := cluster.hosts[0]
+	leader := host.findShardLeader(0)
+	host.Cluster = host.Cluster.Clone()
+	host.Cluster.ClusterVersion = version.Latest - 1
+	for _, other := range cluster.hosts {
+		other.Cluster, other.disk.record.FormatVersion = host.Cluster, version.Latest-1
+	}
+	cluster.messages = nil
+
+	writeCount := leader.proposer.writeCount
+	leader.proposer.addWrite(&operation{Request: new(wire.Request)}, &ledger.Write{Posting: ledger.Posting{Kind: math.MaxUint8}})
+	require.Equal(t, writeCount, leader.proposer.writeCount)
+	require.Contains(t, host.outbox.takeLocal().Replies[0].Response.Message, "escrowdb cluster upgrade")
+
+	open := leader.proposer.getOpenProposal()
+	open.entry = append(open.entry, math.MaxUint8)
+	open = leader.proposer.getOpenProposal()
+	open.entry = ledger.AppendClock(open.entry, 0)
+	cluster.runTurns(t, 40, nil)
+	require.ErrorIs(t, host.Flush(), ledger.ErrInvariant)
+	for _, other := range cluster.hosts[1:] {
+		require.NoError(t, other.Flush(), "the command must not reach another replica")
+	}
+}
+
+func TestUnknownCommandStopsReplicasWithItsCause(t *testing.T) {
+	for expected, command := range map[string][]byte{
+		"command type 255": {math.MaxUint8},
+		"posting kind 255": ledger.AppendWrite(nil, &ledger.Write{Posting: ledger.Posting{Kind: math.MaxUint8}}),
+	} {
+		cluster := newFuzzCluster()
+		cluster.startHosts(t)
+		require.True(t, cluster.hosts[0].findGroup(0).Propose(command))
+		cluster.runTurns(t, 10, nil)
+		err := cluster.hosts[0].Flush()
+		require.ErrorIs(t, err, version.ErrUnsupported)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestFailedTurnStoresAndSendsNothing(t *testing.T) {
+	cluster := newFuzzCluster()
+	cluster.startHosts(t)
+	require.NoError(t, cluster.scheduler.RunAll())
+	host := cluster.hosts[0]
+	expected := readAllFiles(t, host.FS)
+	host.replicas, cluster.messages = []groupReplica{failingReplica{host.replicas[0], host}}, nil
+	host.replicas[0].getGroup().Process()
+	host.outbox.takeLocal()
+	host.disk.storeNodeRecord()
+	host.getEnvelope(1, true)
+	require.ErrorIs(t, host.Flush(), ledger.ErrInvariant)
+	require.NoError(t, cluster.scheduler.RunAll())
+	require.Empty(t, cluster.messages)
+	require.Equal(t, expected, readAllFiles(t, host.FS))
+	require.False(t, host.shards[0].CanApply())
+}
+
+type failingReplica struct {
+	groupReplica
+	host *Host
+}
+
+func (r failingReplica) flush() { r.host.recordFailure(ledger.ErrInvariant) }
