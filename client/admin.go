@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
@@ -15,5 +18,22 @@ func CallNode(ctx context.Context, endpoints *Endpoints, address string, call fu
 	if err != nil {
 		return fmt.Errorf("connect to %s: %w", address, err)
 	}
-	return errors.Join(call(ctx, connection), connection.close())
+	return errors.Join(call(ctx, pb.NewLedgerClient(plainErrorChannel{connection.channel})), connection.close())
 }
+
+// plainErrorChannel makes unary calls fail with a plainStatusError.
+type plainErrorChannel struct{ grpc.ClientConnInterface }
+
+func (c plainErrorChannel) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if err := c.ClientConnInterface.Invoke(ctx, method, request, response, options...); err != nil {
+		return plainStatusError{status.Convert(err)}
+	}
+	return nil
+}
+
+// plainStatusError is a gRPC status whose text lacks the prefix "rpc error: code = ...".
+type plainStatusError struct{ status *status.Status }
+
+func (e plainStatusError) Error() string { return e.status.Message() }
+
+func (e plainStatusError) GRPCStatus() *status.Status { return e.status }

@@ -1,13 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
@@ -47,9 +52,16 @@ func encodeOperation(request *pb.Operation, buffer []byte) (body, rest []byte, e
 func validateEncoding(request proto.Message) error {
 	encoded, err := proto.Marshal(request)
 	if err != nil {
-		return err
+		return cmp.Or(protorange.Range(request.ProtoReflect(), validateUTF8), err)
 	}
 	return validateSize(len(encoded))
+}
+
+func validateUTF8(values protopath.Values) error {
+	if text, isString := values.Index(-1).Value.Interface().(string); isString && !utf8.ValidString(text) {
+		return fmt.Errorf("%s is %.128q, expected valid UTF-8", strings.TrimPrefix(values.Path[1:].String(), "."), text)
+	}
+	return nil
 }
 
 func validateSize(size int) error {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/jsonerror"
 )
 
 // Endpoints is the content of an endpoints file: the addresses of a cluster's nodes and the credentials to call them.
@@ -55,7 +56,7 @@ func LoadEndpoints(path string) (*Endpoints, error) {
 func parseEndpoints(content []byte) (*Endpoints, error) {
 	var endpoints Endpoints
 	if err := json.Unmarshal(content, &endpoints); err != nil {
-		return nil, err
+		return nil, jsonerror.Explain(content, err)
 	}
 	if err := endpoints.validate(); err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"raftgroup rights witness",
 		"ledger",
 		"cut stream storage",
-		"annotation api api/escrowdb/v1 codec config ids money version wire",
+		"annotation api api/escrowdb/v1 codec config ids jsonerror money version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			layers[name] = layer

@@ -127,6 +127,10 @@ func TestEveryMethodAndJSONRouteChecksCredentials(t *testing.T) {
 	adminHeader, _ := f.addAdminToken()
 	for _, method := range f.listMethods(t) {
 		t.Run(string(method.FullName()), func(t *testing.T) {
+			if method.Parent().FullName() == "grpc.health.v1.Health" {
+				require.Equal(t, codes.OK, startFixture(t, &fixedBackend{response: new(wire.Response)}, nil).callMethod(t, method, ""))
+				return
+			}
 			requestBefore := backend.getLastRequest()
 			requireRejection := func(name, header string, expectedCode codes.Code, expectedStatus int) {
 				require.Equal(t, expectedCode, f.callMethod(t, method, header), name)

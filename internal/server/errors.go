@@ -18,8 +18,16 @@ func newFieldError(field string, value any, format string, arguments ...any) err
 	if text, isString := value.(string); isString {
 		value = quoteValue(text)
 	}
-	return status.Errorf(codes.InvalidArgument, "invalid %s %v: %s", field, value, fmt.Sprintf(format, arguments...))
+	return fieldError(fmt.Sprintf("invalid %s %v: %s", field, value, fmt.Sprintf(format, arguments...)))
 }
+
+// fieldError is an INVALID_ARGUMENT status whose text lacks the prefix "rpc error: code = ...". The gateway copies the
+// text of a decoder's error into its response.
+type fieldError string
+
+func (e fieldError) Error() string { return string(e) }
+
+func (e fieldError) GRPCStatus() *status.Status { return status.New(codes.InvalidArgument, string(e)) }
 
 func quoteValue(text string) string {
 	if len(text) > maxQuotedLength {

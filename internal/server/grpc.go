@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/reflection"
@@ -25,6 +26,9 @@ func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
 		grpc.ForceServerCodecV2(Codec{}),
 		// Unlike an interceptor, a tap handle rejects a call before its message is received and decoded.
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+			if isHealthMethod(info.FullMethodName) {
+				return ctx, nil
+			}
 			return service.parseHeaders(ctx, info.Header.Get)
 		}),
 		grpc.StreamInterceptor(service.interceptStream),
@@ -43,6 +47,7 @@ func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
 	}
 	server := grpc.NewServer(options...)
 	pb.RegisterLedgerServer(server, service)
+	healthpb.RegisterHealthServer(server, &healthService{service: service})
 	reflection.Register(server)
 	return server
 }

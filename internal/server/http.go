@@ -79,7 +79,8 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			return
 		}
 		if err != nil {
-			writeError(writer, status.Errorf(codes.InvalidArgument, "read request body: %v", err))
+			writeError(writer, status.Errorf(codes.InvalidArgument, "invalid request body: only %d bytes arrived, expected the whole body within %v",
+				len(body), readTimeout))
 			return
 		}
 		if err := validateBodyIDs(body, pathParameters); err != nil {
@@ -114,15 +115,11 @@ func rejectOversizedBody(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *service) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	nodeStatus, err := s.probeStatus(request.Context())
-	switch {
-	case err != nil:
+	if err := s.checkReadiness(request.Context()); err != nil {
 		http.Error(writer, "not ready: "+status.Convert(err).Message(), http.StatusServiceUnavailable)
-	case !nodeStatus.GetReady():
-		http.Error(writer, "not ready: a Raft group of the region has no known leader", http.StatusServiceUnavailable)
-	default:
-		fmt.Fprintln(writer, "ok")
+		return
 	}
+	fmt.Fprintln(writer, "ok")
 }
 
 func setRefusalStatus(_ context.Context, writer http.ResponseWriter, message proto.Message) error {

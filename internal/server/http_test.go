@@ -113,9 +113,9 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 		require.Nil(t, backend.getLastRequest())
 	}
 	for amount, expectedMessage := range map[string]string{
-		`0`: "amount 0", `"-1"`: "amount -1", `null`: "amount 0", `1.5`: `amount "1.5"`, `"100.00"`: `amount "100.00"`,
-		`100.0`: `amount "100.0"`, `1e3`: `amount "1e3"`, `"1E3"`: `amount "1E3"`, `""`: `amount ""`, `true`: `amount "true"`,
-		`9223372036854775808`: `amount "9223372036854775808"`, `[1]`: "amount", `"+1"`: "amount", `1,"amount":2`: "duplicate",
+		`0`: "amount 0", `"-1"`: "amount -1", `null`: "amount 0", `1.5`: `amount 1.5:`, `"100.00"`: `amount "100.00"`,
+		`100.0`: `amount 100.0:`, `1e3`: `amount 1e3:`, `"1E3"`: `amount "1E3"`, `""`: `amount ""`, `true`: `amount true:`,
+		`9223372036854775808`: `amount 9223372036854775808:`, `[1]`: "amount", `"+1"`: "amount", `1,"amount":2`: "duplicate",
 	} {
 		requireRejected(400, expectedMessage, depositRoute, `{"id":"us.k","amount":`+amount+`}`)
 	}
@@ -126,7 +126,7 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 		`"to":"us.b","payees":[` + payee + `]`:                                `to "us.b": set either`,
 		`"amount":1,"payees":[` + payee + `]`:                                 `amount 1: set either`,
 		`"payees":[` + payee + `,` + payee + `]`:                              `payees[1]: invalid to "us.b": duplicates payees[0]`,
-		`"payees":[{"to":"us.b","amount":1e3}]`:                               `payees[0].amount "1e3"`,
+		`"payees":[{"to":"us.b","amount":1e3}]`:                               `payees[0].amount 1e3:`,
 		`"payees":[{"to":"us.b"}]`:                                            `payees[0]: invalid amount 0`,
 		`"payees":[{"too":"us.b"}]`:                                           `unknown field "payees[0].too"`,
 		`"payees":[` + strings.Repeat(`{},`, MaxPayees) + `{}]`:               `payees length 33`,
@@ -142,12 +142,12 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 		`{"id":"us.a","currency":"UsD"}`:                      `currency "UsD"`,
 		`{"id":"us.a","currency":"USDT"}`:                     `currency "USDT"`,
 		`{"id":"us.a","currency":"USD","opening_balance":-1}`: "opening_balance -1",
-		`{"id":"us.a","currency":"USD","openingBalance":1.0}`: `openingBalance "1.0"`,
+		`{"id":"us.a","currency":"USD","openingBalance":1.0}`: `openingBalance 1.0:`,
 	} {
 		requireRejected(400, expectedMessage, "POST /v1/accounts", body)
 	}
 	requireRejected(400, `timeout "10m": expected a string of seconds`, "POST /v1/accounts/us.a/holds", `{"timeout":"10m"}`)
-	requireRejected(400, `localOnly "yes": expected a value of type bool`, transferRoute, `{"localOnly":"yes"}`)
+	requireRejected(400, `localOnly "yes": expected true or false`, transferRoute, `{"localOnly":"yes"}`)
 	const batchGetRoute = "POST /v1/accounts:batchGet"
 	requireRejected(400, "ids length 0", batchGetRoute, `{}`)
 	requireRejected(400, "ids length 1001", batchGetRoute, `{"ids":[`+strings.Repeat(`"us.a",`, MaxBatchGetIDs)+`"us.a"]}`)
@@ -209,7 +209,7 @@ func TestStalledBackendTimesOut(t *testing.T) {
 func TestOperationalEndpointsNeedNoToken(t *testing.T) {
 	backend := &fixedBackend{response: &wire.Response{Status: &pb.NodeStatus{
 		Ready:    true,
-		Counters: map[string]uint64{"grants": 3},
+		Counters: map[string]uint64{"grants": 3, "cpu_microseconds": 1_500_000},
 		Replicas: []*pb.ReplicaStatus{{Group: "shard-0", Role: "leader"}, {Group: "coordinator", Term: 4}},
 		Peers:    []*pb.PeerRegionStatus{{Region: "eu", Link: "unreachable"}},
 	}}}
@@ -224,7 +224,7 @@ func TestOperationalEndpointsNeedNoToken(t *testing.T) {
 	}
 	requireResponse("/readyz", 200)
 	requireResponse("/openapi.json", 200, `"402"`, `"opening_balance"`, `"bearer"`, tokenHeader)
-	requireResponse("/metrics", 200, "go_goroutines", "escrowdb_ready 1", "escrowdb_grants_total 3",
+	requireResponse("/metrics", 200, "go_goroutines", "escrowdb_ready 1", "escrowdb_grants_total 3", "escrowdb_cpu_seconds_total 1.5",
 		`escrowdb_replica_is_leader{group="shard-0"} 1`, `escrowdb_replica_term{group="coordinator"} 4`,
 		`escrowdb_peer_reachable{peer_region="eu"} 0`)
 	for _, response := range []*wire.Response{{Status: &pb.NodeStatus{}}, {Code: wire.Code_UNAVAILABLE}} {

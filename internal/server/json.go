@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strconv"
 
@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 // jsonMarshaler is protojson with snake_case names, explicit zero values, and integers in integer notation only.
@@ -64,93 +63,47 @@ func (m *jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
 	})
 }
 
+var errUndiagnosedBody = errors.New("invalid request body: expected the JSON object that GET /openapi.json describes")
+
 func unmarshalStrict(data []byte, message proto.Message) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder, descriptor := json.NewDecoder(bytes.NewReader(data)), message.ProtoReflect().Descriptor()
 	decoder.UseNumber()
 	var object map[string]any
-	if err := decoder.Decode(&object); err != nil {
-		// The gateway ignores an error that wraps io.EOF.
-		return fmt.Errorf("invalid request body: expected a JSON object: %s", err.Error())
+	if protojson.Unmarshal(data, message) == nil && decoder.Decode(&object) == nil && hasPlainAmounts(object, descriptor) {
+		return nil
 	}
-	if err := validateObject("", object, message.ProtoReflect().Descriptor()); err != nil {
-		return err
-	}
-	if err := protojson.Unmarshal(data, message); err != nil {
-		return cmp.Or(findMistypedField(object, message), fmt.Errorf("invalid request body: %.256s", err.Error()))
-	}
-	return nil
-}
-
-// findMistypedField returns an error for the first field of object that protojson rejects, or nil. The errors of
-// protojson give a position, and often no field name.
-func findMistypedField(object map[string]any, message proto.Message) error {
-	for _, name := range slices.Sorted(maps.Keys(object)) {
-		// Encoding a decoded value cannot fail.
-		data, _ := json.Marshal(map[string]any{name: object[name]})
-		if protojson.Unmarshal(data, message.ProtoReflect().New().Interface()) != nil {
-			field := findField(message.ProtoReflect().Descriptor(), name)
-			return newFieldError(name, fmt.Sprint(object[name]), "expected %s", describeJSONType(field))
-		}
-	}
-	return nil
-}
-
-func describeJSONType(field protoreflect.FieldDescriptor) string {
-	switch {
-	case field.IsMap():
-		return "an object whose values are strings"
-	case field.IsList():
-		return "an array; GET /openapi.json gives the type of its elements"
-	case field.Message() == new(durationpb.Duration).ProtoReflect().Descriptor():
-		return `a string of seconds, such as "600s"`
-	default:
-		return "a value of type " + field.Kind().String()
-	}
+	return cmp.Or(diagnoseBody(data, descriptor), errUndiagnosedBody)
 }
 
 func findField(descriptor protoreflect.MessageDescriptor, name string) protoreflect.FieldDescriptor {
 	return cmp.Or(descriptor.Fields().ByTextName(name), descriptor.Fields().ByJSONName(name))
 }
 
-// validateObject rejects unknown fields, and int64 values such as "100.00" and 1e3, which protojson accepts. A client
-// that sends "100.00" most likely means major units. Other type errors are left to protojson.
-func validateObject(prefix string, object map[string]any, descriptor protoreflect.MessageDescriptor) error {
+// hasPlainAmounts reports whether an object that protojson has accepted is free of int64 values such as "100.00" and
+// 1e3. A client that sends "100.00" most likely means major units.
+func hasPlainAmounts(object map[string]any, descriptor protoreflect.MessageDescriptor) bool {
 	for name, value := range object {
-		field := findField(descriptor, name)
-		if field == nil {
-			return fmt.Errorf("unknown field %s", quoteValue(prefix+name))
-		}
-		if field.IsMap() {
-			continue
-		}
-		elements, isArray := value.([]any)
-		if !isArray {
-			if err := validateValue(prefix+name, value, field); err != nil {
-				return err
-			}
-		}
-		for index, element := range elements {
-			if err := validateValue(fmt.Sprintf("%s%s[%d]", prefix, name, index), element, field); err != nil {
-				return err
-			}
+		if field := findField(descriptor, name); !field.IsMap() && !isPlainValue(value, field) {
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
-func validateValue(path string, value any, field protoreflect.FieldDescriptor) error {
-	if object, isObject := value.(map[string]any); isObject && field.Kind() == protoreflect.MessageKind {
-		return validateObject(path+".", object, field.Message())
+func isPlainValue(value any, field protoreflect.FieldDescriptor) bool {
+	switch value := value.(type) {
+	case []any:
+		return !slices.ContainsFunc(value, func(element any) bool { return !isPlainValue(element, field) })
+	case map[string]any:
+		return hasPlainAmounts(value, field.Message())
+	default:
+		return field.Kind() != protoreflect.Int64Kind || value == nil || isPlainInteger(fmt.Sprint(value))
 	}
-	if field.Kind() != protoreflect.Int64Kind || value == nil {
-		return nil
-	}
-	text := fmt.Sprint(value)
-	if _, err := strconv.ParseInt(text, 10, 64); err != nil {
-		return fmt.Errorf("invalid %s %s: expected an integer in minor units, at most 9223372036854775807, "+
-			"without a decimal point or an exponent", path, quoteValue(text))
-	}
-	return nil
+}
+
+func isPlainInteger(text string) bool {
+	_, err := strconv.ParseInt(text, 10, 64)
+	return err == nil
 }
 
 // validateBodyIDs rejects an account_id or hold_id in body that differs from the one in the path. The gateway would

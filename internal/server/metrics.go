@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,7 +83,12 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 			sendGauge(name, help, float64(value), nil)
 			continue
 		}
-		sendMetric(prometheus.CounterValue, name+"_total", "Total of "+name+" since the process started.", float64(value), nil)
+		total := float64(value)
+		// Prometheus names use base units.
+		if stem, found := strings.CutSuffix(name, "_microseconds"); found {
+			name, total = stem+"_seconds", total/1e6
+		}
+		sendMetric(prometheus.CounterValue, name+"_total", "Total of "+name+" since the process started.", total, nil)
 	}
 	for _, replica := range nodeStatus.GetReplicas() {
 		labels := prometheus.Labels{"group": replica.Group}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
@@ -46,11 +47,11 @@ func indexQueryFields() map[string]queryFields {
 }
 
 // parseQuery returns the query parameters of a request that the gateway has routed. It rejects a parameter that the
-// route does not read, which the gateway would ignore.
+// route does not read, which the gateway would ignore, and a malformed one, for which it would show its parser's error.
 func parseQuery(request *http.Request) (url.Values, error) {
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
-		return nil, newFieldError("query", request.URL.RawQuery, "%v", err)
+		return nil, newFieldError("query", request.URL.RawQuery, "expected percent-encoded name=value pairs, separated by &")
 	}
 	if len(query) == 0 {
 		return query, nil
@@ -58,22 +59,43 @@ func parseQuery(request *http.Request) (url.Values, error) {
 	pattern, _ := runtime.HTTPPattern(request.Context())
 	// Pattern.String writes the path variable {id} as {id=*}.
 	fields := queryFieldsByRoute[request.Method+" "+strings.ReplaceAll(pattern.String(), "=*}", "}")]
+	isSet := map[protoreflect.FieldNumber]bool{}
 	for _, name := range slices.Sorted(maps.Keys(query)) {
-		if err := fields.validateName(name); err != nil {
+		switch field, err := fields.findField(name); {
+		case err != nil:
 			return nil, err
+		case slices.Equal(query[name], []string{""}):
+			// An empty parameter, as in "?page_size=", counts as absent.
+			delete(query, name)
+		case len(query[name]) > 1 || isSet[field.Number()]:
+			return nil, status.Errorf(codes.InvalidArgument, "duplicate query parameter %q: expected it at most once", name)
+		default:
+			if err := validateQueryValue(name, query.Get(name), field); err != nil {
+				return nil, err
+			}
+			isSet[field.Number()] = true
 		}
 	}
-	// An empty parameter, as in "?page_size=", counts as absent.
-	maps.DeleteFunc(query, func(_ string, values []string) bool { return len(values) == 1 && values[0] == "" })
 	return query, nil
 }
 
-// validateName accepts snake_case and camelCase, as the gateway does.
-func (f queryFields) validateName(name string) error {
+func validateQueryValue(name, text string, field protoreflect.FieldDescriptor) error {
+	if runtime.PopulateFieldFromPath(dynamicpb.NewMessage(field.ContainingMessage()), name, text) == nil {
+		return nil
+	}
+	form, _ := findValueForm(field)
+	if strings.Contains(text, " ") {
+		return newFieldError(name, text, "expected %s; in a query, write + as %%2B", form.description)
+	}
+	return newFieldError(name, text, "expected %s", form.description)
+}
+
+// findField accepts snake_case and camelCase, as the gateway does.
+func (f queryFields) findField(name string) (protoreflect.FieldDescriptor, error) {
 	var expectedNames []string
 	for _, field := range f {
 		if name == field.TextName() || name == field.JSONName() {
-			return nil
+			return field, nil
 		}
 		expectedNames = append(expectedNames, field.TextName())
 	}
@@ -84,5 +106,5 @@ func (f queryFields) validateName(name string) error {
 	case len(f) == 0:
 		hint = "this route takes no query parameters"
 	}
-	return status.Errorf(codes.InvalidArgument, "unknown query parameter %s: %s", quoteValue(name), hint)
+	return nil, status.Errorf(codes.InvalidArgument, "unknown query parameter %s: %s", quoteValue(name), hint)
 }

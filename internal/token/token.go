@@ -67,7 +67,7 @@ func Parse(text string) ([]uint64, error) {
 	var buffer [maxSize]byte
 	size, err := encoding.Decode(buffer[:], []byte(text))
 	if err != nil {
-		return nil, fmt.Errorf("token is not URL-safe base64: %w", err)
+		return nil, errors.New("token is not URL-safe base64, expected the consistency_token of a response")
 	}
 	if size < headerSize+checksumSize {
 		return nil, errors.New("token is truncated")

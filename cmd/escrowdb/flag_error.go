@@ -1,0 +1,30 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// expectedFlagForms is indexed by a flag's type, without its size in bits.
+var expectedFlagForms = map[string]string{
+	"bool":     "true or false",
+	"int":      "an integer",
+	"uint":     "a non-negative integer",
+	"float":    "a number",
+	"duration": "a number with one of the units ms, s, m and h, such as 90s",
+	"time":     "an RFC 3339 time such as 2027-01-31T00:00:00Z, or a date such as 2027-01-31",
+}
+
+// explainFlagError replaces the text of strconv and time in the error for a malformed flag value.
+func explainFlagError(_ *cobra.Command, err error) error {
+	if invalid, found := errors.AsType[*pflag.InvalidValueError](err); found {
+		if form, isKnown := expectedFlagForms[strings.TrimRight(invalid.GetFlag().Value.Type(), "0123456789")]; isKnown {
+			return fmt.Errorf("--%s is %q, expected %s", invalid.GetFlag().Name, invalid.GetValue(), form)
+		}
+	}
+	return err
+}
