@@ -178,43 +178,51 @@ func (c *Checker) isHealthy(start, end time.Duration) bool {
 
 // checkFreezes checks an account's debits against the freezes and unfreezes that must have decided them.
 func (p *checkPass) checkFreezes(account AccountIndex) {
-	var changes []WriteIndex
+	var freezes, unfreezes []WriteIndex
 	for _, index := range p.writesByAccount.get(account) {
-		write := p.getWrite(WriteIndex(index))
-		if kind := write.getKind(); (kind == pb.PaymentKind_freeze || kind == pb.PaymentKind_unfreeze) && !write.outcome.isRefusal() {
-			changes = append(changes, WriteIndex(index))
+		switch write := p.getWrite(WriteIndex(index)); {
+		case write.outcome.isRefusal():
+		case write.getKind() == pb.PaymentKind_freeze:
+			freezes = append(freezes, WriteIndex(index))
+		case write.getKind() == pb.PaymentKind_unfreeze:
+			unfreezes = append(unfreezes, WriteIndex(index))
 		}
 	}
 	for _, rawIndex := range p.writesByAccount.get(account) {
 		index := WriteIndex(rawIndex)
 		switch debit := p.getWrite(index); {
 		case debit.account != account:
-		case debit.outcome == Confirmed && needsFunds(debit.getKind()) && p.isDecidedBy(pb.PaymentKind_freeze, changes, debit):
+		case debit.outcome == Confirmed && needsFunds(debit.getKind()) && p.isCertainlyFrozen(freezes, unfreezes, debit):
 			p.found.addViolation(RuleFreeze, "%s: the account was frozen", p.describeWrite(index))
-		case debit.outcome == AccountFrozen && (!needsFunds(debit.getKind()) || p.isDecidedBy(pb.PaymentKind_unfreeze, changes, debit)):
+		case debit.outcome == AccountFrozen && (!needsFunds(debit.getKind()) || !p.isPossiblyFrozen(freezes, unfreezes, debit)):
 			p.reportFalseRefusal(index, "no freeze applied to it")
 		}
 	}
 }
 
-// isDecidedBy reports whether the winner among the changes that debit can have met is certainly of the given kind:
-// one of that kind precedes debit, and follows every possible one of the other kind. An account starts unfrozen.
-func (p *checkPass) isDecidedBy(kind pb.PaymentKind, changes []WriteIndex, debit *writeRecord) bool {
-	precedes := func(first WriteIndex, second *writeRecord) bool {
-		at, visible := p.getVisibleTime(first, int(second.owner))
-		return visible && at < second.sentAt
-	}
-	hasRival := func(isOverridden func(rival WriteIndex) bool) bool {
-		return slices.ContainsFunc(changes, func(rival WriteIndex) bool {
-			return p.getWrite(rival).getKind() != kind && p.getWrite(rival).sentAt <= debit.answeredAt && !isOverridden(rival)
+// isAppliedBefore reports whether the region that decides second had certainly applied first when second was sent.
+func (p *checkPass) isAppliedBefore(first WriteIndex, second *writeRecord) bool {
+	at, visible := p.getVisibleTime(first, int(second.owner))
+	return visible && at < second.sentAt
+}
+
+// isCertainlyFrozen reports whether debit met a freeze that no unfreeze can have lifted: each was answered before that
+// freeze was sent, or sent after debit was answered.
+func (p *checkPass) isCertainlyFrozen(freezes, unfreezes []WriteIndex, debit *writeRecord) bool {
+	return slices.ContainsFunc(freezes, func(freeze WriteIndex) bool {
+		return p.isAppliedBefore(freeze, debit) && !slices.ContainsFunc(unfreezes, func(index WriteIndex) bool {
+			unfreeze := p.getWrite(index)
+			return unfreeze.sentAt <= debit.answeredAt && (unfreeze.outcome != Confirmed || unfreeze.answeredAt >= p.getWrite(freeze).sentAt)
 		})
-	}
-	if kind == pb.PaymentKind_unfreeze && !hasRival(func(WriteIndex) bool { return false }) {
-		return true
-	}
-	return slices.ContainsFunc(changes, func(index WriteIndex) bool {
-		change := p.getWrite(index)
-		return change.getKind() == kind && precedes(index, debit) && !hasRival(func(rival WriteIndex) bool { return precedes(rival, change) })
+	})
+}
+
+// isPossiblyFrozen reports whether debit can have met a freeze that was not certainly lifted before.
+func (p *checkPass) isPossiblyFrozen(freezes, unfreezes []WriteIndex, debit *writeRecord) bool {
+	return slices.ContainsFunc(freezes, func(freeze WriteIndex) bool {
+		return p.getWrite(freeze).sentAt <= debit.answeredAt && !slices.ContainsFunc(unfreezes, func(unfreeze WriteIndex) bool {
+			return p.isAppliedBefore(freeze, p.getWrite(unfreeze)) && p.isAppliedBefore(unfreeze, debit)
+		})
 	})
 }
 

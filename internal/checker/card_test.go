@@ -113,11 +113,16 @@ func TestCardRules(t *testing.T) {
 			f.setFrozen(us, unfreeze)
 			f.send(us, debit, AccountFrozen)
 		}, RuleFalseRefusal},
-		"concurrent with unfreeze": {func(f *cardFixture) {
+		"lifted by an earlier unfreeze": {func(f *cardFixture) {
 			f.setFrozen(eu, unfreeze)
 			f.setFrozen(us, freeze)
-			f.send(us, debit,
-				Confirmed)
+			f.send(us, debit, Confirmed)
+		}, RuleFreeze},
+		"possibly lifted by a later unfreeze": {func(f *cardFixture) {
+			f.setFrozen(us, freeze)
+			f.setFrozen(eu, unfreeze)
+			f.send(us, debit, AccountFrozen)
+			f.send(us, debit, Confirmed)
 		}, ""},
 		"applied region ignores it": {func(f *cardFixture) {
 			f.RecordAppliedRegions(f.setFrozen(us, freeze), newAttempt(us, 0, f.now+10), &pb.RegionProgress{Applied: []string{"us", "eu"}})

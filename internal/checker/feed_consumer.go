@@ -19,10 +19,17 @@ type FeedConsumer struct {
 }
 
 type rebuiltAccount struct {
-	currency      string
-	balance, held big.Int
-	// lastFreeze is the freeze or unfreeze that decides whether the account is frozen.
-	lastFreeze *pb.Payment
+	currency                   string
+	balance, held              big.Int
+	freezeIDs, liftedFreezeIDs []string
+	// lastOrderedByTime is the latest freeze or unfreeze with ordered_by_time.
+	lastOrderedByTime *pb.Payment
+}
+
+func (a *rebuiltAccount) isFrozen() bool {
+	isActive := func(freezeID string) bool { return !slices.Contains(a.liftedFreezeIDs, freezeID) }
+	return slices.ContainsFunc(a.freezeIDs, isActive) ||
+		(a.lastOrderedByTime.GetKind() == pb.PaymentKind_freeze && isActive(a.lastOrderedByTime.GetId()))
 }
 
 // NewFeedConsumer returns a consumer without accounts. regions is in the order of the configuration.
@@ -66,8 +73,11 @@ func (c *FeedConsumer) applyChange(change *pb.Payment) {
 			addAmount(&c.getAccount(payee.GetTo()).balance, payee.GetAmount())
 		}
 	case pb.PaymentKind_freeze, pb.PaymentKind_unfreeze:
-		if account.lastFreeze == nil || c.compareFreezes(change, account.lastFreeze) > 0 {
-			account.lastFreeze = change
+		account.liftedFreezeIDs = append(account.liftedFreezeIDs, change.GetLiftedFreezeIds()...)
+		if last := account.lastOrderedByTime; change.GetOrderedByTime() && (last == nil || c.compareFreezes(change, last) > 0) {
+			account.lastOrderedByTime = change
+		} else if !change.GetOrderedByTime() && change.GetKind() == pb.PaymentKind_freeze {
+			account.freezeIDs = append(account.freezeIDs, change.GetId())
 		}
 	default:
 	}
@@ -85,7 +95,7 @@ func (c *FeedConsumer) compareFreezes(a, b *pb.Payment) int {
 func (c *FeedConsumer) CompareAccount(actual *pb.Account) error {
 	const format = "currency %s, balance %s, held %s, frozen %t"
 	account := c.getAccount(actual.GetId())
-	rebuilt := fmt.Sprintf(format, account.currency, &account.balance, &account.held, account.lastFreeze.GetKind() == pb.PaymentKind_freeze)
+	rebuilt := fmt.Sprintf(format, account.currency, &account.balance, &account.held, account.isFrozen())
 	if read := fmt.Sprintf(format, actual.GetCurrency(), actual.GetBalance(), actual.GetHeld(), actual.GetFrozen()); read != rebuilt {
 		return fmt.Errorf("account %s has %s, and the feed gives %s", actual.GetId(), read, rebuilt)
 	}

@@ -63,6 +63,9 @@ func AppendClock(entry []byte, wallTime cut.Timestamp) []byte {
 
 // AppendWrite appends a write command. Applying it adds one Result.
 func AppendWrite(entry []byte, write *Write) []byte {
+	if write.Kind.changesFreezes() {
+		write.Derived = encodeFreezeList(nil) // Without a list, it would be a command of the first release.
+	}
 	entry = write.appendFields(append(entry, commandWrite), false)
 	entry = binary.AppendUvarint(binary.AppendUvarint(entry, uint64(write.Reserve)), uint64(len(write.Payees)))
 	for _, payee := range write.Payees {

@@ -14,5 +14,7 @@ func (l *Ledger) checkFrozenOpening(write *Write) (Result, error) {
 
 // appendOpeningFreeze posts a freeze with the timestamp of opening, so that every cut covers both or neither.
 func (l *Ledger) appendOpeningFreeze(opening *Posting) error {
-	return l.appendPosting(&Posting{Kind: KindFreeze, Timestamp: opening.Timestamp, Account: opening.Account, PaymentName: openingFreezeName})
+	return l.appendPosting(&Posting{
+		Kind: KindFreeze, Timestamp: opening.Timestamp, Account: opening.Account, PaymentName: openingFreezeName, Derived: encodeFreezeList(nil),
+	})
 }

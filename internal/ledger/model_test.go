@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,9 +17,8 @@ import (
 type modelAccount struct {
 	shares [testRegionCount]int64
 	held   int64
-	// freezeOrder is the number of the step that set frozen.
-	frozen      bool
-	freezeOrder int
+	// freezeSteps holds the steps that made the freezes that are not lifted.
+	freezeSteps []int
 }
 
 // modelPayment is a hold, or a transfer or capture. remaining is what can still be captured or refunded.
@@ -83,7 +83,7 @@ func (m *model) executeWrite(region int, write Write, expected pb.Reason) bool {
 
 func (m *model) predictDebit(region int, accountID string, amount int64) pb.Reason {
 	switch account := m.views[region][accountID]; {
-	case account.frozen:
+	case len(account.freezeSteps) > 0:
 		return pb.Reason_account_frozen
 	case account.shares[region] < amount:
 		return pb.Reason_rights_unavailable
@@ -171,9 +171,12 @@ func (m *model) runWriteStep() {
 	case draw < 93:
 		kind, step := drawElement(m.random, []Kind{KindFreeze, KindUnfreeze, KindUnfreeze, KindUnfreeze}), m.step
 		m.executeWrite(region, newWrite(kind, payerID, name, 0, nil), pb.Reason_none)
+		observed := m.views[region][payerID].freezeSteps
 		m.changeAccount(region, payerID, func(account *modelAccount) {
-			if step > account.freezeOrder {
-				account.frozen, account.freezeOrder = kind == KindFreeze, step
+			if steps := slices.Clone(account.freezeSteps); kind == KindFreeze {
+				account.freezeSteps = append(steps, step)
+			} else {
+				account.freezeSteps = slices.DeleteFunc(steps, func(step int) bool { return slices.Contains(observed, step) })
 			}
 		})
 	default:
@@ -244,7 +247,7 @@ func (m *model) runRound(region int) {
 			for accountID, expected := range view {
 				actual := m.getAccount(viewRegion, accountID)
 				m.requireAccount(expected, actual)
-				require.Equal(m.t, expected.frozen, actual.Frozen, "step %d", m.step)
+				require.Equal(m.t, len(expected.freezeSteps) > 0, actual.Frozen, "step %d", m.step)
 			}
 		}
 	}

@@ -151,17 +151,3 @@ func TestFreezeStopsDebitsOnly(t *testing.T) {
 	c.requireConfirmed(us, newWrite(KindDeposit, alice, "d", 1, nil), newCapture(alice, "c", "h", 5, true), newVoid(alice, "v", "h"),
 		newTransfer(shop, "t", alice, 1), newWrite(KindUnfreeze, alice, "u", 0, nil), newTransfer(alice, "t2", bob, 1))
 }
-
-func TestConcurrentFreezesResolveToTheLater(t *testing.T) {
-	for _, laterKind := range []Kind{KindFreeze, KindUnfreeze} {
-		for laterRegion := range testRegionCount {
-			c := newFundedCluster(t)
-			c.requireConfirmed(1-laterRegion, newWrite(KindFreeze+KindUnfreeze-laterKind, alice, "a", 0, nil))
-			c.requireConfirmed(laterRegion, newWrite(laterKind, alice, "b", 0, nil))
-			c.replicate()
-			for region := range testRegionCount {
-				require.Equal(t, laterKind == KindFreeze, c.getAccount(region, alice).Frozen)
-			}
-		}
-	}
-}

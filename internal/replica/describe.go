@@ -75,6 +75,12 @@ func (l *shardLeader) describePayment(record *ledger.Record) *pb.Payment {
 		RelatedId: l.formatID(record, record.GetRelatedName()),
 	}
 	payment.Reference, payment.Metadata = annotation.Decode(record.Annotation)
+	if record.IsTimeOrderedFreeze() {
+		payment.OrderedByTime = new(true)
+	}
+	for _, lifted := range record.GetLiftedFreezes() {
+		payment.LiftedFreezeIds = append(payment.LiftedFreezeIds, l.host.Cluster.Regions[lifted.Origin].Name+"."+lifted.Name)
+	}
 	if record.IsRefused() {
 		payment.Status, payment.AccountId = pb.Status_refused, string(record.AccountID)
 		return payment

@@ -65,7 +65,7 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 			&wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: "us.a", PaymentId: "eu.k.1"},
 			`{"id":"eu.k.1","status":"confirmed","reason":"","consistency_token":"` + tokenText +
 				`","account_id":"","kind":"deposit","amount":"5","payees":[],"time":null,` +
-				`"related_id":"","change_id":"","released":"0","currency":"","reference":"","metadata":{}}`},
+				`"related_id":"","change_id":"","released":"0","lifted_freeze_ids":[],"currency":"","reference":"","metadata":{}}`},
 		{"GET /v1/accounts/us.a/entries?page_size=&page_token=", "",
 			&wire.Request{Operation: wire.Operation_LIST_ENTRIES, Account: "us.a", PageSize: DefaultPageSize},
 			`{"entries":[],"next_page_token":""}`},

@@ -63,6 +63,7 @@ func TestConsumerRebuildsAccountsFromTheFeedAlone(t *testing.T) {
 		require.Contains(t, slices.Collect(maps.Keys(changesByID)), changeID)
 		require.Equal(t, expectedReleased, changesByID[changeID].GetReleased(), changeID)
 	}
+	require.Equal(t, []string{"eu.f1"}, changesByID["us.a/unfreeze/us.u"].GetLiftedFreezeIds())
 	hold := changesByID["us.a/hold/us.h1"]
 	require.Equal(t, hold.GetTime().AsTime().Add(600*time.Second), hold.GetExpireTime().AsTime())
 	require.Nil(t, changesByID["us.a/transfer/us.t"].ExpireTime)

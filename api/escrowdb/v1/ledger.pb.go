@@ -1609,7 +1609,11 @@ type Payment struct {
 	// What a capture, void or expiry returned from the held amount to the available balance.
 	Released int64 `protobuf:"varint,21,opt,name=released,proto3" json:"released,omitempty"`
 	// Only for a confirmed hold.
-	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=expire_time,json=expireTime,proto3,oneof" json:"expire_time,omitempty"`
+	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=expire_time,json=expireTime,proto3,oneof" json:"expire_time,omitempty"`
+	// The freezes of the account that an unfreeze lifted, or that a freeze replaced.
+	LiftedFreezeIds []string `protobuf:"bytes,30,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
+	// Marks a freeze or unfreeze that the first release stored. It lifts each such freeze of its account with an earlier time.
+	OrderedByTime *bool `protobuf:"varint,31,opt,name=ordered_by_time,json=orderedByTime,proto3,oneof" json:"ordered_by_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1754,6 +1758,20 @@ func (x *Payment) GetExpireTime() *timestamppb.Timestamp {
 		return x.ExpireTime
 	}
 	return nil
+}
+
+func (x *Payment) GetLiftedFreezeIds() []string {
+	if x != nil {
+		return x.LiftedFreezeIds
+	}
+	return nil
+}
+
+func (x *Payment) GetOrderedByTime() bool {
+	if x != nil && x.OrderedByTime != nil {
+		return *x.OrderedByTime
+	}
+	return false
 }
 
 type GetHoldRequest struct {
@@ -4398,7 +4416,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1d\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tR\tpaymentId\"\xc2\x05\n" +
+	"payment_id\x18\x02 \x01(\tR\tpaymentId\"\xaf\x06\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -4419,11 +4437,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tchange_id\x18\x14 \x01(\tR\bchangeId\x12\x1a\n" +
 	"\breleased\x18\x15 \x01(\x03R\breleased\x12@\n" +
 	"\vexpire_time\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\n" +
-	"expireTime\x88\x01\x01\x1a;\n" +
+	"expireTime\x88\x01\x01\x12*\n" +
+	"\x11lifted_freeze_ids\x18\x1e \x03(\tR\x0fliftedFreezeIds\x12+\n" +
+	"\x0fordered_by_time\x18\x1f \x01(\bH\x01R\rorderedByTime\x88\x01\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
-	"\f_expire_time\"H\n" +
+	"\f_expire_timeB\x12\n" +
+	"\x10_ordered_by_time\"H\n" +
 	"\x0eGetHoldRequest\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x17\n" +
