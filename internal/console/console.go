@@ -4,7 +4,11 @@ package console
 import (
 	"cmp"
 	"embed"
+	"encoding/json"
 	"net/http"
+	"sync"
+
+	"woodhaven.example/escrowdb/internal/money"
 )
 
 //go:embed static
@@ -15,6 +19,11 @@ var files embed.FS
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
+// exponentsFileName is a generated file: a JSON object with the decimal places of each currency that has some.
+const exponentsFileName = "exponents.json"
+
+var getExponents = sync.OnceValue(money.ListExponents)
+
 // ServeFile serves the file that the path value "file" names, or the page if there is none.
 func ServeFile(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
@@ -23,5 +32,11 @@ func ServeFile(writer http.ResponseWriter, request *http.Request) {
 	header.Set("Referrer-Policy", "no-referrer")
 	header.Set("Cross-Origin-Opener-Policy", "same-origin")
 	header.Set("Cache-Control", "no-cache")
+	if request.PathValue("file") == exponentsFileName {
+		header.Set("Content-Type", "application/json")
+		// A write fails only if the client has disconnected.
+		_ = json.NewEncoder(writer).Encode(getExponents())
+		return
+	}
 	http.ServeFileFS(writer, request, files, "static/"+cmp.Or(request.PathValue("file"), "index.html"))
 }

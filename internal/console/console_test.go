@@ -15,6 +15,7 @@ func TestServeFile(t *testing.T) {
 	}{
 		{"", "text/html", http.StatusOK},
 		{"main.js", "javascript", http.StatusOK},
+		{"exponents.json", "application/json", http.StatusOK},
 		{"missing.js", "text/plain", http.StatusNotFound},
 	} {
 		request, response := httptest.NewRequest(http.MethodGet, "/"+test.file, nil), httptest.NewRecorder()

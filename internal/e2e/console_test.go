@@ -30,11 +30,11 @@ type browser struct {
 	messages []string
 }
 
-func startBrowser(t *testing.T) *browser {
+func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	// The resolver rule keeps the browser from contacting any other host.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, cancelAllocator := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	t.Cleanup(cancelAllocator)
 	ctx, cancel := chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
@@ -142,6 +142,8 @@ func TestDevConsolePaysAndPartitions(t *testing.T) {
 	b.setValue("#dev-amount", "40001")
 	b.click("#dev-send")
 	b.waitForText("#dev-result", "Refused .* rights_unavailable")
+	b.waitForText("#account-message", "^Stale: af is .* behind us, eu, sa, ap,")
+	b.waitForText(getRegionCell("eu", "data"), "^Stale: .* behind af$")
 	b.click("#dev-heal")
 	b.waitForText("#health", "Healthy")
 	b.click(`[data-link="us eu"] text`)
@@ -189,7 +191,7 @@ func TestNodeConsoleShowsDataAsText(t *testing.T) {
 		post("/v1/accounts/"+accountID+"/withdrawals", jsonObject{"id": newID("us"), "amount": "1"})
 		return b.countElements(fmt.Sprintf("#hot-accounts [data-account=%q]", accountID)) == 1
 	})
-	b.waitForText("#figure-rate", "[1-9]")
+	b.waitForText("#figure-confirmed", "[1-9]")
 	b.waitForText("#figure-latency", `\d m?s`)
 	require.Empty(t, b.listProblems())
 }

@@ -1,73 +1,103 @@
 // @ts-check
 import {callApi, describeError} from './api.js';
 import {createBar, createElement, getElement, getInput, getRegionColor, updateChildren} from './dom.js';
-import {formatMoney} from './format.js';
+import {describeStaleness, formatMoney} from './format.js';
+import {describeLag} from './regions.js';
+import {listRegions} from './samples.js';
 
 /** @typedef {Record<string, string>} Metadata */
-/** @typedef {{id: string, currency: string, balance: string, held: string, rights: Record<string, string>, reference?: string, metadata?: Metadata}} Account */
+/** @typedef {{id: string, currency: string, balance: string, held: string, frozen: boolean, rights: Record<string, string>, reference?: string, metadata?: Metadata}} Account */
 /** @typedef {{payment_id: string, counterparty: string, amount: string, time: string, kind: string, reference?: string, metadata?: Metadata}} Entry */
 
 const pageSize = 100;
 
-/** Shows one account's rights and one page of its entries. */
+/** Shows one account's rights and one page of its entries, newest first. */
 export class AccountView {
-  /** @type {string[]} */
-  regions = [];
+  /** @type {import('./samples.js').ClusterReport | undefined} */
+  report;
+  /**
+   * The region that answers, and what precedes /v1 in its paths. By default, the node that serves the page answers.
+   * @type {{region: string, apiPrefix: string} | undefined}
+   */
+  source;
   #accountId = '';
-  #apiPrefix = '';
   /** The tokens of the pages up to the one shown. */
   #pageTokens = [''];
   #nextPageToken = '';
   /** Rises with each refresh, so that a slow answer cannot replace a newer one. */
   #refreshNumber = 0;
-  #pendingCount = 0;
+  #isPending = false;
+  /** When the account that is shown arrived, in Unix milliseconds, or 0 if none is shown. */
+  #updateTime = 0;
+  /** Why the last refresh failed, or ''. */
+  #failure = '';
 
   constructor() {
     getElement('account-form').addEventListener('submit', (event) => {
       event.preventDefault();
       this.showAccount(getInput('account-id').value.trim());
     });
-    getElement('later-entries').addEventListener('click', () => {
-      if (this.#nextPageToken !== this.#pageTokens.at(-1)) this.#pageTokens.push(this.#nextPageToken);
-      this.#refresh();
-    });
-    getElement('earlier-entries').addEventListener('click', () => {
-      if (this.#pageTokens.length > 1) this.#pageTokens.pop();
-      this.#refresh();
-    });
+    getElement('older-entries').addEventListener('click', () => this.#showPage([...this.#pageTokens, this.#nextPageToken]));
+    getElement('newer-entries').addEventListener('click', () => this.#showPage(this.#pageTokens.slice(0, -1)));
+    this.#renderStatus();
   }
 
-  /**
-   * @param {string} accountId
-   * @param {string} apiPrefix precedes /v1 in the paths that the view reads
-   */
-  showAccount(accountId, apiPrefix = this.#apiPrefix) {
-    [this.#accountId, this.#apiPrefix, this.#pageTokens] = [accountId, apiPrefix, ['']];
+  /** @param {string} accountId */
+  showAccount(accountId) {
+    [this.#accountId, this.#updateTime, this.#failure] = [accountId, 0, ''];
     getInput('account-id').value = accountId;
-    this.#refresh();
+    this.#renderStatus();
+    this.#showPage(['']);
   }
 
-  refreshUnlessPending() {
-    if (this.#pendingCount === 0) this.#refresh();
+  pollAccount() {
+    this.#renderStatus();
+    if (!this.#isPending) this.#refreshAccount();
   }
 
-  async #refresh() {
-    if (this.#accountId === '') return;
+  /** @param {string[]} pageTokens */
+  #showPage(pageTokens) {
+    this.#pageTokens = pageTokens;
+    getElement('entries').replaceChildren();
+    getElement('older-entries').hidden = getElement('newer-entries').hidden = true;
+    this.#refreshAccount();
+  }
+
+  async #refreshAccount() {
     const number = ++this.#refreshNumber;
-    const path = `${this.#apiPrefix}/v1/accounts/${encodeURIComponent(this.#accountId)}`;
-    const query = new URLSearchParams({page_size: String(pageSize), page_token: this.#pageTokens.at(-1) ?? ''});
-    let message = '';
-    this.#pendingCount++;
+    if (this.#accountId === '') return;
+    const path = `${this.source?.apiPrefix ?? ''}/v1/accounts/${encodeURIComponent(this.#accountId)}`;
+    const query = new URLSearchParams({newest_first: 'true', page_size: String(pageSize), page_token: this.#pageTokens.at(-1) ?? ''});
+    this.#isPending = true;
     try {
       const [account, page] = await Promise.all([callApi(path), callApi(`${path}/entries?${query}`)]);
-      if (number === this.#refreshNumber) this.#render(account, page.entries, page.next_page_token);
+      if (number !== this.#refreshNumber) return;
+      this.#renderAccount(account, page.entries, page.next_page_token);
+      [this.#updateTime, this.#failure] = [Date.now(), ''];
     } catch (error) {
-      message = describeError(error);
+      if (number !== this.#refreshNumber) return;
+      this.#failure = describeError(error);
     }
-    this.#pendingCount--;
-    if (number !== this.#refreshNumber) return;
-    getElement('account-message').textContent = message;
-    getElement('account').hidden = message !== '';
+    this.#isPending = false;
+    this.#renderStatus();
+  }
+
+  #renderStatus() {
+    const isShown = this.#updateTime !== 0;
+    const staleness = isShown ? describeStaleness(this.#updateTime, this.#failure) : '';
+    const placeholder = this.#accountId ? `Loading ${this.#accountId}…` : "Enter an account's ID, or select one of the hottest accounts.";
+    getElement('account').hidden = !isShown;
+    getElement('account').classList.toggle('stale', staleness !== '');
+    getElement('account-message').className = isShown || this.#failure ? 'warning' : 'muted';
+    updateChildren(getElement('account-message'), [new Text(isShown ? staleness || this.#describeSourceLag() : this.#failure || placeholder)]);
+  }
+
+  /** @returns {string} */
+  #describeSourceLag() {
+    if (!this.report) return '';
+    const region = this.source?.region ?? this.report.region;
+    const lag = describeLag(this.report, region);
+    return lag && `Stale: ${region} is ${lag}, so payments made there may be missing.`;
   }
 
   /**
@@ -75,19 +105,22 @@ export class AccountView {
    * @param {Entry[]} entries
    * @param {string} nextPageToken
    */
-  #render(account, entries, nextPageToken) {
+  #renderAccount(account, entries, nextPageToken) {
     const {currency, balance, rights} = account;
+    getElement('account-name').textContent = account.id;
+    getElement('account-frozen').hidden = !account.frozen;
     getElement('account-balance').textContent = formatMoney(balance, currency);
     const details = [['held', formatMoney(account.held, currency)], ...Object.entries(account.metadata ?? {})];
     if (account.reference) details.splice(1, 0, ['reference', account.reference]);
     updateChildren(getElement('account-details'), details.flatMap(([name, value]) => [createElement('dt', {}, name), createElement('dd', {}, value)]));
-    updateChildren(getElement('rights'), this.regions.map((region, index) => createElement('div', {'data-rights': region}, region,
+    const regions = this.report ? listRegions(this.report) : [];
+    updateChildren(getElement('rights'), regions.map((region, index) => createElement('div', {'data-rights': region}, region,
       createBar([{fraction: Number(rights[region]) / Math.max(1, Number(balance)), color: getRegionColor(index)}]),
       createElement('span', {class: 'number'}, formatMoney(rights[region] ?? '0', currency)))));
-    updateChildren(getElement('entries'), entries.map((entry) => createEntryRow(entry, currency)).reverse());
+    updateChildren(getElement('entries'), entries.map((entry) => createEntryRow(entry, currency)));
     this.#nextPageToken = nextPageToken;
-    getElement('later-entries').hidden = nextPageToken === '';
-    getElement('earlier-entries').hidden = this.#pageTokens.length === 1;
+    getElement('older-entries').hidden = nextPageToken === '';
+    getElement('newer-entries').hidden = this.#pageTokens.length === 1;
   }
 }
 

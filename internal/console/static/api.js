@@ -16,6 +16,9 @@ export class ApiError extends Error {
   }
 }
 
+/** @type {(error: unknown, status: number) => boolean} */
+export const hasStatus = (error, status) => error instanceof ApiError && error.status === status;
+
 /** @type {() => boolean} */
 export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 
@@ -49,10 +52,16 @@ export async function callApi(path, body) {
     signal: AbortSignal.timeout(requestTimeoutMs),
   });
   const text = await response.text();
-  const answer = response.headers.get('Content-Type') === 'application/json' ? JSON.parse(text) : {message: text};
+  const answer = response.headers.get('Content-Type') === 'application/json' ? JSON.parse(text) : {message: text.trim()};
   if (response.ok || response.status === 402) return answer;
   throw new ApiError(response.status, answer.message || `HTTP ${response.status}`);
 }
+
+/**
+ * Reports whether a write that failed with error may have been executed.
+ * @type {(error: unknown) => boolean}
+ */
+export const isOutcomeUnknown = (error) => !(error instanceof ApiError) || error.status === 408 || error.status >= 429;
 
 /** @type {(error: unknown) => string} */
 export const describeError = (error) => (error instanceof Error ? error.message : String(error));

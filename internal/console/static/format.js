@@ -1,6 +1,14 @@
 // @ts-check
 
 const absent = '–';
+/** A report can take 1.5 s, and the next is requested up to 1 s later. */
+const maxAgeSeconds = 4;
+
+/**
+ * The ISO 4217 exponents that are not 0. Those of Intl follow local usage, and differ for HUF, IQD and others.
+ * @type {Record<string, number>}
+ */
+const exponents = await (await fetch('/console/exponents.json')).json();
 
 /** @type {(value: number) => string} */
 export const formatNumber = (value) =>
@@ -21,7 +29,18 @@ export function formatDuration(seconds) {
  * @type {(minorUnits: string, currency: string) => string}
  */
 export function formatMoney(minorUnits, currency) {
-  const format = new Intl.NumberFormat('en', {style: 'currency', currency});
-  const decimal = `${minorUnits}e-${format.resolvedOptions().maximumFractionDigits}`;
-  return format.format(/** @type {`${number}`} */ (decimal));
+  const exponent = exponents[currency] ?? 0;
+  const format = new Intl.NumberFormat('en', {style: 'currency', currency, minimumFractionDigits: exponent, maximumFractionDigits: exponent});
+  return format.format(/** @type {`${number}`} */ (`${minorUnits}e-${exponent}`));
+}
+
+/**
+ * @param {number} updateTime when the data arrived, in Unix milliseconds
+ * @param {string} failure why the last refresh failed, or ''
+ * @returns {string} a warning, or '' if the data is current
+ */
+export function describeStaleness(updateTime, failure) {
+  const ageSeconds = (Date.now() - updateTime) / 1000;
+  if (failure === '' && ageSeconds <= maxAgeSeconds) return '';
+  return `Stale: last updated ${formatDuration(ageSeconds)} ago (${failure || 'no answer yet'})`;
 }

@@ -1,11 +1,12 @@
 // @ts-check
 import {AccountView} from './account.js';
-import {ApiError, callApi, describeError, hasToken, setToken, takeTokenFromUrl} from './api.js';
+import {callApi, describeError, hasStatus, hasToken, setToken, takeTokenFromUrl} from './api.js';
 import {renderChart} from './chart.js';
 import {createElement, getElement, getInput, getRegionColor, updateChildren} from './dom.js';
-import {formatDuration, formatNumber, formatPercent} from './format.js';
-import {computeQuantile, computeSample, computeSum, listRegions} from './samples.js';
-import {renderHotAccounts, renderShards} from './tables.js';
+import {describeStaleness, formatDuration, formatNumber, formatPercent} from './format.js';
+import {describeLag, getRegionState} from './regions.js';
+import {computeQuantile, computeRate, computeSample, computeSum, listRegions, outcomes} from './samples.js';
+import {renderHotAccounts, renderRegionRates, renderShards} from './tables.js';
 import {renderTopology} from './topology.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
@@ -13,14 +14,18 @@ import {renderTopology} from './topology.js';
 
 const pollIntervalMs = 1000;
 const historyMs = 300_000;
-/** The headline figures cover this many samples. */
-const figureSampleCount = 5;
+const figureWindowMs = 5000;
+/** Reports that are further apart, as in a tab that was hidden, yield no rates. */
+const maxSampleIntervalMs = 10_000;
 
 const accountView = new AccountView();
 /** @type {Sample[]} */
 let samples = [];
 /** @type {ClusterReport | undefined} */
 let lastReport;
+let lastReportTime = 0;
+/** Why the last poll failed, or ''. */
+let pollFailure = '';
 let isExtensionLoaded = false;
 let isPolling = false;
 
@@ -36,28 +41,38 @@ function renderHealth(report) {
   updateChildren(getElement('alarms'), alarms.map((alarm) => createElement('li', {}, alarm)));
   const readyCount = report.nodes.filter((node) => node.report?.status.ready).length;
   const peers = report.nodes.flatMap((node) => node.report?.status.peers ?? []);
-  if (alarms.length > 0) setHealth('Alarm', 'bad');
+  const regions = listRegions(report);
+  const regionsWithoutMajority = regions.filter((region) => getRegionState(report, region) === 'No majority');
+  if (regionsWithoutMajority.length > 0) setHealth(`No majority in ${regionsWithoutMajority.join(', ')}`, 'bad');
+  else if (alarms.length > 0) setHealth('Alarm', 'bad');
   else if (peers.some((peer) => peer.link === 'unreachable')) setHealth('Partitioned', 'warning');
   else if (readyCount < report.nodes.length || peers.some((peer) => peer.link !== 'direct')) setHealth('Degraded', 'warning');
+  else if (regions.some((region) => describeLag(report, region))) setHealth('Lagging', 'warning');
   else setHealth('Healthy', 'good');
   getElement('summary').textContent = `${readyCount} of ${report.nodes.length} nodes ready`;
 }
 
-function renderFigures() {
-  const recent = samples.slice(-figureSampleCount);
-  /** @type {(field: 'total' | 'onTime' | 'refused' | 'crossRegion') => number} */
+/** @type {(windowMs: number) => Sample[]} */
+const listRecentSamples = (windowMs) => samples.filter((sample) => Date.now() - sample.time < windowMs);
+
+/** @type {(regions: string[], recent: Sample[]) => void} */
+function renderFigures(regions, recent) {
+  for (const outcome of outcomes) getElement(`figure-${outcome}`).textContent = formatNumber(computeRate(recent, outcome, regions));
+  getElement('figure-failed').classList.toggle('bad', computeRate(recent, 'failed', regions) > 0);
+  const allRates = recent.flatMap((sample) => [...sample.regionRates.values()]);
+  const [confirmed, refused, failed] = outcomes.map((outcome) => computeSum(allRates.map((rates) => rates[outcome])));
+  /** @type {(field: 'onTime' | 'crossRegion') => number} */
   const sumField = (field) => computeSum(recent.map((sample) => sample[field]));
-  getElement('figure-rate').textContent = formatNumber(sumField('total') / recent.length);
-  getElement('figure-on-time').textContent = formatPercent(sumField('onTime') / (sumField('total') - sumField('refused')));
+  getElement('figure-on-time').textContent = formatPercent(sumField('onTime') / (confirmed + failed));
   getElement('figure-latency').textContent = formatDuration(computeQuantile(recent, 0.99));
-  getElement('figure-cross-region').textContent = formatPercent(sumField('crossRegion') / sumField('total'));
+  getElement('figure-cross-region').textContent = formatPercent(sumField('crossRegion') / (confirmed + refused));
 }
 
 /** @type {(regions: string[]) => void} */
 function renderCharts(regions) {
   const times = samples.map((sample) => sample.time);
   renderChart(getElement('throughput-chart'), times, regions.map((region, index) =>
-    ({label: region, color: getRegionColor(index), values: samples.map((sample) => sample.regionRates[region] ?? NaN)})));
+    ({label: region, color: getRegionColor(index), values: samples.map((sample) => sample.regionRates.get(region)?.confirmed ?? NaN)})));
   renderChart(getElement('latency-chart'), times, [50, 99].map((percentile) => ({
     label: `p${percentile}`,
     color: percentile === 50 ? 'var(--muted)' : 'var(--text)',
@@ -67,21 +82,34 @@ function renderCharts(regions) {
 
 /** @type {(report: ClusterReport) => Promise<void>} */
 async function renderReport(report) {
-  if (lastReport) samples = [...samples.filter((sample) => Date.now() - sample.time < historyMs), computeSample(lastReport, report)];
-  lastReport = report;
-  accountView.regions = listRegions(report);
+  const previous = Date.now() - lastReportTime <= maxSampleIntervalMs ? lastReport : undefined;
+  samples = [...listRecentSamples(historyMs), computeSample(previous, report)];
+  [lastReport, lastReportTime, pollFailure] = [report, Date.now(), ''];
+  const [regions, recent] = [listRegions(report), listRecentSamples(figureWindowMs)];
+  accountView.report = report;
   renderHealth(report);
-  renderFigures();
+  renderFigures(regions, recent);
+  renderRegionRates(report, recent);
   renderTopology(report);
-  renderCharts(accountView.regions);
+  renderCharts(regions);
   renderShards(report);
   renderHotAccounts(report);
-  accountView.refreshUnlessPending();
   // Only `escrowdb dev` names an extension: its payment and fault controls. A node never does.
   if (report.extension && !isExtensionLoaded) {
     isExtensionLoaded = true;
-    (await import(report.extension)).addControls(accountView);
+    (await import(report.extension)).addControls(accountView, regions);
   }
+}
+
+/** Marks the panels that show the last report, if that is no longer current. */
+function renderStaleness() {
+  const staleness = lastReport ? describeStaleness(lastReportTime, pollFailure) : pollFailure;
+  getElement('dashboard').classList.toggle('stale', staleness !== '');
+  getElement('staleness').textContent = staleness;
+  if (staleness === '') return;
+  setHealth('No answer', 'bad');
+  getElement('summary').textContent = '';
+  renderFigures([], []);
 }
 
 /** @type {(isSignedIn: boolean) => void} */
@@ -93,21 +121,24 @@ function selectScreen(isSignedIn) {
 async function pollCluster() {
   takeTokenFromUrl();
   if (!hasToken()) selectScreen(false);
-  if (!hasToken() || isPolling || document.hidden) return;
+  if (!hasToken() || document.hidden) return;
+  renderStaleness();
+  accountView.pollAccount();
+  if (isPolling) return;
   isPolling = true;
   try {
     const report = await callApi('/console/api/cluster');
     selectScreen(hasToken());
     await renderReport(report);
   } catch (error) {
-    if (error instanceof ApiError && error.status === 401) {
+    if (hasStatus(error, 401)) {
       setToken(null);
-      getElement('sign-in-error').textContent = error.message;
+      getElement('sign-in-error').textContent = describeError(error);
     }
     selectScreen(hasToken());
-    setHealth('No answer', 'bad');
-    getElement('summary').textContent = describeError(error);
+    pollFailure = describeError(error);
   }
+  renderStaleness();
   isPolling = false;
 }
 
@@ -124,5 +155,6 @@ getElement('sign-out').addEventListener('click', () => {
 getElement('hot-accounts').addEventListener('click', ({target}) => {
   if (target instanceof HTMLElement && target.dataset.account) accountView.showAccount(target.dataset.account);
 });
+document.addEventListener('visibilitychange', pollCluster);
 setInterval(pollCluster, pollIntervalMs);
 pollCluster();

@@ -10,21 +10,26 @@
 /** @typedef {{name: string, region: string, report?: NodeReport, error?: string}} NodeRow */
 /** @typedef {{shard_count: number, region: string, nodes: NodeRow[], extension?: string}} ClusterReport */
 
+/** @typedef {'confirmed' | 'refused' | 'failed'} Outcome A failure is any error, and each retry counts again. */
+/** @typedef {Record<Outcome, number>} Rates */
+
 /**
  * The writes between two reports. All numbers but time are per second.
  * @typedef {object} Sample
  * @property {number} time in Unix milliseconds
- * @property {Record<string, number>} regionRates
- * @property {number} total
+ * @property {Map<string, Rates>} regionRates lacks a region in which no node answered
  * @property {number} onTime confirmed within onTimeSeconds
- * @property {number} refused
- * @property {number} crossRegion
+ * @property {number} crossRegion confirmed or refused after waiting for another region
  * @property {number[]} localBuckets the latency histogram of confirmed writes that needed no other region
  * @property {number[]} bounds the upper bounds of localBuckets, in seconds
  */
 
 const onTimeSeconds = 0.03;
-const readOperation = /^(get_|list_|read_|audit|status|set_hint)/;
+const writeOperations = new Set(['open', 'deposit', 'withdraw', 'transfer', 'hold', 'capture', 'void', 'refund', 'freeze', 'unfreeze']);
+/** @type {Record<string, Outcome>} */
+const finalOutcomes = {ok: 'confirmed', refused: 'refused'};
+/** @type {Outcome[]} */
+export const outcomes = ['confirmed', 'refused', 'failed'];
 
 /** @type {(report: ClusterReport) => string[]} */
 export const listRegions = (report) => [...new Set(report.nodes.map((node) => node.region))];
@@ -40,33 +45,47 @@ const getSeriesKey = (series) => `${series.operation} ${series.outcome} ${series
 
 /**
  * A node that is missing from either report, or has restarted in between, contributes nothing.
- * @type {(previous: ClusterReport, current: ClusterReport) => Sample}
+ * @type {(previous: ClusterReport | undefined, current: ClusterReport) => Sample}
  */
 export function computeSample(previous, current) {
   /** @type {Sample} */
-  const sample = {time: Date.now(), regionRates: {}, total: 0, onTime: 0, refused: 0, crossRegion: 0, localBuckets: [], bounds: []};
+  const sample = {time: Date.now(), regionRates: new Map(), onTime: 0, crossRegion: 0, localBuckets: [], bounds: []};
   for (const {name, region, report} of current.nodes) {
-    const before = previous.nodes.find((node) => node.name === name)?.report;
+    const before = previous?.nodes.find((node) => node.name === name)?.report;
     if (!report || !before || report.uptime_seconds <= before.uptime_seconds) continue;
     sample.bounds = report.latency_bounds;
-    sample.regionRates[region] ??= 0;
+    const rates = sample.regionRates.get(region) ?? {confirmed: 0, refused: 0, failed: 0};
+    sample.regionRates.set(region, rates);
     const seconds = report.uptime_seconds - before.uptime_seconds;
     const countsBefore = new Map(before.requests?.map((series) => [getSeriesKey(series), series.counts]));
     for (const series of report.requests ?? []) {
-      if (readOperation.test(series.operation)) continue;
+      if (!writeOperations.has(series.operation)) continue;
+      const outcome = finalOutcomes[series.outcome] ?? 'failed';
       series.counts.forEach((count, bucket) => {
         const rate = Math.max(0, count - (countsBefore.get(getSeriesKey(series))?.[bucket] ?? 0)) / seconds;
-        sample.regionRates[region] += rate;
-        sample.total += rate;
-        if (series.cross_region) sample.crossRegion += rate;
-        if (series.outcome === 'refused') sample.refused += rate;
-        if (series.outcome !== 'ok') return;
+        rates[outcome] += rate;
+        if (series.cross_region && outcome !== 'failed') sample.crossRegion += rate;
+        if (outcome !== 'confirmed') return;
         if (sample.bounds[bucket] <= onTimeSeconds) sample.onTime += rate;
         if (!series.cross_region) sample.localBuckets[bucket] = (sample.localBuckets[bucket] ?? 0) + rate;
       });
     }
   }
   return sample;
+}
+
+/**
+ * @param {Sample[]} samples
+ * @param {Outcome} outcome
+ * @param {string[]} regions
+ * @returns {number} the sum of the mean rates of those regions that are in the last sample, or NaN if none is
+ */
+export function computeRate(samples, outcome, regions) {
+  const means = regions.filter((region) => samples.at(-1)?.regionRates.has(region)).map((region) => {
+    const rates = samples.flatMap((sample) => sample.regionRates.get(region)?.[outcome] ?? []);
+    return computeSum(rates) / rates.length;
+  });
+  return means.length > 0 ? computeSum(means) : NaN;
 }
 
 /**

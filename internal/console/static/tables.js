@@ -1,19 +1,32 @@
 // @ts-check
 import {createBar, createElement, getElement, getRegionColor, updateChildren} from './dom.js';
 import {formatNumber} from './format.js';
-import {computeSum, listNodes, listRegions} from './samples.js';
+import {countReadyNodes, describeLag, getRegionState, groupReplicas, listGroups, replicaCount} from './regions.js';
+import {computeRate, computeSum, listNodes, listRegions, outcomes} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
-/** @typedef {import('./samples.js').Replica & {node: string}} PlacedReplica */
+/** @typedef {import('./samples.js').Sample} Sample */
+/** @typedef {import('./regions.js').PlacedReplica} PlacedReplica */
 
-const replicaCount = 3;
 const hotAccountCount = 6;
+/** @type {Record<import('./regions.js').RegionState, string>} */
+const stateSeverities = {'Ready': 'good', 'Degraded': 'warning', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad'};
 
-/** @type {(report: ClusterReport, region: string) => Map<string, PlacedReplica[]>} */
-function groupReplicas(report, region) {
-  const replicas = listNodes(report, region).flatMap(({name, report}) =>
-    report?.status.replicas.map((replica) => ({...replica, node: name})) ?? []);
-  return Map.groupBy(replicas, (replica) => replica.group);
+/** @type {(report: ClusterReport, samples: Sample[]) => void} */
+export function renderRegionRates(report, samples) {
+  updateChildren(getElement('region-rates'), listRegions(report).map((region, index) => {
+    const [state, lag] = [getRegionState(report, region), describeLag(report, region)];
+    const staleness = countReadyNodes(report, region) === 0 && state !== 'No answer' ? 'Stale: replication is stopped' : lag && `Stale: ${lag}`;
+    const rateCells = outcomes.map((outcome) => {
+      const rate = computeRate(samples, outcome, [region]);
+      return createElement('td', {class: outcome === 'failed' && rate > 0 ? 'number bad' : 'number', 'data-column': outcome}, formatNumber(rate));
+    });
+    return createElement('tr', {'data-rates': region},
+      createElement('td', {}, createElement('i', {class: 'dot', color: getRegionColor(index)}), ` ${region}`),
+      createElement('td', {class: stateSeverities[state], 'data-column': 'state'}, state),
+      createElement('td', {class: staleness ? 'warning' : 'muted', 'data-column': 'data'}, staleness || (state === 'No answer' ? 'Unknown' : 'Current')),
+      ...rateCells);
+  }));
 }
 
 /** @type {(replicas: PlacedReplica[]) => HTMLElement} */
@@ -31,8 +44,7 @@ function createGroupCell(replicas) {
 export function renderShards(report) {
   const regions = listRegions(report);
   const groupsByRegion = regions.map((region) => groupReplicas(report, region));
-  const names = ['coordinator', ...Array.from({length: report.shard_count}, (_, shard) => `shard-${shard}`)];
-  const rows = names.map((name) => {
+  const rows = listGroups(report).map((name) => {
     const cells = groupsByRegion.map((groups) => groups.get(name) ?? []);
     const accountCount = Math.max(...cells.flat().map((replica) => Number(replica.account_count)));
     return createElement('tr', {}, createElement('td', {}, name), ...cells.map(createGroupCell),
@@ -46,11 +58,12 @@ export function renderShards(report) {
 }
 
 /**
- * Every region sees the debits of all regions, so the shard leaders of one region suffice.
+ * Every region sees the debits of all regions, so the shard leaders of one ready region suffice.
  * @type {(report: ClusterReport) => void}
  */
 export function renderHotAccounts(report) {
-  const accounts = listNodes(report, report.region)
+  const source = [report.region, ...listRegions(report)].find((region) => countReadyNodes(report, region) > 0);
+  const accounts = listNodes(report, source ?? report.region)
     .flatMap((node) => node.report?.status.hot_accounts ?? [])
     .map((account) => ({...account, total: computeSum(account.debits_per_second)}))
     .sort((first, second) => second.total - first.total)

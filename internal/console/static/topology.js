@@ -1,6 +1,7 @@
 // @ts-check
 import {createShape, getElement, getRegionColor, updateChildren} from './dom.js';
 import {formatDuration} from './format.js';
+import {countReadyNodes, getRegionState} from './regions.js';
 import {listNodes, listRegions} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
@@ -38,13 +39,14 @@ function createLink(report, first, second, isLabeled) {
 /** @type {(report: ClusterReport, vertex: Vertex, index: number, radius: number) => SVGElement} */
 function createRegion(report, {name, x, y}, index, radius) {
   const nodes = listNodes(report, name);
-  const readyCount = nodes.filter((node) => node.report?.status.ready).length;
+  const readyCount = countReadyNodes(report, name);
+  const caption = readyCount > 0 ? `${readyCount}/${nodes.length} up` : getRegionState(report, name);
   const descriptions = nodes.map((node) => `${node.name}: ${node.error ?? (node.report?.status.ready ? 'ready' : 'not ready')}`);
-  return createShape('g', {color: getRegionColor(index), 'data-region': name},
+  return createShape('g', {color: readyCount > 0 ? getRegionColor(index) : 'var(--bad)', 'data-region': name},
     createShape('title', {}, descriptions.join('\n')),
     createShape('circle', {cx: x, cy: y, r: radius}),
     createShape('text', {class: 'name', x, y: y - 8}, name),
-    createShape('text', {class: readyCount < nodes.length ? 'degraded' : '', x, y: y + 11}, `${readyCount}/${nodes.length} up`));
+    createShape('text', {class: readyCount < nodes.length ? 'degraded' : '', x, y: y + 9}, caption));
 }
 
 /** @type {(report: ClusterReport) => void} */
@@ -58,6 +60,6 @@ export function renderTopology(report) {
   const isSmall = regions.length <= maxLabeledRegions;
   updateChildren(getElement('topology'), [
     ...vertices.flatMap((first, index) => vertices.slice(index + 1).map((second) => createLink(report, first, second, isSmall))),
-    ...vertices.map((vertex, index) => createRegion(report, vertex, index, isSmall ? 35 : 28)),
+    ...vertices.map((vertex, index) => createRegion(report, vertex, index, isSmall ? 38 : 28)),
   ]);
 }

@@ -1,12 +1,15 @@
 // @ts-check
 // The console's payment and fault controls. Only `escrowdb dev` serves this file and the routes that it calls.
-import {callApi, describeError} from '/console/api.js';
+import {ApiError, callApi, describeError, hasStatus, isOutcomeUnknown} from '/console/api.js';
 import {createElement, getElement, getInput} from '/console/dom.js';
 import {formatDuration} from '/console/format.js';
 
 /** @typedef {import('/console/account.js').AccountView} AccountView */
+/** @typedef {{text: string, severity: string}} ActionResult */
 
 const sampleBalance = '100000';
+/** A local payment is confirmed between the clicks of a double click, so the buttons stay disabled for this long. */
+const doubleClickIntervalMs = 500;
 
 /** @type {(region: string) => string} */
 const getRegionPrefix = (region) => `/dev/regions/${region}`;
@@ -18,54 +21,109 @@ const createRegionSelect = (id, regions, label) =>
 /** @type {(label: string, id: string, value: string) => HTMLElement} */
 const createField = (label, id, value) => createElement('label', {}, label, createElement('input', {id, value, spellcheck: 'false'}));
 
-/**
- * Runs action with the controls' buttons disabled, and shows its outcome in the element with the ID resultId.
- * @type {(resultId: string, action: () => Promise<{text: string, severity: string}>) => Promise<void>}
- */
-async function runAction(resultId, action) {
-  const buttons = getElement('dev-controls').querySelectorAll('button');
-  buttons.forEach((button) => (button.disabled = true));
-  const {text, severity} = await action().catch((error) => ({text: describeError(error), severity: 'bad'}));
-  buttons.forEach((button) => (button.disabled = false));
-  getElement(resultId).textContent = text;
-  getElement(resultId).className = severity;
+/** @type {(elementId: string, result: ActionResult) => void} */
+function showResult(elementId, {text, severity}) {
+  getElement(elementId).textContent = text;
+  getElement(elementId).className = severity;
 }
 
-/** The last payment whose outcome is unknown. Sending it again reuses its ID, so that it cannot be paid twice. */
-let undecided = {description: '', id: ''};
+/** @type {(error: unknown, advice: string) => ActionResult} */
+function describeFailure(error, advice) {
+  if (isOutcomeUnknown(error)) return {text: `Outcome unknown. ${advice} (${describeCause(error)})`, severity: 'warning'};
+  return {text: describeError(error), severity: 'bad'};
+}
 
-/** @type {(accountView: AccountView) => Promise<{text: string, severity: string}>} */
-async function sendPayment(accountView) {
-  const fields = ['dev-from', 'dev-to', 'dev-amount', 'dev-region'].map((id) => getInput(id).value.trim());
-  const [from, to, amount, region] = fields;
-  if (undecided.description !== fields.join(' ')) undecided = {description: fields.join(' '), id: `${region}.${crypto.randomUUID()}`};
-  const startTime = performance.now();
-  const outcome = await callApi(`${getRegionPrefix(region)}/v1/accounts/${encodeURIComponent(from)}/transfers`, {id: undecided.id, to, amount});
-  undecided.description = '';
-  const duration = formatDuration((performance.now() - startTime) / 1000);
+/** @type {(error: unknown) => string} */
+const describeCause = (error) => (error instanceof ApiError ? error.message : 'no answer');
+
+/**
+ * Runs action with the payment buttons disabled, and shows its result.
+ * @type {(action: () => Promise<ActionResult>) => Promise<void>}
+ */
+async function runAction(action) {
+  const buttons = getElement('dev-controls').querySelectorAll('button');
+  const doubleClickTimeout = new Promise((resolve) => setTimeout(resolve, doubleClickIntervalMs));
+  buttons.forEach((button) => (button.disabled = true));
+  showResult('dev-result', {text: 'Sending…', severity: 'muted'});
+  showResult('dev-result', await action());
+  await doubleClickTimeout;
+  buttons.forEach((button) => (button.disabled = false));
+}
+
+/** @type {(accountView: AccountView, accountId: string, region: string) => void} */
+function showAccountInRegion(accountView, accountId, region) {
   getInput('dev-view-region').value = region;
-  accountView.showAccount(from, getRegionPrefix(region));
+  accountView.source = {region, apiPrefix: getRegionPrefix(region)};
+  accountView.showAccount(accountId);
+}
+
+/**
+ * Session storage keeps a payment's ID until its outcome is known. So the same payer, payee and amount cannot be paid
+ * twice, also after another payment, in another region or after a reload.
+ * @type {(accountView: AccountView) => Promise<ActionResult>}
+ */
+async function sendPayment(accountView) {
+  const [from, to, amount, region] = ['dev-from', 'dev-to', 'dev-amount', 'dev-region'].map((id) => getInput(id).value.trim());
+  const storageKey = `escrowdb-undecided ${JSON.stringify([from, to, amount])}`;
+  const id = sessionStorage.getItem(storageKey) ?? `${region}.${crypto.randomUUID()}`;
+  const startTime = performance.now();
+  let outcome;
+  try {
+    sessionStorage.setItem(storageKey, id);
+    outcome = await callApi(`${getRegionPrefix(region)}/v1/accounts/${encodeURIComponent(from)}/transfers`, {id, to, amount});
+  } catch (error) {
+    return describeFailure(error, 'The payment may have been made. Send repeats its ID, so it cannot pay twice');
+  }
+  sessionStorage.removeItem(storageKey);
+  const duration = formatDuration((performance.now() - startTime) / 1000);
+  showAccountInRegion(accountView, from, region);
   if (outcome.status !== 'confirmed') return {text: `Refused in ${duration}: ${outcome.reason}`, severity: 'bad'};
   return {text: `Confirmed in ${duration}, ${outcome.cross_region ? 'after waiting for another region' : 'within local rights'}`, severity: 'good'};
 }
 
-/** @type {(accountView: AccountView) => Promise<{text: string, severity: string}>} */
+/**
+ * Reads the account first, because a repeated opening is confirmed like the first.
+ * @type {(id: string) => Promise<ActionResult>}
+ */
+async function openAccount(id) {
+  const existingResult = {text: `${id} already exists, and is unchanged`, severity: 'warning'};
+  try {
+    await callApi(`/v1/accounts/${encodeURIComponent(id)}`);
+    return existingResult;
+  } catch (error) {
+    if (!hasStatus(error, 404)) return {text: `${id} was not created: ${describeError(error)}`, severity: 'bad'};
+  }
+  try {
+    await callApi('/v1/accounts', {id, currency: 'USD', opening_balance: sampleBalance});
+    return {text: `Opened ${id}`, severity: 'good'};
+  } catch (error) {
+    return hasStatus(error, 409) ? existingResult : describeFailure(error, `Opening ${id} again is safe`);
+  }
+}
+
+/** @type {(accountView: AccountView) => Promise<ActionResult>} */
 async function openAccounts(accountView) {
-  const ids = ['dev-from', 'dev-to'].map((id) => getInput(id).value.trim());
-  await Promise.all(ids.map((id) => callApi('/v1/accounts', {id, currency: 'USD', opening_balance: sampleBalance})));
+  const ids = [...new Set(['dev-from', 'dev-to'].map((id) => getInput(id).value.trim()))];
+  const results = await Promise.all(ids.map(openAccount));
   accountView.showAccount(ids[0]);
-  return {text: `Opened ${ids.join(' and ')}`, severity: 'good'};
+  return {
+    text: results.map((result) => `${result.text}.`).join(' '),
+    severity: ['bad', 'warning'].find((severity) => results.some((result) => result.severity === severity)) ?? 'good',
+  };
 }
 
 /** @type {(action: string, ...regions: string[]) => Promise<void>} */
-const applyFault = (action, ...regions) => runAction('dev-fault-result', async () => {
-  await callApi('/dev/faults', {action, arguments: regions});
-  return {text: `Applied: ${[action, ...regions].join(' ')}`, severity: 'muted'};
-});
+async function applyFault(action, ...regions) {
+  try {
+    await callApi('/dev/faults', {action, arguments: regions});
+    showResult('dev-fault-result', {text: `Applied: ${[action, ...regions].join(' ')}`, severity: 'muted'});
+  } catch (error) {
+    showResult('dev-fault-result', describeFailure(error, 'Applying it again is safe'));
+  }
+}
 
-/** @type {(accountView: AccountView) => void} */
-function addPaymentControls(accountView) {
-  const {regions} = accountView;
+/** @type {(accountView: AccountView, regions: string[]) => void} */
+function addPaymentControls(accountView, regions) {
   const openButton = createElement('button', {id: 'dev-open', type: 'button'}, 'Open both with $1,000');
   const form = createElement('form', {},
     createField('From', 'dev-from', `${regions[0]}.alice`), createField('To', 'dev-to', `${regions[1 % regions.length]}.bob`),
@@ -73,17 +131,26 @@ function addPaymentControls(accountView) {
     createElement('label', {}, 'Paid', createRegionSelect('dev-region', regions, 'Region of the payment')),
     createElement('button', {id: 'dev-send', class: 'primary'}, 'Send'), openButton,
     createElement('p', {id: 'dev-result', role: 'status'}));
+  // A double click that is slower than doubleClickIntervalMs, or a held Enter key, is still one action.
+  form.addEventListener('click', (event) => {
+    if (event.detail <= 1 || !(event.target instanceof HTMLButtonElement)) return;
+    event.preventDefault();
+    event.stopPropagation();
+  }, {capture: true});
+  form.addEventListener('keydown', (event) => {
+    if (event.key === 'Enter' && event.repeat) event.preventDefault();
+  });
   form.addEventListener('submit', (event) => {
     event.preventDefault();
-    runAction('dev-result', () => sendPayment(accountView));
+    runAction(() => sendPayment(accountView));
   });
-  openButton.addEventListener('click', () => runAction('dev-result', () => openAccounts(accountView)));
+  openButton.addEventListener('click', () => runAction(() => openAccounts(accountView)));
   const hint = createElement('span', {class: 'muted'}, 'Pay away from the home region, and watch the rights move.');
   getElement('account-card').before(createElement('section', {id: 'dev-controls', class: 'card'}, createElement('h2', {}, 'Send a payment ', hint), form));
   getInput('dev-region').value = regions[regions.length - 1];
 
   const viewRegion = createRegionSelect('dev-view-region', regions, 'Region that answers');
-  const showView = () => accountView.showAccount(getInput('account-id').value.trim(), getRegionPrefix(getInput('dev-view-region').value));
+  const showView = () => showAccountInRegion(accountView, getInput('account-id').value.trim(), getInput('dev-view-region').value);
   viewRegion.addEventListener('change', showView);
   getElement('account-id').after(viewRegion);
   showView();
@@ -101,9 +168,9 @@ function addFaultControls() {
   });
 }
 
-/** @type {(accountView: AccountView) => void} */
-export function addControls(accountView) {
+/** @type {(accountView: AccountView, regions: string[]) => void} */
+export function addControls(accountView, regions) {
   document.head.append(createElement('link', {rel: 'stylesheet', href: '/dev/static/controls.css'}));
-  addPaymentControls(accountView);
+  addPaymentControls(accountView, regions);
   addFaultControls();
 }

@@ -1,0 +1,52 @@
+// @ts-check
+// Derives the state of each region from a cluster report.
+import {formatDuration} from './format.js';
+import {listNodes, listRegions} from './samples.js';
+
+/** @typedef {import('./samples.js').ClusterReport} ClusterReport */
+/** @typedef {import('./samples.js').Replica & {node: string}} PlacedReplica */
+/** @typedef {'Ready' | 'Degraded' | 'No leader' | 'No majority' | 'No answer'} RegionState */
+
+export const replicaCount = 3;
+const nonVotingRoles = ['learner', 'recovering'];
+/** An idle region's lag reaches 1 s, and connected regions converge within 5 s. */
+const maxLagSeconds = 5;
+
+/** @type {(report: ClusterReport) => string[]} */
+export const listGroups = (report) => ['coordinator', ...Array.from({length: report.shard_count}, (_, shard) => `shard-${shard}`)];
+
+/** @type {(report: ClusterReport, region: string) => Map<string, PlacedReplica[]>} */
+export function groupReplicas(report, region) {
+  const replicas = listNodes(report, region).flatMap(({name, report}) =>
+    report?.status.replicas.map((replica) => ({...replica, node: name})) ?? []);
+  return Map.groupBy(replicas, (replica) => replica.group);
+}
+
+/** @type {(report: ClusterReport, region: string) => number} */
+export const countReadyNodes = (report, region) => listNodes(report, region).filter((node) => node.report?.status.ready).length;
+
+/**
+ * A ready node knows a leader of every group, which proves a majority even if the console cannot reach the other nodes.
+ * @type {(report: ClusterReport, region: string) => RegionState}
+ */
+export function getRegionState(report, region) {
+  const [nodes, readyCount] = [listNodes(report, region), countReadyNodes(report, region)];
+  if (readyCount > 0) return readyCount === nodes.length ? 'Ready' : 'Degraded';
+  if (!nodes.some((node) => node.report)) return 'No answer';
+  const groups = groupReplicas(report, region);
+  const voterCounts = listGroups(report).map((name) => groups.get(name)?.filter(({role}) => !nonVotingRoles.includes(role)).length ?? 0);
+  return voterCounts.every((count) => count > replicaCount / 2) ? 'No leader' : 'No majority';
+}
+
+/**
+ * @param {ClusterReport} report
+ * @param {string} region
+ * @returns {string} a text such as "12 s behind eu, sa", or '' if the region's copy of every other region's payments is current
+ */
+export function describeLag(report, region) {
+  const stalePeers = listNodes(report, region).flatMap((node) => node.report?.status.peers ?? [])
+    .filter((peer) => peer.link === 'unreachable' || peer.lag_seconds > maxLagSeconds);
+  if (stalePeers.length === 0) return '';
+  const names = listRegions(report).filter((name) => stalePeers.some((peer) => peer.region === name));
+  return `${formatDuration(Math.max(...stalePeers.map((peer) => peer.lag_seconds)))} behind ${names.join(', ')}`;
+}
