@@ -169,7 +169,7 @@ func (g *Group) Process() bool {
 	for ; g.raft.HasReady(); worked = true {
 		ready := g.raft.Ready()
 		if ready.SoftState != nil {
-			g.state = *ready.SoftState
+			g.setState(*ready.SoftState)
 		}
 		if g.leading && (g.state.RaftState != raft.StateLeader || (ready.HardState != nil && ready.GetTerm() != g.GetTerm())) {
 			g.setLeading(false)
@@ -179,6 +179,16 @@ func (g *Group) Process() bool {
 		g.applyPending()
 	}
 	return worked
+}
+
+func (g *Group) setState(state raft.SoftState) {
+	if state.RaftState == raft.StateCandidate {
+		g.Node.IncrementCounter("campaigns")
+	}
+	if state.RaftState == raft.StateLeader {
+		g.Node.IncrementCounter("terms_won")
+	}
+	g.state = state
 }
 
 func (g *Group) dispatchMessages(messages []*raftpb.Message) {

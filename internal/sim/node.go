@@ -33,6 +33,7 @@ type region struct {
 	placement [][]config.NodeID
 	// damagedNode lost data, and has not been seen to recover since.
 	damagedNode *node
+	triggers    []*trigger
 }
 
 // node is a machine. It outlives its processes and its disks.
@@ -57,6 +58,7 @@ type node struct {
 	slowDiskDelay, slowDiskUntil time.Duration
 	// delayedTasks holds, by lane, a function that completes the latest such operation early.
 	delayedTasks [storage.LaneCount]func()
+	laneStalls   [storage.LaneCount]laneStall
 	// isCorrupt means that the disk has a damaged byte, which the node may not have read yet.
 	isCorrupt bool
 }
@@ -75,6 +77,9 @@ type process struct {
 	spareInputs []func()
 	lanes       [storage.LaneCount][]diskTask
 	calls       []*call
+	// taskCounts counts, by lane, the disk operations that have started.
+	taskCounts   [storage.LaneCount]uint64
+	wonTermCount uint64
 }
 
 type diskTask struct {
@@ -258,7 +263,9 @@ func (p *process) runBatch() {
 	}
 	clear(batch)
 	p.spareInputs = batch
-	if err := p.host.Flush(); err != nil {
+	err := p.host.Flush()
+	p.checkElectionSafety()
+	if p.fireTriggers(); err != nil {
 		p.handleError(err)
 	} else if delay, needed := p.host.GetFlushDelay(); needed && (p.flushTime <= p.s.now || p.s.now+delay < p.flushTime) {
 		p.flushTime = p.s.now + delay
@@ -276,9 +283,15 @@ func (p *process) Schedule(lane storage.Lane, work func() error, done func()) {
 func (p *process) scheduleDiskTask(lane storage.Lane) {
 	s := p.s
 	delay := s.scenario.diskDelay/2 + s.random.drawUniform(s.scenario.diskDelay/2)
+	p.taskCounts[lane]++
 	isComplete := false
-	completeTask := func() {
+	var completeTask func()
+	completeTask = func() {
 		if !p.isAlive() || isComplete {
+			return
+		}
+		if stall := &p.laneStalls[lane]; stall.count > 0 {
+			stall.completeTask = completeTask
 			return
 		}
 		isComplete = true
@@ -302,6 +315,7 @@ func (p *process) scheduleDiskTask(lane storage.Lane) {
 
 // Send implements replica.Network.
 func (p *process) Send(to config.NodeID, bulk bool, payload []byte) {
+	p.fireTriggers()
 	receiver := p.s.regions[to.Region()].nodes[to.Index()]
 	if receiver.process != nil {
 		receiver.process.nextCost += time.Duration(len(payload)) * p.s.scenario.byteCost

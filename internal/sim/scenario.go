@@ -46,11 +46,13 @@ func drawScenario(random source, options Options) scenario {
 		topology:     drawTopology(random),
 		tuning:       drawTuning(random),
 		duration:     cmp.Or(options.Duration, 1500*time.Millisecond+random.drawUniform(4*time.Second)),
-		tickInterval: drawElement(random, 10*time.Millisecond, 20*time.Millisecond, 20*time.Millisecond),
+		tickInterval: replica.TickInterval * drawElement[time.Duration](random, 1, 2, 4, 4, 4, 4, 4, 4),
 		batchDelay:   drawLogUniform(random, 2*time.Millisecond, 12*time.Millisecond),
 		localDelay:   drawLogUniform(random, 200*time.Microsecond, 4*time.Millisecond),
 		diskDelay:    drawLogUniform(random, 500*time.Microsecond, 8*time.Millisecond),
 	}
+	// A longer wait would merge ticks into one turn.
+	s.batchDelay = min(s.batchDelay, s.tickInterval)
 	s.cluster = newCluster(s.topology.Regions, drawLogUniform(random, 1, 6), func() int { return drawElement(random, 3, 3, 3, 4, 5, 6) })
 	return s
 }

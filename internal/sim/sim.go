@@ -83,6 +83,8 @@ type simulation struct {
 	client   *client
 	checker  *checker.Checker
 	usage    *UsageReport
+
+	termWinners map[groupTerm]termWinner
 }
 
 // runFailure is the panic value that ends a run early.
@@ -93,7 +95,7 @@ func failRun(format string, arguments ...any) { panic(runFailure{fmt.Errorf(form
 func newSimulation(options Options) *simulation {
 	s := &simulation{
 		options: options, random: source{rand.New(rand.NewPCG(options.Seed, 0))},
-		counters: map[string]uint64{}, trace: xxhash.New(),
+		counters: map[string]uint64{}, trace: xxhash.New(), termWinners: map[groupTerm]termWinner{},
 	}
 	s.logger = s.newLogger()
 	return s

@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+const (
+	maxFiringCount = 6
+	// catchUpDuration keeps the load from ending, and disarming the triggers, before the events of a catch-up occur.
+	catchUpDuration = 500 * time.Millisecond
+)
+
+// protocolEvent is a step of a node that opens a window too short for faults at random times to hit.
+type protocolEvent struct {
+	name string
+	// getCount rises in each turn in which the event occurs.
+	getCount func(*process) uint64
+}
+
+func newCounterEvent(name, counter string) protocolEvent {
+	return protocolEvent{name, func(p *process) uint64 { return p.host.GetCounter(counter) }}
+}
+
+var syncPending = protocolEvent{"sync_pending", func(p *process) uint64 { return p.taskCounts[storage.LaneWAL] }}
+
+// protocolPhase is a sequence of events, and a fault that makes a region go through it.
+type protocolPhase struct {
+	events []protocolEvent
+	start  func(*injector, *region)
+}
+
+var electionPhase = protocolPhase{
+	[]protocolEvent{newCounterEvent("campaign", "campaigns"), newCounterEvent("election_won", "terms_won")},
+	(*injector).deposeLeader,
+}
+
+var protocolPhases = []protocolPhase{
+	electionPhase,
+	electionPhase,
+	electionPhase,
+	{[]protocolEvent{syncPending, newCounterEvent("checkpoint", "checkpoints")}, func(*injector, *region) {}},
+	{
+		[]protocolEvent{
+			newCounterEvent("snapshot_sent", "snapshots_sent"), newCounterEvent("snapshot_installed", "snapshots_installed"),
+			newCounterEvent("membership_change", "membership_changes"),
+		},
+		(*injector).forceSnapshot,
+	},
+	{
+		[]protocolEvent{newCounterEvent("net_staged", "nets_staged"), newCounterEvent("net_applied", "nets_applied")},
+		(*injector).forceNetChange,
+	},
+}
+
+// trigger injects a fault at each node of a region where an event occurs, until remainingCount is 0.
+type trigger struct {
+	event          protocolEvent
+	inject         func(*node)
+	remainingCount int
+	lastCounts     map[*process]uint64
+}
+
+// armTriggers starts a phase in a region, with a fault for each of its events. An early event mostly stalls the disk
+// and the last one mostly cuts the power, which exposes whatever a node does before the state behind it is durable.
+func (i *injector) armTriggers() {
+	random := i.s.random
+	home, phase := i.drawRegion(), drawElement(random, protocolPhases...)
+	for index, event := range phase.events {
+		inject := (*injector).stallLane
+		if index == len(phase.events)-1 {
+			inject = (*injector).cyclePower
+		}
+		if random.drawChance(0.4) {
+			inject = drawElement(random, (*injector).stallLane, (*injector).stallPeer, (*injector).cyclePower,
+				(*injector).cycleRegionPower, (*injector).restartProcess, (*injector).blockOutgoingLinks)
+		}
+		i.armTrigger(home, event, inject)
+	}
+	phase.start(i, home)
+}
+
+func (i *injector) armTrigger(home *region, event protocolEvent, inject func(*injector, *node)) {
+	s := i.s
+	armed := &trigger{event: event, remainingCount: 1 + s.random.IntN(maxFiringCount), lastCounts: map[*process]uint64{}}
+	armed.inject = func(target *node) {
+		s.logger.Info("trigger", "event", event.name, "node", target.name)
+		s.counters["sim_triggered_by_"+event.name]++
+		// The turn may lose any of its messages. It must end before its process does.
+		i.raiseCounts(s.listOutgoingLinks(target, i.drawSubset(home.nodes)), 0, getBlockedCount)
+		s.scheduleAfter(0, func() {
+			if slices.Contains(home.triggers, armed) {
+				inject(i, target)
+			}
+		})
+	}
+	for _, target := range home.nodes {
+		if target.process != nil {
+			armed.lastCounts[target.process] = event.getCount(target.process)
+		}
+	}
+	home.triggers = append(home.triggers, armed)
+	i.undoAfter(2*time.Second+i.drawDuration(), func() {
+		home.triggers = slices.DeleteFunc(home.triggers, func(other *trigger) bool { return other == armed })
+	})
+}
+
+// fireTriggers runs before each message of a turn leaves, and at the end of the turn.
+func (p *process) fireTriggers() {
+	for _, armed := range p.s.regions[p.id.Region()].triggers {
+		if count := armed.event.getCount(p); armed.remainingCount > 0 && count > armed.lastCounts[p] {
+			armed.lastCounts[p] = count
+			armed.remainingCount--
+			armed.inject(p.node)
+		}
+	}
+}
+
+func (s *simulation) listOutgoingLinks(from *node, receivers []*node) (links []*link) {
+	for _, to := range receivers {
+		links = append(links, &s.network.links[from.index][to.index])
+	}
+	return links
+}
+
+func (i *injector) deposeLeader(home *region) {
+	leaders := slices.DeleteFunc(slices.Clone(home.servers), func(target *node) bool {
+		return target.process == nil || !target.process.host.IsLeading()
+	})
+	if len(leaders) > 0 {
+		inject := drawElement(i.s.random, (*injector).restartProcess, (*injector).restartGracefully, (*injector).blockOutgoingLinks)
+		inject(i, drawElement(i.s.random, leaders...))
+	}
+}
+
+// forceSnapshot keeps entries from a server, and blocks until it has had time to catch up.
+func (i *injector) forceSnapshot(home *region) {
+	target, duration := drawElement(i.s.random, home.servers...), i.drawLagDuration()
+	for _, sender := range home.nodes {
+		i.raiseCounts(i.s.listOutgoingLinks(sender, []*node{target}), duration, getBlockedCount)
+	}
+	i.s.runFor(duration + catchUpDuration)
+}
+
+// forceNetChange isolates home, and blocks until it has had time to catch up.
+func (i *injector) forceNetChange(home *region) {
+	duration := i.drawLagDuration()
+	for _, other := range i.s.regions {
+		i.raiseCounts(i.s.listLinksBetween(home, other), duration, getBlockedCount)
+	}
+	i.s.runFor(duration + catchUpDuration)
+}
+
+func (i *injector) drawLagDuration() time.Duration {
+	return 800*time.Millisecond + i.s.random.drawUniform(500*time.Millisecond)
+}
+
+// restartQuickly starts target again before its peers' election timers are likely to expire.
+func (i *injector) restartQuickly(target *node, stop func(*node)) {
+	i.stopNode(target, drawLogUniform(i.s.random, time.Millisecond, 100*time.Millisecond), stop)
+}
+
+func (i *injector) cyclePower(target *node)     { i.restartQuickly(target, (*node).cutPower) }
+func (i *injector) restartProcess(target *node) { i.restartQuickly(target, (*node).killProcess) }
+
+func (i *injector) restartGracefully(target *node) {
+	i.restartQuickly(target, func(*node) { target.stopGracefully(target.startProcess) })
+}
+
+func (i *injector) cycleRegionPower(target *node) {
+	for _, server := range i.s.regions[target.id.Region()].servers {
+		i.cyclePower(server)
+	}
+}
+
+func (i *injector) stallPeer(target *node) {
+	peers := slices.DeleteFunc(slices.Clone(i.s.regions[target.id.Region()].servers), func(other *node) bool { return other == target })
+	i.stallLane(drawElement(i.s.random, peers...))
+}
+
+func (i *injector) blockOutgoingLinks(target *node) {
+	i.raiseCounts(i.s.listOutgoingLinks(target, i.s.regions[target.id.Region()].nodes), i.drawDuration(), getBlockedCount)
+}
+
+func (i *injector) stopNode(target *node, duration time.Duration, stop func(*node)) {
+	i.s.logger.Info("stop", "node", target.name, "duration", duration)
+	target.stopCount++
+	stop(target)
+	i.undoAfter(duration, func() {
+		target.stopCount--
+		target.startProcess()
+	})
+}
