@@ -18,6 +18,22 @@ func (l *Ledger) getFileName(suffix string) string {
 // Open returns the ledger that a checkpoint describes: state from EncodeState, and files from SyncFiles. Both are
 // empty for a new replica.
 func Open(options Options, state, files []byte) (*Ledger, error) {
+	l, err := OpenWithoutReplay(options, state, files, DamagedFiles{})
+	if err != nil {
+		return nil, err
+	}
+	return l, l.FinishReplay()
+}
+
+// CountUnreplayed returns the number of applied postings that the accounts or the index lack.
+func (l *Ledger) CountUnreplayed() uint64 { return l.GetArrivalCount() - l.replayed }
+
+// FinishReplay does at once the replay that RunBackgroundWork does in steps.
+func (l *Ledger) FinishReplay() error { return l.replayArrivals(math.MaxInt) }
+
+// OpenWithoutReplay is Open, but IsCurrent may be false afterwards. The replay also rebuilds the damaged files.
+func OpenWithoutReplay(options Options, state, files []byte, damaged DamagedFiles) (*Ledger, error) {
+	options.Index.DiscardRuns = damaged.Index
 	l := &Ledger{
 		options:   options,
 		origins:   make([]originLog, options.RegionCount),
@@ -28,6 +44,9 @@ func Open(options Options, state, files []byte) (*Ledger, error) {
 	stored := new(wire.LedgerFiles)
 	if err := stored.UnmarshalVT(files); err != nil {
 		return nil, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
+	}
+	if damaged.Image {
+		l.images.minStart, stored.Image = stored.Image.GetStart()+1, nil
 	}
 	var err error
 	for index := range l.countLogs() {
@@ -54,23 +73,29 @@ func Open(options Options, state, files []byte) (*Ledger, error) {
 	// Index values are links, which count from 1.
 	l.indexed = max(l.index.GetCoveredLimit(), 1) - 1
 	l.replayed = min(l.indexed, stored.Image.GetStart())
-	imagedCounts, err := l.countImagedPostings()
-	if err != nil {
-		return nil, err
+	if stored.Image != nil && l.indexed < l.GetArrivalCount() {
+		l.images.imaged = imagedPostings{counts: map[AccountKey]uint64{}, next: l.indexed, end: l.GetArrivalCount()}
 	}
-	return l, l.replayArrivals(math.MaxInt, imagedCounts)
+	return l, nil
 }
 
-// countImagedPostings returns, for each account with an anchor, the number of postings that the image includes and the
-// index does not.
-func (l *Ledger) countImagedPostings() (map[AccountKey]uint64, error) {
-	counts, self := map[AccountKey]uint64{}, min(l.indexed, l.GetArrivalCount())
-	return counts, l.scanArrivals(self, l.GetArrivalCount()-self, func(record *Record) error {
-		if self++; record.IsRefused() || !l.HasAccount(record.Account) {
+// imagedPostings counts, for each account with an anchor, the postings that the loaded image includes and the index does not.
+type imagedPostings struct {
+	counts map[AccountKey]uint64
+	// The arrivals from next to end are not counted yet.
+	next, end uint64
+}
+
+// countImagedPostings examines at most limit more arrivals.
+func (l *Ledger) countImagedPostings(limit int) error {
+	imaged := &l.images.imaged
+	return l.scanArrivals(imaged.next, min(uint64(limit), imaged.end-imaged.next), func(record *Record) error {
+		if imaged.next++; record.IsRefused() || !l.HasAccount(record.Account) {
 			return nil
 		}
-		if account := l.accounts.getRow(record.Account); account.getNewest() >= link(self) && account.getPostingCount() >= anchorInterval {
-			counts[record.Account]++
+		account := l.accounts.getRow(record.Account)
+		if account.getNewest() >= link(imaged.next) && account.getPostingCount() >= anchorInterval {
+			imaged.counts[record.Account]++
 		}
 		return nil
 	})
@@ -133,16 +158,21 @@ const (
 // RunBackgroundWork does one bounded step of replaying history, of folding a net change, or of writing an account image.
 func (l *Ledger) RunBackgroundWork() error {
 	if !l.IsCurrent() {
-		return l.replayArrivals(arrivalsPerStep, nil)
+		return l.replayArrivals(arrivalsPerStep)
 	}
+	l.images.imaged.counts = nil
 	if len(l.folds) > 0 {
 		return l.continueFold()
 	}
 	return l.continueImage()
 }
 
-// replayArrivals derives the state of at most limit more postings. It counts imagedCounts down to find their ordinals.
-func (l *Ledger) replayArrivals(limit int, imagedCounts map[AccountKey]uint64) error {
+// replayArrivals derives the state of at most limit more postings. It counts the imaged postings down to find their ordinals.
+func (l *Ledger) replayArrivals(limit int) error {
+	if err := l.countImagedPostings(limit); err != nil || l.images.imaged.next < l.images.imaged.end {
+		return err
+	}
+	imagedCounts := l.images.imaged.counts
 	return l.scanArrivals(l.replayed, min(uint64(limit), l.GetArrivalCount()-l.replayed), func(record *Record) error {
 		account, err := l.resolveAccount(record)
 		switch {

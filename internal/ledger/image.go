@@ -25,6 +25,9 @@ type imageState struct {
 	currentFile *storage.Log
 	// obsolete images are still named by the last checkpoint.
 	obsolete []*storage.Log
+	// minStart keeps a new image from taking the name of a damaged one, which a checkpoint may still have.
+	minStart uint64
+	imaged   imagedPostings
 
 	// The image that is being written, if file is not nil.
 	file  *storage.Log
@@ -53,7 +56,8 @@ func (l *Ledger) getImageName(start uint64) string {
 func (l *Ledger) continueImage() error {
 	images := &l.images
 	if images.file == nil {
-		if l.replayed-images.current.GetStart() < max(l.options.ImageArrivals, uint64(l.CountAccounts()+l.openHolds.Len())) {
+		interval := max(l.options.ImageArrivals, uint64(l.CountAccounts()+l.openHolds.Len()))
+		if l.replayed-images.current.GetStart() < interval || l.replayed < images.minStart {
 			return nil
 		}
 		file, err := l.openLog(l.getImageName(l.replayed), nil)

@@ -65,6 +65,7 @@ func (g *Group) storeCheckpoint(snapshot *raftpb.Snapshot, files []byte) {
 	}
 	record := g.log.newRecord(entries)
 	record.Checkpoint, record.Files = encodeSnapshot(snapshot), files
+	g.log.checkpoint, g.log.files = record.Checkpoint, files
 	g.Node.AppendRecord(g.Group, true, wire.Marshal(record))
 	g.Node.IncrementCounter("checkpoints")
 	g.checkpoints.index = index

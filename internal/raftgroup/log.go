@@ -86,6 +86,9 @@ type logStore struct {
 	hardState *raftpb.HardState
 	// members is the membership at group.applied.
 	members *raftpb.ConfState
+	// checkpoint and files are those of the last base record.
+	checkpoint *wire.RaftSnapshot
+	files      []byte
 }
 
 func newLogStore(group *Group, stored *Stored) (*logStore, error) {
@@ -93,6 +96,7 @@ func newLogStore(group *Group, stored *Stored) (*logStore, error) {
 	lastIndex := stored.checkpoint.GetIndex() + uint64(len(stored.entries))
 	store := &logStore{
 		MemoryStorage: raft.NewMemoryStorage(), group: group, members: snapshot.Metadata.ConfState,
+		checkpoint: stored.checkpoint, files: stored.files,
 		hardState: &raftpb.HardState{
 			Term: new(stored.last.GetTerm()), Vote: new(stored.last.GetVote()),
 			Commit: new(min(max(stored.last.GetCommit(), stored.checkpoint.GetIndex()), lastIndex)),

@@ -100,18 +100,19 @@ func (g *Group) finishTransfer() bool {
 // installSnapshot handles a MsgStorageAppend that has a snapshot.
 func (g *Group) installSnapshot(message *raftpb.Message) {
 	metadata := message.Snapshot.Metadata
-	err := g.machine.RestoreState(message.Snapshot.Data)
-	if err == nil {
-		err = g.log.ApplySnapshot(&raftpb.Snapshot{Metadata: metadata})
-	}
+	err := g.log.ApplySnapshot(&raftpb.Snapshot{Metadata: metadata})
 	if err == nil {
 		err = g.log.Append(message.Entries)
+	}
+	if err == nil {
+		g.applied, g.snapshotIndex, g.log.members = metadata.GetIndex(), metadata.GetIndex(), metadata.ConfState
+		g.storeCheckpoint(message.Snapshot, g.transfer.files)
+		// Last, so that Suspend returns a log that matches the commit index if this fails.
+		err = g.machine.RestoreState(message.Snapshot.Data)
 	}
 	if err != nil {
 		g.Node.Fail(fmt.Errorf("install snapshot %d of group %d: %w", metadata.GetIndex(), g.Group, err))
 		return
 	}
-	g.applied, g.snapshotIndex, g.log.members = metadata.GetIndex(), metadata.GetIndex(), metadata.ConfState
-	g.storeCheckpoint(message.Snapshot, g.transfer.files)
 	g.Node.IncrementCounter("snapshots_installed")
 }

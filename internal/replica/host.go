@@ -29,6 +29,7 @@ type Host struct {
 	disk       *disk
 	startup    startup
 	membership membership
+	repair     repairState
 	outbox     outbox
 	fragments  fragmentAssembler
 	router     router
@@ -80,7 +81,7 @@ func NewHost(options Options) (*Host, error) {
 		now:        options.Clock.Elapsed(),
 	}
 	h.supportedVersions = version.GetSupported()
-	h.router = newRouter(h)
+	h.router, h.repair = newRouter(h), h.newRepairState()
 	h.wallTime = newWallClock(h)
 	var records map[uint32][][]byte
 	var err error
@@ -155,6 +156,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 		return
 	}
 	h.dispatchRaft(from, envelope)
+	h.receiveBlockMessages(from, envelope)
 	h.receiveFingerprints(from, envelope.Fingerprints)
 	for _, notice := range envelope.LeaderNotices {
 		h.router.observeLeader(from, notice)
@@ -252,17 +254,23 @@ func (h *Host) Tick() {
 	if !h.startup.running {
 		return
 	}
-	if h.reconcileReplicas(); h.err != nil {
+	if !slices.ContainsFunc(h.repair.suspended, func(suspended *suspendedReplica) bool { return suspended != nil }) {
+		h.reconcileReplicas()
+	}
+	if h.err != nil {
 		return
 	}
 	for _, replica := range h.replicas {
 		replica.getGroup().Tick(h.now)
 		replica.handleTick()
 	}
+	h.tickRepair()
 	for _, key := range h.disk.wal.GetStaleKeys() {
 		switch group := h.findGroup(key); {
 		case group != nil:
 			group.StartCheckpoint()
+		case h.isSuspended(key):
+			h.disk.append(key, true, h.repair.suspended[key].stored.Encode())
 		case key == nodeRecordKey:
 			h.disk.storeNodeRecord()
 		case key == witnessTableKey:
@@ -276,7 +284,7 @@ func (h *Host) Tick() {
 // Flush ends a turn: it proposes, applies, starts a sync and sends. After an error the Host must be closed.
 func (h *Host) Flush() error {
 	h.now, h.flushTime = h.Clock.Elapsed(), 0
-	for worked := h.startup.running; h.err == nil; worked = false {
+	for worked := h.startup.running; h.recoverFromDamage(); worked = false {
 		if local := h.outbox.takeLocal(); local != nil {
 			h.dispatchEnvelope(h.Node, local)
 		}
@@ -310,8 +318,15 @@ func (h *Host) IsLeading() bool {
 }
 
 // recordFailure stops the host at the end of the turn, before anything more is sent or stored. A nil err is ignored.
+// For a damaged file of a shard, only that replica stops: see recoverFromDamage.
 func (h *Host) recordFailure(err error) {
-	if h.err == nil {
+	if err == nil {
+		return
+	}
+	if damage := findShardDamage(err); damage != nil {
+		h.repair.reported = append(h.repair.reported, damage)
+	}
+	if h.err == nil || findShardDamage(h.err) != nil {
 		h.err = err
 	}
 }

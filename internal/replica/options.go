@@ -87,6 +87,8 @@ type Tuning struct {
 	MemtableEntries int
 	// SegmentSize is the size of a write-ahead log file.
 	SegmentSize int64
+	// ScrubInterval is the least time between two reads of the scrub, which have at most 256 KiB.
+	ScrubInterval time.Duration
 	// RightsPolicy overrides the policy of the cluster file.
 	RightsPolicy config.RightsPolicy
 }
@@ -108,5 +110,6 @@ func (t Tuning) applyDefaults(shardCount int) Tuning {
 	t.NetBatchSize = cmp.Or(t.NetBatchSize, 64<<10)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
 	t.ImageArrivals = cmp.Or(t.ImageArrivals, 4<<20)
+	t.ScrubInterval = cmp.Or(t.ScrubInterval, 100*time.Millisecond)
 	return t
 }

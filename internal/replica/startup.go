@@ -6,9 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
-	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/raftgroup"
-	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 	"woodhaven.example/escrowdb/internal/witness"
 )
@@ -52,29 +50,27 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 		}
 	}
 	h.now = h.Clock.Elapsed()
+	h.logCorrectedBits()
 	h.startup.beginTime, h.startup.firstSequence = h.now, h.disk.wal.GetSequence()
 	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts,
 		h.disk.wal.GetSequence(), h.Random, h.now)
 	return nil
 }
 
-// openStateMachine appends a replica that has not started to h.replicas.
+// openStateMachine appends a replica that has not started to h.replicas, unless its files are damaged.
 func (h *Host) openStateMachine(group int) error {
-	state, files := h.startup.stored[group].GetCheckpoint()
 	if group == h.getCoordinatorGroup() {
 		h.coordinator = &coordinatorReplica{host: h, Log: new(cut.Log)}
 		h.replicas = append(h.replicas, h.coordinator)
+		state, _ := h.startup.stored[group].GetCheckpoint()
 		return h.coordinator.RestoreState(state)
 	}
-	scope := storage.NewScope(h.FS, h.Scheduler)
-	h.membership.scopes[group] = scope
-	opened, err := ledger.Open(ledger.Options{
-		Region: h.region, RegionCount: h.regionCount, Shard: group, ShardCount: len(h.shards),
-		FS: scope, Scheduler: scope, ImageArrivals: h.Tuning.ImageArrivals,
-		Index: storage.IndexOptions{MemtableEntries: h.Tuning.MemtableEntries},
-	}, state, files)
+	opened, err := h.openShard(group, h.startup.stored[group])
 	if err != nil {
 		return fmt.Errorf("open shard %d: %w", group, err)
+	}
+	if opened == nil {
+		return nil
 	}
 	h.shards[group] = &shardReplica{host: h, shard: group, Ledger: opened}
 	h.replicas = append(h.replicas, h.shards[group])

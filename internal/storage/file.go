@@ -27,15 +27,20 @@ func WriteFile(fs FS, name string, data []byte) error {
 // ReadFile returns the data that WriteFile stored. The error wraps os.ErrNotExist if name is missing, and ErrCorrupt if
 // verification fails.
 func ReadFile(fs FS, name string) ([]byte, error) {
+	content, err := readContent(fs, name)
+	if err != nil {
+		return nil, err
+	}
+	return removeTrailer(content, "file "+name)
+}
+
+func readContent(fs FS, name string) ([]byte, error) {
 	file, err := fs.Open(name)
 	if err != nil {
 		return nil, err
 	}
 	content, err := readAll(file, name)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return nil, err
-	}
-	return removeTrailer(content, "file "+name)
+	return content, errors.Join(err, file.Close())
 }
 
 func writeDurably(file File, data []byte, offset int64) error {
@@ -67,32 +72,19 @@ func readFull(file File, name string, buffer []byte, offset int64) error {
 	}
 }
 
-// readBlocks fills buffer with consecutive blocks of size bytes each, starting at firstBlock, and verifies them.
-func readBlocks(file File, name string, seed uint32, buffer []byte, firstBlock uint64, size int) error {
-	if err := readFull(file, name, buffer, int64(firstBlock)*int64(size)); err != nil {
-		return err
-	}
-	for block := firstBlock; len(buffer) > 0; block, buffer = block+1, buffer[size:] {
-		if err := verifyTrailer(buffer[:size], seed+uint32(block)); err != nil {
-			return fmt.Errorf("block %d of %s: %w", block, name, err)
-		}
-	}
-	return nil
-}
-
 // openRequired opens a file that durable state refers to, and returns its size. A missing file, or one below
 // minimumSize, is corrupt.
 func openRequired(fs FS, name string, minimumSize int64) (File, int64, error) {
 	file, err := fs.Open(name)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, 0, newCorruptError("file %s is missing", name)
+		return nil, 0, &DamageError{name, 0, minimumSize, errors.New("it is missing")}
 	}
 	if err != nil {
 		return nil, 0, err
 	}
 	size, err := file.Size()
 	if err == nil && size < minimumSize {
-		err = newCorruptError("file %s has %d bytes, expected at least %d", name, size, minimumSize)
+		err = &DamageError{name, size - size%blockSize, minimumSize, fmt.Errorf("it has only %d bytes", size)}
 	}
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())

@@ -28,6 +28,8 @@ type IndexKey struct {
 type IndexOptions struct {
 	// MemtableEntries is the number of entries at which the memtable is flushed. 0 selects 131,072.
 	MemtableEntries int
+	// DiscardRuns makes OpenIndex remove all runs, so that the caller inserts every value again. Their names are not reused.
+	DiscardRuns bool
 }
 
 // Index is an on-disk multimap from hashes to 40-bit values, without deletion.
@@ -66,17 +68,20 @@ func OpenIndex(fs FS, s Scheduler, prefix string, state []byte, o IndexOptions) 
 	if x.memtableEntries <= 0 {
 		x.memtableEntries = defaultMemtableEntries
 	}
-	if err := x.restoreState(state); err != nil {
+	if err := x.restoreState(state, o.DiscardRuns); err != nil {
 		return nil, errors.Join(fmt.Errorf("open index %s: %w", prefix, err), closeRuns(x.runs))
 	}
 	x.startMerges()
 	return x, nil
 }
 
-func (x *Index) restoreState(encoded []byte) error {
+func (x *Index) restoreState(encoded []byte, discardRuns bool) error {
 	state, err := decodeIndexState(encoded)
 	if err != nil {
 		return err
+	}
+	if discardRuns {
+		state = indexState{nextRunID: state.nextRunID}
 	}
 	x.covered, x.lastValue, x.nextRunID = state.covered, state.covered, state.nextRunID
 	listed := map[string]bool{}

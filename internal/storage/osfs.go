@@ -155,10 +155,11 @@ func (file *osFile) mapPrefix(length int64) error {
 func (file *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	file.mutex.RLock()
 	defer file.mutex.RUnlock()
-	if offset >= 0 && offset < int64(len(file.mapping)) && len(buffer) <= len(file.mapping[offset:]) {
-		return copy(buffer, file.mapping[offset:]), nil
+	isMapped := offset >= 0 && offset < int64(len(file.mapping)) && len(buffer) <= len(file.mapping[offset:])
+	if isMapped && copyMapped(buffer, file.mapping[offset:]) {
+		return len(buffer), nil
 	}
-	return file.File.ReadAt(buffer, offset)
+	return file.File.ReadAt(buffer, offset) // After a fault, the system call returns its cause.
 }
 
 // writebackSize is the largest piece of a buffered write that the disk gets at once.

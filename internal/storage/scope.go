@@ -10,6 +10,9 @@ import (
 // Scope is the FS and the Scheduler of a set of structures that can be discarded together while the node runs.
 type Scope struct {
 	FS
+	// OnDamage, if set, is called instead of done with the DamageError of work on LaneBulk, and the node keeps running.
+	OnDamage func(err error)
+
 	scheduler Scheduler
 	isStopped bool
 
@@ -26,6 +29,8 @@ func NewScope(fs FS, scheduler Scheduler) *Scope {
 func (s *Scope) Schedule(lane Lane, work func() error, done func()) {
 	switch {
 	case s.isStopped:
+	case lane == LaneBulk && done != nil && s.OnDamage != nil:
+		s.scheduleReader(work, done)
 	case done == nil:
 		s.scheduler.Schedule(lane, work, nil)
 	default:
@@ -35,6 +40,25 @@ func (s *Scope) Schedule(lane Lane, work func() error, done func()) {
 			}
 		})
 	}
+}
+
+func (s *Scope) scheduleReader(work func() error, done func()) {
+	var damage *DamageError
+	s.scheduler.Schedule(LaneBulk, func() error {
+		err := work()
+		if damage = FindDamage(err); damage != nil {
+			return nil
+		}
+		return err
+	}, func() {
+		switch {
+		case s.isStopped:
+		case damage != nil:
+			s.OnDamage(damage)
+		default:
+			done()
+		}
+	})
 }
 
 // Stop drops all later work and completions. It calls stopped once the scheduled work has ended and the files are closed.

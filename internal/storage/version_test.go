@@ -63,7 +63,7 @@ func TestNewerFormatVersionIsNotCorruption(t *testing.T) {
 }
 
 func TestDamagedFormatVersionIsCorruption(t *testing.T) {
-	fs, _ := createEditedWAL(t, walManifestName, func(content []byte) { content[len(content)-trailerSize] ^= 2 })
+	fs, _ := createEditedWAL(t, walManifestName, func(content []byte) { content[len(content)-trailerSize] ^= 3 })
 	_, _, err := OpenWAL(fs, new(InlineScheduler), WALOptions{})
 	require.ErrorIs(t, err, ErrCorrupt)
 	require.NotErrorIs(t, err, version.ErrUnsupported)

@@ -53,6 +53,9 @@ type WAL struct {
 	manifest      []manifestEntry // as of the last scheduled write
 	nextSegmentID uint64
 	isPreparing   bool
+
+	damagedSequence   uint64 // last frame that may be damaged, or 0 if recovery needs no such frame
+	correctedBitCount int
 }
 
 type syncWaiter struct {
@@ -110,10 +113,12 @@ func (w *WAL) Flush() {
 	w.pending, w.idlePayload = w.idlePayload, nil
 	w.isSyncing = true
 
-	header := frameHeader{sequence: w.sequence + 1, firstSequence: w.sequence + 1, payloadLength: uint64(len(payload))}
+	header := frameHeader{sequence: w.sequence + 1, firstSequence: w.sequence + 1}
 	for _, base := range w.bases {
 		header.firstSequence = min(header.firstSequence, base.sequence)
 	}
+	payload = appendFrameHash(payload, header, payload)
+	header.payloadLength = uint64(len(payload))
 	target, offset := w.allocateFrame(header.sequence, int64(getFrameSize(len(payload))))
 	w.scheduler.Schedule(LaneWAL, func() error {
 		blocks := w.getBlocks(getFrameSize(len(payload)))
@@ -123,6 +128,7 @@ func (w *WAL) Flush() {
 		if cap(payload) <= maxRetainedBufferSize {
 			w.idlePayload = payload[:0]
 		}
+		target.scrubEnd = target.writeOffset
 		w.finishCommit(header)
 	})
 }
@@ -139,6 +145,9 @@ func (w *WAL) getBlocks(size int) []byte {
 
 func (w *WAL) finishCommit(header frameHeader) {
 	w.sequence, w.isSyncing = header.sequence, false
+	if header.firstSequence > w.damagedSequence {
+		w.damagedSequence = 0
+	}
 	w.recycleSegments(header.firstSequence)
 	w.prepareSpare()
 	// Waiters stay queued until all have run, so one that a callback adds runs after them.
@@ -161,8 +170,11 @@ func (w *WAL) GetSequence() uint64 {
 
 // GetStaleKeys returns, sorted, the keys whose last base record pins a segment older than the newest few. The caller
 // appends new base records for them. No key is stale while base records make up over half of the live segments,
-// because rewriting them would only make other keys stale.
+// because rewriting them would only make other keys stale. After SupersedeFile, it returns the keys that need the damaged frames.
 func (w *WAL) GetStaleKeys() []uint32 {
+	if keys := w.listDamagedKeys(); len(keys) > 0 {
+		return keys
+	}
 	if len(w.live) <= recentSegmentCount {
 		return nil
 	}

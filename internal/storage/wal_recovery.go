@@ -87,7 +87,7 @@ func (w *WAL) recoverState(checkRecords func(map[uint32][][]byte) error) (map[ui
 }
 
 func readManifest(fs FS) ([]manifestEntry, error) {
-	data, err := ReadFile(fs, walManifestName)
+	data, err := readCorrectedManifest(fs)
 	if errors.Is(err, os.ErrNotExist) {
 		names, listErr := fs.List()
 		if listErr != nil {
@@ -115,7 +115,8 @@ func (w *WAL) loadSegment(entry manifestEntry, frames map[uint64]frame) ([]byte,
 		return nil, err
 	}
 	loaded := newSegment(entry)
-	loaded.size = int64(len(content))
+	loaded.size, loaded.correctedBits = int64(len(content)), correctFrames(content, loaded.seed)
+	w.correctedBitCount += len(loaded.correctedBits)
 	found, highestSequence, err := scanFrames(content, loaded.seed)
 	if err != nil {
 		return nil, fmt.Errorf("file %s: %w", entry.getName(), err)
@@ -124,7 +125,7 @@ func (w *WAL) loadSegment(entry manifestEntry, frames map[uint64]frame) ([]byte,
 	for _, f := range found {
 		frames[f.sequence] = f
 		if f.sequence > loaded.lastSequence {
-			loaded.lastSequence, loaded.writeOffset = f.sequence, f.endOffset
+			loaded.lastSequence, loaded.writeOffset, loaded.scrubEnd = f.sequence, f.endOffset, f.endOffset
 		}
 	}
 	w.live = append(w.live, loaded)
@@ -146,6 +147,9 @@ func (w *WAL) replayFrames(frames map[uint64]frame) (map[uint32][][]byte, error)
 			return nil, newCorruptError("frame %d is damaged or missing, but a later frame exists", sequence)
 		}
 		isWellFormed := decodeRecords(f.copyPayload(), func(key uint32, base bool, record []byte) {
+			if key == frameHashKey {
+				return
+			}
 			w.trackRecord(key, base, len(record), sequence)
 			if base {
 				records[key] = nil
@@ -186,5 +190,5 @@ func (s *segment) prepareForWriting(fs FS, content []byte, lastSequence uint64) 
 			start = end
 		}
 	}
-	return nil
+	return s.storeCorrections(content)
 }

@@ -61,6 +61,12 @@ type segment struct {
 	size         int64
 	writeOffset  int64
 	lastSequence uint64
+
+	// scrubStart and scrubEnd delimit the durable frames that have not been superseded because of damage.
+	scrubStart, scrubEnd int64
+	recycleCount         int
+	// correctedBits lists the bits that recovery has corrected.
+	correctedBits []int
 }
 
 func newSegment(entry manifestEntry) *segment {
@@ -133,7 +139,8 @@ func (w *WAL) recycleSegments(firstSequence uint64) {
 		unused := w.live[0]
 		w.live = slices.Delete(w.live, 0, 1)
 		if len(w.spares) < maxSpareCount && unused.size >= w.segmentSize && unused.size <= maxRecycledGrowth*w.segmentSize {
-			unused.writeOffset = 0
+			unused.writeOffset, unused.scrubStart, unused.scrubEnd = 0, 0, 0
+			unused.recycleCount++
 			w.spares = append(w.spares, unused)
 		} else {
 			w.removeSegment(unused)

@@ -45,8 +45,10 @@ type Envelope struct {
 	Fingerprints         []*Fingerprint   `protobuf:"bytes,30,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	ConfigurationVersion uint64           `protobuf:"varint,20,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// The sender's cluster file, for a receiver with an older one.
-	Configuration []byte    `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	Fragment      *Fragment `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	Configuration []byte        `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	Fragment      *Fragment     `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	BlockRequests []*BlockRange `protobuf:"bytes,50,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
+	BlockReplies  []*BlockRange `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
 	// The highest cluster version that the sender has seen. Nothing in the envelope is newer.
 	ClusterVersion uint32 `protobuf:"varint,25,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -219,6 +221,20 @@ func (x *Envelope) GetConfiguration() []byte {
 func (x *Envelope) GetFragment() *Fragment {
 	if x != nil {
 		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Envelope) GetBlockRequests() []*BlockRange {
+	if x != nil {
+		return x.BlockRequests
+	}
+	return nil
+}
+
+func (x *Envelope) GetBlockReplies() []*BlockRange {
+	if x != nil {
+		return x.BlockReplies
 	}
 	return nil
 }
@@ -597,6 +613,83 @@ func (x *LogChunk) GetData() []byte {
 	return nil
 }
 
+// BlockRange asks for the blocks between two offsets of a history log's file. A reply has the first of them.
+type BlockRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FileName      string                 `protobuf:"bytes,2,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`
+	Start         int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Blocks        []byte                 `protobuf:"bytes,5,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockRange) Reset() {
+	*x = BlockRange{}
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockRange) ProtoMessage() {}
+
+func (x *BlockRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
+func (*BlockRange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BlockRange) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BlockRange) GetFileName() string {
+	if x != nil {
+		return x.FileName
+	}
+	return ""
+}
+
+func (x *BlockRange) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *BlockRange) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *BlockRange) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -610,7 +703,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +715,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +728,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Call) GetId() uint64 {
@@ -676,7 +769,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +781,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +794,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -729,7 +822,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +834,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +847,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -783,7 +876,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +888,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +901,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -851,7 +944,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +956,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +969,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -921,7 +1014,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1026,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1039,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1024,7 +1117,7 @@ type StagedNetReport struct {
 
 func (x *StagedNetReport) Reset() {
 	*x = StagedNetReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1129,7 @@ func (x *StagedNetReport) String() string {
 func (*StagedNetReport) ProtoMessage() {}
 
 func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1142,7 @@ func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
 func (*StagedNetReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StagedNetReport) GetOrigin() uint32 {
@@ -1083,7 +1176,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1188,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1201,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -1153,7 +1246,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1258,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1271,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -1303,7 +1396,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1408,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1421,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -1414,7 +1507,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1519,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1532,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -1519,7 +1612,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1624,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1637,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -1593,7 +1686,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1698,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1711,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -1647,7 +1740,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1752,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1765,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -1708,7 +1801,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1813,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1826,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -1761,7 +1854,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1866,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1879,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -1807,7 +1900,8 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x87\t\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x89\n" +
+	"\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x12\x19\n" +
@@ -1832,7 +1926,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\ffingerprints\x18\x1e \x03(\v2\x1a.escrowdb.wire.FingerprintR\ffingerprints\x123\n" +
 	"\x15configuration_version\x18\x14 \x01(\x04R\x14configurationVersion\x12$\n" +
 	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\x123\n" +
-	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12'\n" +
+	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12@\n" +
+	"\x0eblock_requests\x182 \x03(\v2\x19.escrowdb.wire.BlockRangeR\rblockRequests\x12>\n" +
+	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12'\n" +
 	"\x0fcluster_version\x18\x19 \x01(\rR\x0eclusterVersion\"t\n" +
 	"\bFragment\x12\x1d\n" +
 	"\n" +
@@ -1868,7 +1964,14 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\rR\x03log\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"}\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x7f\n" +
+	"\n" +
+	"BlockRange\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
+	"\tfile_name\x18\x02 \x01(\tR\bfileName\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x16\n" +
+	"\x06blocks\x18\x05 \x01(\fR\x06blocks\"}\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1985,85 +2088,88 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
 	(*Fragment)(nil),        // 1: escrowdb.wire.Fragment
 	(*Fingerprint)(nil),     // 2: escrowdb.wire.Fingerprint
 	(*RaftMessage)(nil),     // 3: escrowdb.wire.RaftMessage
 	(*LogChunk)(nil),        // 4: escrowdb.wire.LogChunk
-	(*Call)(nil),            // 5: escrowdb.wire.Call
-	(*Reply)(nil),           // 6: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),    // 7: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),     // 8: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),       // 9: escrowdb.wire.CreditAck
-	(*ShardReport)(nil),     // 10: escrowdb.wire.ShardReport
-	(*StagedNetReport)(nil), // 11: escrowdb.wire.StagedNetReport
-	(*CutBatch)(nil),        // 12: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),   // 13: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),      // 14: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),   // 15: escrowdb.wire.CatchUpStatus
-	(*StreamBatch)(nil),     // 16: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 17: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 18: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 19: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 20: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 21: escrowdb.wire.DiskPosition
-	(*RaftEntry)(nil),       // 22: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 23: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),         // 24: escrowdb.wire.Request
-	(*Response)(nil),        // 25: escrowdb.wire.Response
-	(*Cursor)(nil),          // 26: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 27: escrowdb.wire.Cut
-	(*Hint)(nil),            // 28: escrowdb.wire.Hint
+	(*BlockRange)(nil),      // 5: escrowdb.wire.BlockRange
+	(*Call)(nil),            // 6: escrowdb.wire.Call
+	(*Reply)(nil),           // 7: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),    // 8: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),     // 9: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),       // 10: escrowdb.wire.CreditAck
+	(*ShardReport)(nil),     // 11: escrowdb.wire.ShardReport
+	(*StagedNetReport)(nil), // 12: escrowdb.wire.StagedNetReport
+	(*CutBatch)(nil),        // 13: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),   // 14: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),      // 15: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),   // 16: escrowdb.wire.CatchUpStatus
+	(*StreamBatch)(nil),     // 17: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 18: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 19: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 20: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 21: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 22: escrowdb.wire.DiskPosition
+	(*RaftEntry)(nil),       // 23: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 24: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),         // 25: escrowdb.wire.Request
+	(*Response)(nil),        // 26: escrowdb.wire.Response
+	(*Cursor)(nil),          // 27: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 28: escrowdb.wire.Cut
+	(*Hint)(nil),            // 29: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	21, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	22, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	3,  // 1: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	5,  // 2: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	6,  // 3: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	7,  // 4: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	8,  // 5: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	9,  // 6: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	10, // 7: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	12, // 8: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	13, // 9: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	6,  // 2: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	7,  // 3: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	8,  // 4: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	9,  // 5: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	10, // 6: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	11, // 7: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	13, // 8: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	14, // 9: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	4,  // 10: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	4,  // 11: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	19, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	20, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	20, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	21, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	2,  // 14: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
 	1,  // 15: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	22, // 16: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	23, // 17: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	24, // 18: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	25, // 19: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	26, // 20: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	26, // 21: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	27, // 22: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	11, // 23: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	27, // 24: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	27, // 25: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	14, // 26: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	16, // 27: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	17, // 28: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	18, // 29: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	5,  // 30: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	6,  // 31: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	28, // 32: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	26, // 33: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	15, // 34: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	26, // 35: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	26, // 36: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	26, // 37: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	26, // 38: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	26, // 39: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	21, // 40: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	5,  // 16: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	5,  // 17: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	23, // 18: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	24, // 19: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	25, // 20: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	26, // 21: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	27, // 22: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	27, // 23: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	28, // 24: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	12, // 25: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	28, // 26: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	28, // 27: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	15, // 28: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	17, // 29: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	18, // 30: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	19, // 31: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	6,  // 32: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	7,  // 33: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	29, // 34: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	27, // 35: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	16, // 36: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	27, // 37: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	27, // 38: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	27, // 39: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	27, // 40: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	27, // 41: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	22, // 42: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -2079,7 +2185,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

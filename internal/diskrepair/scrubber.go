@@ -1,0 +1,114 @@
+// Package diskrepair finds damaged blocks in the background, and replaces those of history logs with a peer's copy. It is
+// deterministic, and runs on the node's event loop.
+package diskrepair
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+const (
+	// chunkSize bounds one read of the scrub, and one reply of a peer.
+	chunkSize = 256 << 10
+	// minPassSteps is the least duration of a pass in steps, so that a small disk is mostly idle.
+	minPassSteps = 600
+)
+
+// ScrubberOptions configures a Scrubber.
+type ScrubberOptions struct {
+	FS        storage.FS
+	Scheduler storage.Scheduler
+	Random    *rand.Rand
+	Counters  map[string]uint64
+	// StepInterval is the least time between two reads.
+	StepInterval time.Duration
+	// ListRanges returns, in a new slice, everything that is in use on the disk.
+	ListRanges func() []storage.FileRange
+	OnDamage   func(damage *storage.DamageError)
+}
+
+// Scrubber verifies the disk in passes, by file name and offset, with one read in flight.
+//
+// It starts at a random byte, so a node that restarts more often than a pass takes still covers all of them.
+type Scrubber struct {
+	options  ScrubberOptions
+	verifier storage.RangeVerifier
+	// name and offset are the position up to which this pass has come.
+	name   string
+	offset int64
+
+	isStarted, isReading bool
+	stepTime             time.Duration
+	// nextPassTime is the earliest start of the next pass, or 0 during the partial pass from the random byte.
+	nextPassTime time.Duration
+}
+
+// NewScrubber returns a Scrubber that has read nothing.
+func NewScrubber(options ScrubberOptions) *Scrubber { return &Scrubber{options: options} }
+
+// HandleTick starts the next read if it is due.
+func (s *Scrubber) HandleTick(now time.Duration) {
+	if s.isReading || now < s.stepTime {
+		return
+	}
+	s.stepTime = now + s.options.StepInterval
+	ranges := s.options.ListRanges()
+	slices.SortFunc(ranges, func(a, b storage.FileRange) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start)) })
+	if !s.isStarted {
+		s.isStarted = true
+		s.seekToRandomByte(ranges)
+	}
+	index := slices.IndexFunc(ranges, func(r storage.FileRange) bool { return r.Name > s.name || r.Name == s.name && r.End > s.offset })
+	if index < 0 {
+		s.finishPass()
+		return
+	}
+	next := ranges[index]
+	if next.Name != s.name {
+		s.offset = 0
+	}
+	chunk := next.GetChunk(max(s.offset, next.Start), chunkSize)
+	s.name, s.offset = chunk.Name, chunk.End
+	s.verifyChunk(chunk)
+}
+
+func (s *Scrubber) seekToRandomByte(ranges []storage.FileRange) {
+	var totalSize int64
+	for _, r := range ranges {
+		totalSize += r.End - r.Start
+		if drawn := s.options.Random.Int64N(totalSize); drawn < r.End-r.Start {
+			s.name, s.offset = r.Name, r.Start+drawn
+		}
+	}
+}
+
+func (s *Scrubber) finishPass() {
+	if s.nextPassTime != 0 {
+		s.options.Counters["scrub_passes"]++
+	}
+	s.name, s.stepTime = "", max(s.stepTime, s.nextPassTime)
+	s.nextPassTime = s.stepTime + minPassSteps*s.options.StepInterval
+}
+
+func (s *Scrubber) verifyChunk(chunk storage.FileRange) {
+	s.isReading = true
+	var damage *storage.DamageError
+	s.options.Scheduler.Schedule(storage.LaneBulk, func() error {
+		err := s.verifier.VerifyRange(s.options.FS, chunk)
+		if damage = storage.FindDamage(err); damage != nil {
+			return nil
+		}
+		return err
+	}, func() {
+		s.isReading = false
+		s.options.Counters["scrubbed_bytes"] += uint64(chunk.End - chunk.Start)
+		// The file may have been removed or recycled during the read.
+		if damage != nil && slices.ContainsFunc(s.options.ListRanges(), func(r storage.FileRange) bool { return r.Covers(chunk) }) {
+			s.options.OnDamage(damage)
+		}
+	})
+}

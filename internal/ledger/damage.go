@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// FileKind tells how a damaged file of a shard is repaired.
+type FileKind int
+
+const (
+	// FileHistory is a log that has the same blocks on every replica.
+	FileHistory FileKind = iota
+	// FileIndex is a run of the index.
+	FileIndex
+	// FileImage is an account image.
+	FileImage
+)
+
+// DamagedFiles selects the derived files to rebuild from the history.
+type DamagedFiles struct{ Index, Image bool }
+
+// ParseFileName returns the shard and the kind of a file, or false if it belongs to no shard.
+func ParseFileName(name string) (shard int, kind FileKind, isShardFile bool) {
+	var suffix string
+	if _, err := fmt.Sscanf(name, FilePrefix+"%d.%s", &shard, &suffix); err != nil {
+		return 0, 0, false
+	}
+	switch {
+	case strings.HasPrefix(suffix, "index"):
+		kind = FileIndex
+	case strings.HasPrefix(suffix, "image-"):
+		kind = FileImage
+	}
+	return shard, kind, true
+}
+
+// AppendFileRanges appends the parts of the shard's files that a checkpoint would refer to.
+func (l *Ledger) AppendFileRanges(ranges []storage.FileRange) []storage.FileRange {
+	for index := range l.countLogs() {
+		ranges = l.getLog(index).file.AppendRanges(ranges)
+	}
+	if l.images.currentFile != nil {
+		ranges = l.images.currentFile.AppendRanges(ranges)
+	}
+	return l.index.AppendRanges(ranges)
+}
+
+// DiscardImage omits the current account image from later checkpoints. A new one is written after the next posting.
+func (l *Ledger) DiscardImage() {
+	if images := &l.images; images.current != nil {
+		images.obsolete, images.minStart = append(images.obsolete, images.currentFile), images.current.Start+1
+		images.current, images.currentFile = nil, nil
+	}
+}
+
+// CopyBlocks is storage.Log.CopyBlocks for the history log in the file name. Any other name has no blocks.
+func (l *Ledger) CopyBlocks(name string, start, end int64) ([]byte, error) {
+	for index := range l.countLogs() {
+		if name == l.getFileName(l.getLogName(index)) {
+			return l.getLog(index).file.CopyBlocks(start, end)
+		}
+	}
+	return nil, nil
+}
+
+// CopyClosedBlocks is Ledger.CopyBlocks for a shard that is not open. It covers the history of the checkpoint that has
+// the given files.
+func CopyClosedBlocks(options Options, files []byte, name string, start, end int64) ([]byte, error) {
+	stored := new(wire.LedgerFiles)
+	if err := stored.UnmarshalVT(files); err != nil {
+		return nil, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
+	}
+	closed := &Ledger{options: options, origins: make([]originLog, options.RegionCount)}
+	for index, log := range stored.Logs {
+		if name == closed.getFileName(closed.getLogName(index)) {
+			return storage.CopyClosedLogBlocks(options.FS, name, log.Length, start, end)
+		}
+	}
+	return nil, nil
+}

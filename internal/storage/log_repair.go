@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+)
+
+// The functions here copy blocks between the replicas of a Log. A checksum depends only on the block's content, the
+// file's name and the position, so replicas have identical blocks. start and end are file offsets.
+
+// getLogFileSize returns the size of the full blocks of a log of length bytes.
+func getLogFileSize(length uint64) int64 { return int64(length / logBlockPayloadSize * blockSize) }
+
+// CopyBlocks returns the log's full blocks from start to end, written or not. With an error, it returns the blocks
+// before the one that failed.
+func (l *Log) CopyBlocks(start, end int64) ([]byte, error) {
+	memoryStart := l.active.start - uint64(len(l.sealed))*maxChunkSize
+	return collectBlocks(start, min(end, getLogFileSize(l.GetLength())), func(block []byte, index uint64) error {
+		if index*logBlockPayloadSize < memoryStart {
+			return readBlocks(l.file, l.name, l.seed, block, index, blockSize)
+		}
+		payload, err := l.Read(index*logBlockPayloadSize, logBlockPayloadSize)
+		copy(block, payload)
+		putTrailer(block, l.seed+uint32(index))
+		return err
+	})
+}
+
+// CopyClosedLogBlocks is Log.CopyBlocks for a log that is not open, and whose LogState has the given length.
+func CopyClosedLogBlocks(fs FS, name string, length uint64, start, end int64) ([]byte, error) {
+	file, err := fs.Open(name)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	blocks, err := collectBlocks(start, min(end, getLogFileSize(length)), func(block []byte, index uint64) error {
+		return readBlocks(file, name, getNameSeed(name), block, index, blockSize)
+	})
+	return blocks, errors.Join(err, file.Close())
+}
+
+func collectBlocks(start, end int64, readBlock func(block []byte, index uint64) error) ([]byte, error) {
+	if start < 0 || start >= end || start%blockSize != 0 {
+		return nil, nil
+	}
+	blocks := make([]byte, (end-start)/blockSize*blockSize)
+	for offset := 0; offset < len(blocks); offset += blockSize {
+		if err := readBlock(blocks[offset:][:blockSize], uint64(start+int64(offset))/blockSize); err != nil {
+			return blocks[:offset], err
+		}
+	}
+	return blocks, nil
+}
+
+// VerifyLogBlocks checks that blocks are whole, intact blocks of the log name, from start on.
+func VerifyLogBlocks(name string, start int64, blocks []byte) error {
+	if start < 0 || start%blockSize != 0 || len(blocks)%blockSize != 0 {
+		return fmt.Errorf("%d bytes at offset %d of %s are not whole blocks of %d bytes", len(blocks), start, name, blockSize)
+	}
+	return verifyBlocks(name, getNameSeed(name), blocks, uint64(start/blockSize), blockSize)
+}
+
+// ReplaceLogBlocks durably writes blocks, which VerifyLogBlocks has accepted, and creates the file if it is missing. The
+// log may be open. A torn write is harmless, because an intact block is overwritten with the same bytes. It blocks.
+func ReplaceLogBlocks(fs FS, name string, start int64, blocks []byte) error {
+	file, err := fs.Open(name)
+	if errors.Is(err, os.ErrNotExist) {
+		file, err = fs.Create(name)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeDurably(file, blocks, start), file.Close(), fs.SyncDirectory())
+}
