@@ -166,7 +166,7 @@ func getTestAccountID(counter int) []byte { return fmt.Appendf(nil, "us.account-
 func (o *testOrigin) openAccount(balance int64) {
 	o.mustApply(AppendWrite(nil, &Write{Posting: Posting{
 		Kind: KindOpening, AccountID: getTestAccountID(o.CountAccounts()), Amount: balance + 10,
-		Detail: AppendOpeningDetail(nil, fuzzCurrency, []int64{balance, 10}),
+		Detail: AppendOpeningDetail(nil, fuzzCurrency, []int64{balance, 10}), OpensFrozen: o.CountAccounts()%16 == 15,
 	}}))
 }
 

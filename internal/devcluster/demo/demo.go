@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/devcluster"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/money"
 )
 
 const (
@@ -246,7 +247,7 @@ func (p payment) String() string {
 	return fmt.Sprintf("in %s: %s pays %s %s", p.region, p.payer, p.payee, formatAmount(p.amount))
 }
 
-func formatAmount(cents int64) string { return fmt.Sprintf("$%d.%02d", cents/100, cents%100) }
+func formatAmount(cents int64) string { return "$" + money.NewSum(cents).FormatMajorUnits("USD") }
 
 func formatLatency(latency time.Duration) string {
 	return fmt.Sprintf("%.1f ms", latency.Seconds()*1e3)
