@@ -1,0 +1,13 @@
+# What the console shows
+
+Each problem below was seen in Chromium at `99caaee`, and has a test in `internal/e2e/console_values_test.go`.
+
+| Problem | Rejected | Chosen |
+| --- | --- | --- |
+| 123456 minor units of COP showed as 123,456. `Intl` has the decimal places of local usage. | A list of exceptions in JavaScript: the importer needs the same table. | `moov-io/iso4217` behind `internal/money`, served as `exponents.json`. An unlisted code shows its stored integer, since two places would be a guess. |
+| Of 205 entries, the 100th was on top. The page reversed the oldest 100. | Reading to the last page, which takes a request per 1,000 entries. | `newest_first` in the API. An account's postings are already chained from the newest. |
+| Failures counted as writes, so retries made an outage look like more traffic. | | Three rates per region. The operations are a list of writes, so that a new read cannot count as one. |
+| A region with two of three nodes killed showed as "Partitioned". | Counting the nodes that answer, which is wrong above three nodes, and where only HTTP is blocked. | No node is ready, and some group has under two voters that answer. |
+| A request that hung left the page unchanged until its timeout of 8 s. | | The data's age is checked every second, apart from the requests. |
+| A double click paid twice. A local payment is confirmed before the second click, so disabling the button until the answer did nothing. | One ID until the form changes, which forbids paying the same amount twice. | The buttons stay disabled for 500 ms, and a click that the browser counts as the second is dropped. |
+| "Open both" reported existing accounts as opened, because a repeated opening is confirmed. | | It reads each account first. |
