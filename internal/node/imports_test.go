@@ -17,7 +17,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"node",
 		"server transport console credentials statementcsv token",
 		"replica",
-		"raftgroup rights witness",
+		"diskrepair raftgroup rights walltime witness",
 		"ledger",
 		"cut stream storage",
 		"annotation api api/escrowdb/v1 codec config ids jsonerror money version wire",
