@@ -144,6 +144,9 @@ func showCluster(ctx context.Context, s *adminSession, _ []string) error {
 func applyConfiguration(ctx context.Context, s *adminSession, arguments []string) error {
 	next, err := config.Load(arguments[0])
 	if err == nil {
+		err = s.Cluster.CheckEdit(next)
+	}
+	if err == nil {
 		err = s.Apply(ctx, next)
 	}
 	if err == nil {

@@ -40,10 +40,10 @@ func (f *newNodeFlags) addNode(ctx context.Context, s *adminSession, region int)
 		s.logger.Printf("%s is in the configuration already.", f.node.Name)
 	}
 	switch {
+	case s.dataDirectory != "":
+		return f.addDevNode(ctx, s, region, isRepeated)
 	case isRepeated && f.configPath == "":
 		return nil
-	case s.dataDirectory != "":
-		return f.addDevNode(ctx, s, region)
 	case f.configPath == "":
 		return errors.New("--config is missing, expected the cluster.json beside the credentials that init wrote")
 	}
@@ -84,22 +84,29 @@ func (f *newNodeFlags) compareWithNode(existing *config.Node) error {
 	return nil
 }
 
-func (f *newNodeFlags) addDevNode(ctx context.Context, s *adminSession, region int) error {
+func (f *newNodeFlags) addDevNode(ctx context.Context, s *adminSession, region int, isRepeated bool) error {
 	node := f.node
 	if node.Witness || node.PeerAddress+node.HTTPAddress+node.GRPCAddress+f.configPath != "" {
 		return errors.New("a dev cluster takes no --witness, --config or addresses")
 	}
-	err := devcluster.SendFault(ctx, s.dataDirectory, devcluster.ActionAddNode, node.Name, s.Cluster.Regions[region].Name, node.Zone)
-	if err != nil {
-		return err
+	if !isRepeated {
+		next := s.Cluster.NewRegionSuccessor(region)
+		prepared, err := devcluster.PrepareNode(ctx, s.dataDirectory, node.Name, next.Regions[region].Name, node.Zone)
+		if err != nil {
+			return err
+		}
+		next.Regions[region].Nodes = append(next.Regions[region].Nodes, *prepared)
+		if err := s.Apply(ctx, next); err != nil {
+			return err
+		}
+		s.logger.Printf("Starting %s.", node.Name)
 	}
-	s.logger.Printf("Started %s.", node.Name)
-	return s.Refresh(ctx, s.Cluster.Version+1)
+	return devcluster.SendFault(ctx, s.dataDirectory, devcluster.ActionReload)
 }
 
 // publishNode issues the node's certificate, and adds it to the running configuration with its region's api_tls.
 func (f *newNodeFlags) publishNode(ctx context.Context, s *adminSession, region int) error {
-	node, next := f.node, s.Cluster.NewSuccessor()
+	node, next := f.node, s.Cluster.NewRegionSuccessor(region)
 	node.APITLS = node.IsServing() && slices.ContainsFunc(next.Regions[region].Nodes,
 		func(peer config.Node) bool { return peer.IsServing() && peer.APITLS })
 	next.Regions[region].Nodes = append(next.Regions[region].Nodes, node)
@@ -208,6 +215,14 @@ func removeNode(ctx context.Context, s *adminSession, arguments []string) error 
 
 // findNodeInRegion is FindNode, which also checks the node against --region if that is set.
 func (s *adminSession) findNodeInRegion(name string) (config.NodeID, error) {
+	for id, node := range s.Cluster.IterateNodes() {
+		if node.Name == name && s.Cluster.Regions[id.Region()].Name == s.region {
+			return id, nil
+		}
+	}
+	if s.Cluster.CountNodesNamed(name) > 1 {
+		return 0, fmt.Errorf("several regions have a node named %s; select one of them with --region", name)
+	}
 	id, err := s.FindNode(name)
 	if err != nil {
 		return 0, err

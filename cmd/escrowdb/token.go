@@ -105,13 +105,8 @@ func (s *adminSession) applyRevocation(ctx context.Context, next *config.Cluster
 		return err
 	}
 	s.logger.Printf("Revoked %s in configuration version %d.", credential, next.Version)
-	for index, region := range next.Regions {
-		statuses := s.FetchStatuses(ctx, index)
-		for _, node := range region.Nodes {
-			if node.IsServing() && statuses[node.Name].GetConfigurationVersion() < next.Version {
-				s.logger.Printf("%s has not confirmed it. If it runs, it accepts the credential until it reaches another node.", node.Name)
-			}
-		}
+	for _, name := range s.UnconfirmedNodes {
+		s.logger.Printf("%s has not confirmed it. If it runs, it accepts the credential until it reaches a node that has.", name)
 	}
 	return nil
 }

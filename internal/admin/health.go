@@ -34,8 +34,8 @@ func (c *HealthCheck) FindObstacle(statuses map[string]*pb.NodeStatus) string {
 				return fmt.Sprintf("%s does not answer: %v", node.Name, err)
 			}
 			return node.Name + " does not answer"
-		case status.GetConfigurationVersion() < c.Cluster.Version || !status.GetReady():
-			return fmt.Sprintf("%s is not ready with configuration version %d; alarms: %q", node.Name, c.Cluster.Version, status.GetAlarms())
+		case status.GetCounters()["membership_version"] < region.Version || !status.GetReady():
+			return fmt.Sprintf("%s is not ready with membership version %d; alarms: %q", node.Name, region.Version, status.GetAlarms())
 		}
 	}
 	if c.targetIndexes == nil {

@@ -13,7 +13,7 @@ func (o *Operator) SetNodeState(ctx context.Context, id config.NodeID, state con
 	if o.Cluster.GetNode(id).State == state {
 		return nil
 	}
-	next := o.Cluster.NewSuccessor()
+	next := o.Cluster.NewRegionSuccessor(id.Region())
 	next.GetNode(id).State = state
 	if err := next.Validate(); err != nil {
 		return fmt.Errorf("without %s: %w", next.GetNode(id).Name, err)
@@ -24,7 +24,7 @@ func (o *Operator) SetNodeState(ctx context.Context, id config.NodeID, state con
 // PlanStep returns the next configuration of a rebalance and its new moves, or nil at the end. The region must pass a
 // HealthCheck with AllowsDraining under cluster.
 func PlanStep(cluster *config.Cluster, region, moveLimit int) (*config.Cluster, []config.Move) {
-	next := cluster.NewSuccessor()
+	next := cluster.NewRegionSuccessor(region)
 	finished := next.Regions[region].FinishMoves()
 	moves := next.PlanMoves(region, moveLimit)
 	if len(moves) == 0 && !next.BalanceLeaders(region) && !finished {
@@ -97,14 +97,4 @@ func (o *Operator) RestartNodes(ctx context.Context, region int, restart func(na
 		}
 	}
 	return o.WaitUntilHealthy(ctx, region)
-}
-
-// Refresh fetches the configuration again, after another program has changed it, and waits for it to spread.
-func (o *Operator) Refresh(ctx context.Context, minimumVersion uint64) error {
-	return o.waitUntil(ctx, func() (string, error) {
-		if _, err := o.waitForVersion(ctx); err != nil || o.Cluster.Version >= minimumVersion {
-			return "", err
-		}
-		return fmt.Sprintf("no node runs configuration version %d", minimumVersion), nil
-	})
 }

@@ -3,7 +3,7 @@
 package admin
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +28,10 @@ const (
 type Operator struct {
 	endpoints *client.Endpoints
 	logger    *log.Logger
-	// Cluster is the newest configuration that the session has seen.
+	// Cluster is the merge of all configurations that the session has seen.
 	Cluster *config.Cluster
+	// UnconfirmedNodes lists the serving nodes that did not answer during the last Apply.
+	UnconfirmedNodes []string
 	// addresses maps the names of the serving nodes to their gRPC addresses.
 	addresses map[string]string
 	// excludedRegions are being restored, so their nodes are not called.
@@ -90,35 +92,26 @@ func callNodes[Result any](ctx context.Context, o *Operator, names []string,
 
 func (o *Operator) listNodeNames() []string { return slices.Sorted(maps.Keys(o.addresses)) }
 
-// fetchConfigurations adopts the newest configuration, and returns that of each node.
+// fetchConfigurations merges the nodes' configurations into o.Cluster, and returns that of each node.
 func (o *Operator) fetchConfigurations(ctx context.Context) (map[string]*answer[*config.Cluster], error) {
 	names := o.listNodeNames()
-	answers := callNodes(ctx, o, names, func(ctx context.Context, node pb.LedgerClient) (*config.Cluster, error) {
-		response, err := node.GetConfiguration(ctx, &pb.GetConfigurationRequest{})
-		if err != nil {
-			return nil, err
-		}
-		return config.Parse([]byte(response.GetContent()))
-	})
-	newestName := ""
+	answers := callNodes(ctx, o, names, fetchConfiguration)
+	merged, answerCount := o.Cluster, 0
 	for _, name := range names {
-		if answers[name].err == nil && (newestName == "" || answers[name].result.Version > answers[newestName].result.Version) {
-			newestName = name
+		if answers[name].err != nil {
+			continue
 		}
+		merged = cmp.Or(merged, answers[name].result)
+		if err := merged.CheckSameCluster(answers[name].result); err != nil {
+			return nil, fmt.Errorf("%s belongs to another cluster: %w", name, err)
+		}
+		merged = merged.Merge(answers[name].result)
+		answerCount++
 	}
-	if newestName == "" {
+	if answerCount == 0 {
 		return nil, fmt.Errorf("no node returned its configuration; %s: %w", names[0], answers[names[0]].err)
 	}
-	newest := answers[newestName].result
-	for _, name := range names {
-		if other := answers[name].result; other != nil && other.Version == newest.Version && !bytes.Equal(other.Encode(), newest.Encode()) {
-			return nil, fmt.Errorf("%s and %s run different configurations of version %d; raise the version in the correct file",
-				newestName, name, newest.Version)
-		}
-	}
-	if o.Cluster == nil || newest.Version >= o.Cluster.Version {
-		o.adoptCluster(newest)
-	}
+	o.adoptCluster(merged)
 	return answers, nil
 }
 
@@ -133,59 +126,6 @@ func (o *Operator) adoptCluster(cluster *config.Cluster) {
 		}
 	}
 	o.Cluster, o.addresses = cluster, addresses
-}
-
-// Apply makes next, the successor of o.Cluster, the configuration of every node that answers. Other nodes receive it
-// from their peers when they return. It always goes to the first node that answers, which rejects a concurrent change.
-func (o *Operator) Apply(ctx context.Context, next *config.Cluster) error {
-	if err := errors.Join(next.Validate(), o.Cluster.CheckSuccessor(next)); err != nil {
-		return err
-	}
-	answers, err := o.waitForVersion(ctx)
-	if err != nil {
-		return err
-	}
-	names := slices.DeleteFunc(o.listNodeNames(), func(name string) bool {
-		_, isKept := next.FindNode(name)
-		return !isKept || answers[name] == nil || answers[name].err != nil
-	})
-	if len(names) == 0 {
-		return errors.New("no node that stays in the cluster answers")
-	}
-	if err := o.sendConfiguration(ctx, names[0], next); err != nil {
-		return fmt.Errorf("apply configuration version %d on %s: %w", next.Version, names[0], err)
-	}
-	// A removed node no longer hears from its peers. It exits when it receives next, and may be down already.
-	for _, name := range o.listNodeNames() {
-		if _, isKept := next.FindNode(name); !isKept {
-			_ = o.sendConfiguration(ctx, name, next)
-		}
-	}
-	o.adoptCluster(next)
-	_, err = o.waitForVersion(ctx)
-	return err
-}
-
-func (o *Operator) sendConfiguration(ctx context.Context, name string, cluster *config.Cluster) error {
-	return callNodes(ctx, o, []string{name}, func(ctx context.Context, node pb.LedgerClient) (*pb.ApplyConfigurationResponse, error) {
-		return node.ApplyConfiguration(ctx, &pb.Configuration{Content: string(cluster.Encode())})
-	})[name].err
-}
-
-// waitForVersion waits until every node that answers runs the newest configuration.
-func (o *Operator) waitForVersion(ctx context.Context) (answers map[string]*answer[*config.Cluster], err error) {
-	err = o.waitUntil(ctx, func() (obstacle string, err error) {
-		if answers, err = o.fetchConfigurations(ctx); err != nil {
-			return "", err
-		}
-		for _, name := range o.listNodeNames() {
-			if current := answers[name]; current != nil && current.err == nil && current.result.Version < o.Cluster.Version {
-				return fmt.Sprintf("%s runs configuration version %d, not %d", name, current.result.Version, o.Cluster.Version), nil
-			}
-		}
-		return "", nil
-	})
-	return answers, err
 }
 
 // waitUntil polls until findObstacle returns "", and logs the obstacle periodically.

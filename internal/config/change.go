@@ -2,51 +2,169 @@ package config
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 )
 
-// Clone returns a deep copy. A Cluster that a node uses is never modified, so a change starts from a copy.
+// ErrConcurrentChange reports a change that was made from an outdated configuration.
+var ErrConcurrentChange = errors.New("the configuration was changed concurrently; repeat the command, or export and edit it again")
+
+// Clone returns a deep copy, with its edits stamped. A Cluster that a node uses is never modified, so a change starts
+// from a copy.
 func (c *Cluster) Clone() *Cluster {
 	clone := new(Cluster)
-	if err := json.Unmarshal(c.Encode(), clone); err != nil {
+	if err := json.Unmarshal(encodeJSON(c), clone); err != nil {
 		panic(fmt.Sprintf("decode an encoded cluster configuration: %v", err))
 	}
+	clone.recordEdits()
 	return clone
 }
 
-// CheckSuccessor returns an error unless a node that runs with c may switch to next. Versions may be skipped.
-func (c *Cluster) CheckSuccessor(next *Cluster) error {
+// NewSuccessor returns a copy with the next Cluster.Version, for a change of credentials, addresses or the policy.
+func (c *Cluster) NewSuccessor() *Cluster {
+	next := c.Clone()
+	next.Version++
+	return next
+}
+
+// NewRegionSuccessor is NewSuccessor for a change of a region's membership. The copy has the region's next version, and
+// stores its placement, so that editing the nodes moves no replica.
+func (c *Cluster) NewRegionSuccessor(region int) *Cluster {
+	next := c.NewSuccessor()
+	next.Regions[region].Version++
+	next.Regions[region].Groups = next.GetGroups(region)
+	return next
+}
+
+// CheckSameCluster returns an error unless other agrees with c on everything that can never change.
+func (c *Cluster) CheckSameCluster(other *Cluster) error {
 	switch {
-	case next.ID != c.ID:
-		return fmt.Errorf("id is %q, expected %q", next.ID, c.ID)
-	case next.Version <= c.Version:
-		return fmt.Errorf("version is %d, expected more than the running version %d", next.Version, c.Version)
-	case next.GetClusterVersion() < c.GetClusterVersion():
-		return fmt.Errorf("cluster_version is %d, expected at least %d", next.GetClusterVersion(), c.GetClusterVersion())
-	case next.ShardCount != c.ShardCount:
-		return fmt.Errorf("shard_count is %d, expected %d: it cannot change", next.ShardCount, c.ShardCount)
-	case len(next.Regions) != len(c.Regions):
-		return fmt.Errorf("regions has %d entries, expected %d: it cannot change", len(next.Regions), len(c.Regions))
+	case other.ID != c.ID:
+		return fmt.Errorf("id is %q, expected %q", other.ID, c.ID)
+	case other.ShardCount != c.ShardCount:
+		return fmt.Errorf("shard_count is %d, expected %d: it cannot change", other.ShardCount, c.ShardCount)
+	case len(other.Regions) != len(c.Regions):
+		return fmt.Errorf("regions has %d entries, expected %d: it cannot change", len(other.Regions), len(c.Regions))
 	}
-	for index := range c.Regions {
-		err := c.Regions[index].checkSuccessor(&next.Regions[index])
-		if err == nil {
-			err = c.checkGroupSuccessors(next, index)
-		}
-		if err != nil {
-			return fmt.Errorf("regions[%d]: %w", index, err)
+	for index, region := range c.Regions {
+		if name := other.Regions[index].Name; name != region.Name {
+			return fmt.Errorf("regions[%d]: name is %q, expected %q", index, name, region.Name)
 		}
 	}
 	return nil
 }
 
-func (r *Region) checkSuccessor(next *Region) error {
+// CheckSuccessor returns an error unless an operator's change to next may be merged into c. next may skip versions, and
+// may lack changes that c has.
+func (c *Cluster) CheckSuccessor(next *Cluster) error {
+	if err := c.CheckSameCluster(next); err != nil {
+		return err
+	}
+	for index, region := range c.Regions {
+		if err := c.checkMembershipSuccessor(next, index); err != nil {
+			return fmt.Errorf("region %s: %w", region.Name, err)
+		}
+	}
+	return nil
+}
+
+// CheckEdit is CheckSuccessor for a file that an operator has edited. It also rejects a file of which Merge would
+// discard a setting.
+func (c *Cluster) CheckEdit(next *Cluster) error {
+	if err := c.CheckSuccessor(next); err != nil {
+		return err
+	}
 	switch {
-	case next.Name != r.Name:
-		return fmt.Errorf("name is %q, expected %q", next.Name, r.Name)
-	case next.Restore != r.Restore && (next.Restore.Count <= r.Restore.Count || next.Restore.Version <= r.Restore.Version):
-		return fmt.Errorf("restore is %+v, expected %+v or a later one", next.Restore, r.Restore)
-	case len(next.Nodes) < len(r.Nodes):
+	case next.Version <= c.Version:
+		return fmt.Errorf("version is %d, expected more than the running version %d", next.Version, c.Version)
+	case next.GetClusterVersion() < c.GetClusterVersion():
+		return fmt.Errorf("cluster_version is %d, expected at least %d", next.GetClusterVersion(), c.GetClusterVersion())
+	}
+	merged := c.Merge(next)
+	if merged.RightsPolicy != next.RightsPolicy {
+		return fmt.Errorf("rights_policy is outdated: %w", ErrConcurrentChange)
+	}
+	for _, token := range next.Tokens {
+		if index := merged.indexToken(token.SHA256); index < 0 {
+			return fmt.Errorf("token %q is revoked, and cannot return", token.Name)
+		} else if kept := merged.Tokens[index]; kept.Name != token.Name || kept.Scope != token.Scope {
+			return fmt.Errorf("token %q is outdated: %w", token.Name, ErrConcurrentChange)
+		}
+	}
+	for id, node := range next.IterateNodes() {
+		if kept := merged.GetNode(id); kept == nil || kept.hashAddresses() != node.hashAddresses() {
+			return fmt.Errorf("the addresses of node %q are outdated: %w", node.Name, ErrConcurrentChange)
+		}
+	}
+	return nil
+}
+
+// checkMembershipSuccessor accepts a membership that is older than c's, follows a restore, or descends from c's.
+func (c *Cluster) checkMembershipSuccessor(next *Cluster, index int) error {
+	region, changed := &c.Regions[index], &next.Regions[index]
+	if !changed.hasSameRestore(region) || changed.Version < region.Version || changed.HasSameMembership(region) {
+		return nil
+	}
+	if err := region.checkSuccessor(changed); err != nil {
+		return err
+	}
+	if err := c.checkGroupSuccessors(next, index); err != nil || changed.Version > region.Version {
+		return err
+	}
+	return fmt.Errorf("version %d has other nodes or groups than the running one; change them only with `escrowdb cluster`", region.Version)
+}
+
+// MergeAtNode is Merge for a node of region home. If other's membership of home supersedes c's without descending from
+// it, the result keeps c's, and conflict says why.
+func (c *Cluster) MergeAtNode(other *Cluster, home int) (merged *Cluster, conflict error) {
+	if compareMemberships(&c.Regions[home], &other.Regions[home]) < 0 {
+		conflict = c.checkMembershipSuccessor(other, home)
+	}
+	return c.mergeRegions(other, func(region int) bool { return region != home || conflict == nil }), conflict
+}
+
+// MergeSettings is Merge for the changes that need no coordinator: all but memberships, unless they record a restore.
+func (c *Cluster) MergeSettings(other *Cluster) *Cluster {
+	return c.mergeRegions(other, func(region int) bool { return !c.Regions[region].hasSameRestore(&other.Regions[region]) })
+}
+
+// ListChangedRegions returns the regions of which next has a later membership that MergeSettings omits.
+func (c *Cluster) ListChangedRegions(next *Cluster) (regions []int) {
+	for index, region := range c.Regions {
+		if changed := &next.Regions[index]; region.hasSameRestore(changed) && changed.Version > region.Version {
+			regions = append(regions, index)
+		}
+	}
+	return regions
+}
+
+// CheckRequest checks a change that a client sends to a node of region home, which runs c. needsCommit reports that it
+// changes the membership of home, and so takes effect only once that region's coordinator has committed it.
+func (c *Cluster) CheckRequest(next *Cluster, home int) (needsCommit bool, err error) {
+	if err := c.CheckSameCluster(next); err != nil {
+		return false, err
+	}
+	changedRegions := c.ListChangedRegions(next)
+	if index := slices.IndexFunc(changedRegions, func(region int) bool { return region != home }); index >= 0 {
+		region := &next.Regions[changedRegions[index]]
+		return false, fmt.Errorf("region %s has the new version %d, expected only a node of %[1]s to receive that", region.Name, region.Version)
+	}
+	region, changed := &c.Regions[home], &next.Regions[home]
+	needsCommit = len(changedRegions) > 0
+	switch {
+	case compareRestores(changed.Restore, region.Restore) <= 0 && !changed.HasSameMembership(region) &&
+		(!needsCommit || changed.Version != region.Version+1):
+		return false, fmt.Errorf("region %s has other nodes or groups at version %d, expected version %d: %w", region.Name,
+			changed.Version, region.Version+1, ErrConcurrentChange)
+	case !needsCommit && next.Version < c.Version:
+		return false, fmt.Errorf("version is %d, expected %d: %w", next.Version, c.Version+1, ErrConcurrentChange)
+	}
+	return needsCommit, c.CheckSuccessor(next)
+}
+
+func (r *Region) checkSuccessor(next *Region) error {
+	if len(next.Nodes) < len(r.Nodes) {
 		return fmt.Errorf("nodes has %d entries, expected at least %d: a removed node keeps its entry", len(next.Nodes), len(r.Nodes))
 	}
 	for index, node := range r.Nodes {

@@ -23,23 +23,31 @@ const (
 type Cluster struct {
 	// ID is random. It keeps nodes and disks of different clusters apart.
 	ID string `json:"id"`
-	// Version orders the configurations of a cluster. Every change must raise it, or running nodes reject the change.
+	// Version is a Lamport clock: every change raises it, and Merge takes the maximum. Concurrent changes can have equal
+	// versions, so it does not show that a configuration includes a change.
 	Version    uint64   `json:"version"`
 	ShardCount int      `json:"shard_count"`
 	Regions    []Region `json:"regions"`
 	Tokens     []Token  `json:"tokens"`
+	// IssuedTokens lists the SHA256 of every token that has existed. Those that Tokens lacks are revoked.
+	IssuedTokens []string `json:"issued_tokens,omitempty"`
 	// RightsPolicy may change at any time. A shard adopts it with its next leader.
-	RightsPolicy RightsPolicy `json:"rights_policy,omitempty"`
+	RightsPolicy      RightsPolicy `json:"rights_policy,omitempty"`
+	RightsPolicyStamp Stamp        `json:"rights_policy_stamp,omitzero"`
 	// RevokedCertificates lists the serial numbers of node certificates that no node accepts.
 	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
 	// ClusterVersion enables the commands and formats of that version. It only rises. Zero stands for version.Negotiated.
 	ClusterVersion version.Number `json:"cluster_version,omitempty"`
+	// MigratedVersion is the highest Version of the files of format 1 that the configuration descends from.
+	MigratedVersion uint64 `json:"migrated_version,omitempty"`
 }
 
-// Region lists the nodes of one region.
+// Region lists the nodes of one region. All of it but their addresses is the region's membership.
 type Region struct {
-	Name  string `json:"name"`
-	Nodes []Node `json:"nodes"`
+	Name string `json:"name"`
+	// Version rises by 1 with each change of the membership. It is at most Cluster.Version.
+	Version uint64 `json:"membership_version"`
+	Nodes   []Node `json:"nodes"`
 	// Groups is the placement of the shards and then the coordinator. It is empty until the first membership change.
 	Groups  []Group `json:"groups,omitempty"`
 	Restore Restore `json:"restore,omitzero"`
@@ -60,6 +68,8 @@ type Node struct {
 	GRPCAddress     string            `json:"grpc_address,omitempty"`
 	// APITLS makes the API use TLS also on loopback addresses.
 	APITLS bool `json:"api_tls,omitempty"`
+	// Stamp covers the addresses and APITLS.
+	Stamp Stamp `json:"stamp,omitzero"`
 }
 
 // NodeID identifies a node in its cluster: the region's index in the high 4 bits, the node's index in the low 12.
@@ -95,6 +105,16 @@ func (c *Cluster) FindRegion(name string) (index int, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// CountNodesNamed returns more than 1 only if two regions have concurrently added a node with the given name.
+func (c *Cluster) CountNodesNamed(name string) (count int) {
+	for _, node := range c.IterateNodes() {
+		if node.Name == name {
+			count++
+		}
+	}
+	return count
 }
 
 // FindNode returns the ID of the node with the given name.

@@ -8,9 +8,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"woodhaven.example/escrowdb/internal/version"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 type clusterFile struct {
 	FormatVersion int `json:"format_version"`
@@ -32,17 +34,54 @@ func Load(path string) (*Cluster, error) {
 
 // Parse decodes and validates the content of a configuration file.
 func Parse(content []byte) (*Cluster, error) {
+	if err := CheckFormatVersion(content, formatVersion); err != nil {
+		return nil, err
+	}
 	var file clusterFile
 	if err := DecodeJSON(content, &file); err != nil {
 		return nil, err
 	}
-	if file.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, formatVersion)
+	if file.FormatVersion == 1 {
+		file.migrateFromFormat1()
 	}
 	if err := file.Validate(); err != nil {
 		return nil, err
 	}
+	file.recordEdits()
 	return &file.Cluster, nil
+}
+
+// CheckFormatVersion returns version.ErrUnsupported if content is a JSON object whose format_version is not from 1 to
+// newestVersion. It reads no other field, since those of an unknown format may not decode.
+func CheckFormatVersion(content []byte, newestVersion uint32) error {
+	var header struct {
+		FormatVersion uint32 `json:"format_version"`
+	}
+	if json.Unmarshal(content, &header) == nil {
+		return version.Range{Min: 1, Max: newestVersion}.Check("format_version", header.FormatVersion)
+	}
+	return nil
+}
+
+// Encode returns the region in the form that Cluster.ReplaceRegion reads.
+func (r *Region) Encode() []byte { return encodeJSON(r) }
+
+// ReplaceRegion returns a validated copy of c with an encoded region, and with a Version of at least minimumVersion.
+func (c *Cluster) ReplaceRegion(index int, encoded []byte, minimumVersion uint64) (*Cluster, error) {
+	next := c.Clone()
+	next.Version, next.Regions[index] = max(c.Version, minimumVersion), Region{}
+	if err := DecodeJSON(encoded, &next.Regions[index]); err != nil {
+		return nil, err
+	}
+	return next, next.Validate()
+}
+
+func encodeJSON(value any) []byte {
+	content, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode the cluster configuration: %v", err))
+	}
+	return content
 }
 
 // DecodeJSON decodes one JSON value into target. Unknown fields and trailing data are errors.
@@ -72,7 +111,7 @@ func (c *Cluster) Save(path string) error {
 
 // Encode returns the content of the configuration file.
 func (c *Cluster) Encode() []byte {
-	content, err := json.MarshalIndent(clusterFile{FormatVersion: formatVersion, Cluster: *c}, "", "  ")
+	content, err := json.MarshalIndent(clusterFile{FormatVersion: formatVersion, Cluster: *c.Clone()}, "", "  ")
 	if err != nil {
 		panic(fmt.Sprintf("encode the cluster configuration: %v", err))
 	}

@@ -19,7 +19,7 @@ func TestTokensSurviveSaveAndLoad(t *testing.T) {
 	require.NoError(t, cluster.Save(path))
 	loaded, err := config.Load(path)
 	require.NoError(t, err)
-	require.Equal(t, cluster, loaded)
+	require.Equal(t, cluster.Clone(), loaded)
 
 	scope, found := loaded.Authenticate(secret)
 	require.True(t, found)
@@ -40,7 +40,9 @@ func TestLoadNamesTheInvalidField(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for _, test := range []struct{ original, replacement, expected string }{
-		{`"format_version": 1`, `"format_version": 2`, "format_version is 2"},
+		{`"format_version": 2`, `"format_version": 3, "new_field": 1`, "format_version is 3, expected 1 to 2: it is not supported"},
+		{`"membership_version": 0`, `"membership_version": 1`, "membership_version is 1"},
+		{`"stamp": "0:`, `"stamp": "x:`, `stamp is "x:`},
 		{`"shard_count": 4`, `"shards": 4`, `unknown field "shards"`},
 		{`"shard_count": 4`, `"shard_count": 0`, "shard_count is 0"},
 		{`"shard_count": 4`, `"shard_count" 4`, "line 5"},

@@ -25,7 +25,7 @@ func (n *Node) acceptsReplicas() bool { return !n.Witness && n.State == "" }
 // Replica is one placement of a group on a node. Its text form is NODE or NODE@JOIN_VERSION.
 type Replica struct {
 	Node string
-	// JoinVersion is the Cluster.Version that placed the replica, or 0 in a new cluster. It is part of the Raft ID, so
+	// JoinVersion is the Region.Version that placed the replica, or 0 in a new cluster. It is part of the Raft ID, so
 	// a group that returns to a node does not reuse the ID of the deleted replica.
 	JoinVersion uint64
 }
@@ -138,8 +138,8 @@ func (c *Cluster) validateGroups(region *Region) error {
 			case !found || !region.Nodes[index].IsServing() || indexReplica(members, replica.Node) != position:
 				return fmt.Errorf("groups[%d] has node %q, expected distinct nodes of the region that are neither witnesses nor removed",
 					groupIndex, replica.Node)
-			case replica.JoinVersion > c.Version:
-				return fmt.Errorf("groups[%d] has join version %d, expected at most version %d", groupIndex, replica.JoinVersion, c.Version)
+			case replica.JoinVersion > region.Version:
+				return fmt.Errorf("groups[%d] has join version %d, expected at most version %d", groupIndex, replica.JoinVersion, region.Version)
 			case position < ReplicaCount && slices.Contains(zones, region.Nodes[index].Zone):
 				return fmt.Errorf("groups[%d] has two replicas in zone %q", groupIndex, region.Nodes[index].Zone)
 			}
@@ -151,16 +151,16 @@ func (c *Cluster) validateGroups(region *Region) error {
 
 // checkGroupSuccessors rejects a placement that revives a deleted replica, or deletes one that was not departing.
 func (c *Cluster) checkGroupSuccessors(next *Cluster, region int) error {
-	nextGroups := next.GetGroups(region)
+	version, nextGroups := c.Regions[region].Version, next.GetGroups(region)
 	for index, group := range c.GetGroups(region) {
 		members, nextMembers := group.ListMembers(), nextGroups[index].ListMembers()
 		for _, replica := range nextMembers {
-			if replica.JoinVersion <= c.Version && !slices.Contains(members, replica) {
+			if replica.JoinVersion <= version && !slices.Contains(members, replica) {
 				return fmt.Errorf("%s would move to %s; change nodes only with `escrowdb cluster`", c.GetGroupName(index), replica.Node)
 			}
 		}
 		for _, replica := range group.Replicas {
-			if next.Version == c.Version+1 && !slices.Contains(nextMembers, replica) {
+			if next.Regions[region].Version == version+1 && !slices.Contains(nextMembers, replica) {
 				return fmt.Errorf("%s would lose its replica on %s; change nodes only with `escrowdb cluster`", c.GetGroupName(index),
 					replica.Node)
 			}

@@ -2,24 +2,13 @@ package config
 
 import "slices"
 
-// NewSuccessor returns a copy with the next version, in which every placement is stored, so that editing the nodes
-// moves no replica.
-func (c *Cluster) NewSuccessor() *Cluster {
-	next := c.Clone()
-	next.Version++
-	for region := range next.Regions {
-		next.Regions[region].Groups = next.GetGroups(region)
-	}
-	return next
-}
-
 // Move is the relocation of one replica.
 type Move struct {
 	Group    int
 	From, To string
 }
 
-// PlanMoves modifies a result of NewSuccessor: it starts at most limit moves, each in another group, and returns them.
+// PlanMoves modifies a result of NewRegionSuccessor: it starts at most limit moves, each in another group, and returns them.
 // It first empties draining nodes, and then evens out the shard replicas. A replica moves only for one of these
 // reasons, and the coordinator only for the first. A group that is still moving gets a move only to leave a draining
 // node, which redirects a move whose target has failed.
@@ -31,7 +20,7 @@ func (c *Cluster) PlanMoves(regionIndex, limit int) (moves []Move) {
 			break
 		}
 		group := &region.Groups[move.Group]
-		target := Replica{Node: move.To, JoinVersion: c.Version}
+		target := Replica{Node: move.To, JoinVersion: region.Version}
 		if index := indexReplica(group.Departing, move.To); index >= 0 {
 			target = group.Departing[index]
 			group.Departing = slices.Delete(group.Departing, index, index+1)
@@ -94,7 +83,7 @@ func (r *Region) FinishMoves() (finished bool) {
 	return finished
 }
 
-// BalanceLeaders modifies a result of NewSuccessor: it changes the preferred leaders of a region's shards if that
+// BalanceLeaders modifies a result of NewRegionSuccessor: it changes the preferred leaders of a region's shards if that
 // spreads them more evenly, and reports whether it did.
 func (c *Cluster) BalanceLeaders(regionIndex int) bool {
 	region, placement := &c.Regions[regionIndex], c.PlaceGroups(regionIndex)[:c.ShardCount]

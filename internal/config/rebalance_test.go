@@ -23,7 +23,7 @@ func addNode(cluster *config.Cluster, zone int) {
 
 // rebalance applies edit, and runs moves until none is left. It checks every step, and returns the number of moves.
 func rebalance(t require.TestingT, cluster *config.Cluster, edit func(next *config.Cluster)) (result *config.Cluster, moveCount int) {
-	next := cluster.NewSuccessor()
+	next := cluster.NewRegionSuccessor(0)
 	edit(next)
 	for {
 		next.Regions[0].FinishMoves()
@@ -34,7 +34,7 @@ func rebalance(t require.TestingT, cluster *config.Cluster, edit func(next *conf
 		parsed, err := config.Parse(next.Encode())
 		require.NoError(t, err)
 		require.NoError(t, cluster.CheckSuccessor(parsed))
-		if cluster, next = parsed, parsed.NewSuccessor(); len(moves) == 0 {
+		if cluster, next = parsed, parsed.NewRegionSuccessor(0); len(moves) == 0 {
 			return cluster, moveCount
 		}
 	}
@@ -49,7 +49,7 @@ func TestDoublingMovesHalfOfTheReplicas(t *testing.T) {
 	require.Equal(t, 18, moveCount)
 	require.Zero(t, measureImbalance(cluster.PlaceGroups(0)[:12], 6, config.ReplicaCount))
 	require.Zero(t, measureImbalance(cluster.PlaceGroups(0)[:12], 6, 1))
-	require.False(t, cluster.NewSuccessor().BalanceLeaders(0))
+	require.False(t, cluster.NewRegionSuccessor(0).BalanceLeaders(0))
 }
 
 func TestDrainedNodesEndEmpty(t *testing.T) {
@@ -75,10 +75,10 @@ func TestDrainedNodesEndEmpty(t *testing.T) {
 
 func TestRedirectedMoveKeepsTheDepartingReplica(t *testing.T) {
 	first := configtest.NewCluster(2, 3, 3, "us")
-	moving := first.NewSuccessor()
+	moving := first.NewRegionSuccessor(0)
 	addNode(moving, 1)
 	move := moving.PlanMoves(0, 1)[0]
-	redirected := moving.NewSuccessor()
+	redirected := moving.NewRegionSuccessor(0)
 	redirected.Regions[0].Nodes[3].State = config.NodeDraining
 	require.Equal(t, []config.Move{{Group: move.Group, From: move.To, To: move.From}}, redirected.PlanMoves(0, 1))
 	require.Equal(t, first.GetGroups(0)[move.Group].Replicas, redirected.GetGroups(0)[move.Group].Replicas)
@@ -91,13 +91,13 @@ func TestUnsafeSuccessorsAreRejected(t *testing.T) {
 	addNode(edited, 1)
 	require.ErrorContains(t, first.CheckSuccessor(edited), "would move to added-4")
 
-	skipped := first.NewSuccessor()
+	skipped := first.NewRegionSuccessor(0)
 	addNode(skipped, 1)
 	skipped.PlanMoves(0, 1)
 	skipped.Regions[0].FinishMoves()
 	require.ErrorContains(t, first.CheckSuccessor(skipped), "would lose its replica")
 
-	reverted := skipped.NewSuccessor()
+	reverted := skipped.NewRegionSuccessor(0)
 	reverted.Regions[0].Groups = first.GetGroups(0)
 	require.ErrorContains(t, skipped.CheckSuccessor(reverted), "would move to us-1")
 	reverted.Regions[0].Nodes = reverted.Regions[0].Nodes[:3]

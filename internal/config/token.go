@@ -53,6 +53,10 @@ type Token struct {
 	Scope Scope  `json:"scope"`
 	// SHA256 is the hash of the secret in lower-case hexadecimal. Secrets are random, so a fast unsalted hash suffices.
 	SHA256 string `json:"sha256"`
+	// Stamp covers the other fields.
+	Stamp Stamp `json:"stamp,omitzero"`
+	// IsMigrated marks a token from a file of format 1.
+	IsMigrated bool `json:"migrated,omitempty"`
 }
 
 // AddToken adds a token with a random secret to the configuration, and returns the secret.
@@ -72,6 +76,10 @@ func (c *Cluster) Authenticate(secret string) (Scope, bool) {
 		}
 	}
 	return 0, false
+}
+
+func (c *Cluster) indexToken(hash string) int {
+	return slices.IndexFunc(c.Tokens, func(token Token) bool { return token.SHA256 == hash })
 }
 
 func hashSecret(secret string) (encoded [2 * sha256.Size]byte) {

@@ -20,7 +20,8 @@ var (
 	sha256Pattern       = regexp.MustCompile(`^[0-9a-f]{64}$`)
 )
 
-// Validate returns an error that names the first invalid field.
+// Validate returns an error that names the first invalid field. Concurrent changes can give two nodes the same name or
+// address, and their Merge must be valid, so that is an error only in the change that causes it.
 func (c *Cluster) Validate() error {
 	switch {
 	case !clusterIDPattern.MatchString(c.ID):
@@ -33,25 +34,18 @@ func (c *Cluster) Validate() error {
 	if err := version.GetSupported().Check("cluster_version", c.GetClusterVersion()); err != nil {
 		return err
 	}
-	statesByName := map[string]NodeState{}
 	if err := c.RightsPolicy.Validate(); err != nil {
 		return err
 	}
+	if err := c.validateNodeNames(); err != nil {
+		return err
+	}
 	for index := range c.Regions {
-		for _, node := range c.Regions[index].Nodes {
-			if state, found := statesByName[node.Name]; found {
-				if state == NodeRemoved || node.State == NodeRemoved {
-					return fmt.Errorf("node name %q belongs to a removed node and cannot be reused; choose another name", node.Name)
-				}
-				return fmt.Errorf("node name %q is used twice", node.Name)
-			}
-			statesByName[node.Name] = node.State
-		}
 		if err := c.validateRegion(index); err != nil {
 			return fmt.Errorf("region %q: %w", c.Regions[index].Name, err)
 		}
 	}
-	addressOwners := map[string]string{}
+	addressOwners := map[string]*Node{}
 	for _, node := range c.IterateNodes() {
 		if err := c.validateNode(node, addressOwners); err != nil {
 			return fmt.Errorf("node %q: %w", node.Name, err)
@@ -65,6 +59,22 @@ func (c *Cluster) Validate() error {
 	return c.validateTokens()
 }
 
+func (c *Cluster) validateNodeNames() error {
+	idsByName := map[string]NodeID{}
+	for regionIndex, region := range c.Regions {
+		for index, node := range region.Nodes[:min(len(region.Nodes), MaxNodesPerRegion)] {
+			if id, found := idsByName[node.Name]; found && (id.Region() == regionIndex || node.isEdited() || c.GetNode(id).isEdited()) {
+				if c.GetNode(id).State == NodeRemoved || node.State == NodeRemoved {
+					return fmt.Errorf("node name %q belongs to a removed node and cannot be reused; choose another name", node.Name)
+				}
+				return fmt.Errorf("node name %q is used twice", node.Name)
+			}
+			idsByName[node.Name] = NewNodeID(regionIndex, index)
+		}
+	}
+	return nil
+}
+
 func (c *Cluster) validateRegion(index int) error {
 	region := &c.Regions[index]
 	if !regionNamePattern.MatchString(region.Name) {
@@ -76,8 +86,11 @@ func (c *Cluster) validateRegion(index int) error {
 	if len(region.Nodes) > MaxNodesPerRegion {
 		return fmt.Errorf("nodes has %d entries, the limit is %d", len(region.Nodes), MaxNodesPerRegion)
 	}
-	if restore := region.Restore; restore.Count > MaxRestoreCount || restore.Version > c.Version {
-		return fmt.Errorf("restore is %+v, expected a count of at most %d and a version of at most %d", restore, MaxRestoreCount, c.Version)
+	if region.Version > c.Version {
+		return fmt.Errorf("membership_version is %d, expected at most version %d", region.Version, c.Version)
+	}
+	if restore := region.Restore; restore.Count > MaxRestoreCount || restore.Version > region.Version {
+		return fmt.Errorf("restore is %+v, expected a count of at most %d and a version of at most %d", restore, MaxRestoreCount, region.Version)
 	}
 	zones := region.groupByZone()
 	nodeCount := 0
@@ -92,7 +105,7 @@ func (c *Cluster) validateRegion(index int) error {
 }
 
 // validateNode records the node's addresses in addressOwners to detect duplicates.
-func (c *Cluster) validateNode(node *Node, addressOwners map[string]string) error {
+func (c *Cluster) validateNode(node *Node, addressOwners map[string]*Node) error {
 	switch {
 	case !nodeNamePattern.MatchString(node.Name):
 		return errors.New("name must be 1 to 63 of a-z0-9-")
@@ -116,10 +129,10 @@ func (c *Cluster) validateNode(node *Node, addressOwners map[string]string) erro
 		if len(node.PeerAddressFrom) > 0 || IsLoopback(listener.address) && !IsLoopback(node.PeerAddress) {
 			key += " " + node.Name
 		}
-		if owner, found := addressOwners[key]; found {
-			return fmt.Errorf("%s %q is already used by node %q", listener.field, listener.address, owner)
+		if owner, found := addressOwners[key]; found && (owner.isEdited() || node.isEdited()) {
+			return fmt.Errorf("%s %q is already used by node %q", listener.field, listener.address, owner.Name)
 		}
-		addressOwners[key] = node.Name
+		addressOwners[key] = node
 	}
 	// Clients choose TLS by address, and a node has one TLS setting for both listeners.
 	if IsLoopback(node.HTTPAddress) != IsLoopback(node.GRPCAddress) {

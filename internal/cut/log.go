@@ -9,7 +9,7 @@ import (
 // RetainedCuts is how many cuts the coordinator stores, and therefore how far it may run ahead of a shard.
 const RetainedCuts = 8
 
-// Log is the coordinator's replicated state: the region's newest cuts.
+// Log is the coordinator's replicated state: the region's newest cuts, and its membership.
 type Log struct {
 	state wire.CoordinatorState
 }
@@ -38,7 +38,9 @@ func (l *Log) Apply(entry []byte) error {
 	if err := proposed.UnmarshalVT(entry); err != nil {
 		return fmt.Errorf("decode cut: %w", err)
 	}
-	if proposed.Number == l.GetLatest().Number+1 {
+	if proposed.Membership != nil {
+		l.applyMembership(proposed.Membership)
+	} else if proposed.Number == l.GetLatest().Number+1 {
 		l.state.Cuts = append(l.state.Cuts[max(0, len(l.state.Cuts)-RetainedCuts+1):], proposed)
 	}
 	return nil
@@ -49,6 +51,6 @@ func (l *Log) EncodeState() []byte { return wire.Marshal(&l.state) }
 
 // RestoreState replaces the replicated state.
 func (l *Log) RestoreState(state []byte) error {
-	l.state.Cuts = nil
+	l.state.Reset()
 	return l.state.UnmarshalVT(state)
 }

@@ -99,7 +99,7 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 		return err
 	}
 	if c.configuration = layout.newConfiguration(); layout.IsFormatted {
-		if c.configuration, err = config.Load(provision.GetConfigPath(c.directory)); err != nil {
+		if c.configuration, err = LoadConfiguration(c.directory); err != nil {
 			return err
 		}
 	}
@@ -113,7 +113,7 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 	}
 	c.createProcesses(options.Executable)
 	if layout.IsFormatted {
-		err = c.configuration.Save(provision.GetConfigPath(c.directory))
+		err = c.saveConfigurations()
 	} else {
 		err = c.formatCluster(ctx, layout)
 	}
@@ -195,7 +195,7 @@ func (c *Cluster) createProcess(name string) {
 	c.processes[name] = &process{
 		name:          name,
 		executable:    c.executable,
-		configPath:    provision.GetConfigPath(c.directory),
+		configPath:    GetNodeConfigPath(c.directory, name),
 		dataDirectory: filepath.Join(c.directory, name),
 		environment:   c.environment,
 		lockFile:      c.lockFile,
@@ -209,7 +209,7 @@ func (c *Cluster) formatCluster(ctx context.Context, layout *layout) error {
 	configPath := provision.GetConfigPath(c.directory)
 	paths := []string{configPath, credentials.GetDirectory(configPath)}
 	for _, node := range c.configuration.IterateNodes() {
-		paths = append(paths, c.processes[node.Name].dataDirectory)
+		paths = append(paths, c.processes[node.Name].dataDirectory, filepath.Dir(c.processes[node.Name].configPath))
 	}
 	if layout.isStored {
 		for _, path := range paths {
@@ -230,6 +230,9 @@ func (c *Cluster) formatCluster(ctx context.Context, layout *layout) error {
 		return err
 	}
 	if _, err := provision.Write(c.directory, c.configuration); err != nil {
+		return err
+	}
+	if err := c.saveConfigurations(); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

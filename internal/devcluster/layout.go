@@ -25,8 +25,9 @@ const (
 )
 
 const (
-	layoutFileName      = "dev.json"
-	layoutFormatVersion = 1
+	layoutFileName = "dev.json"
+	// layoutFormatVersion 1 has the same fields, but all nodes of its directory share one cluster.json.
+	layoutFormatVersion = 2
 	lockFileName        = "dev.lock"
 	maxNodesPerRegion   = 32
 	// lockTimeout gives the nodes of a killed dev process time to exit.
@@ -98,15 +99,18 @@ func loadLayout(path string) (*layout, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if err := config.CheckFormatVersion(content, layoutFormatVersion); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	// A file without the "formatted" field must not authorize deleting the disks.
 	stored := &layout{isStored: true, IsFormatted: true}
 	if err := json.Unmarshal(content, stored); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if stored.FormatVersion != layoutFormatVersion || stored.Topology == nil {
-		return nil, fmt.Errorf("%s: format_version is %d, expected %d and a topology",
-			path, stored.FormatVersion, layoutFormatVersion)
+	if stored.Topology == nil {
+		return nil, fmt.Errorf("%s: topology is missing", path)
 	}
+	stored.FormatVersion = layoutFormatVersion
 	return stored, nil
 }
 

@@ -57,7 +57,9 @@ func (s *Scrubber) HandleTick(now time.Duration) {
 	}
 	s.stepTime = now + s.options.StepInterval
 	ranges := s.options.ListRanges()
-	slices.SortFunc(ranges, func(a, b storage.FileRange) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start)) })
+	slices.SortFunc(ranges, func(a, b storage.FileRange) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start))
+	})
 	if !s.isStarted {
 		s.isStarted = true
 		s.seekToRandomByte(ranges)

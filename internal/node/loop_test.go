@@ -62,7 +62,7 @@ func startLoop(t *testing.T, path string, open, work func() error) (*eventLoop, 
 	loop := &eventLoop{
 		directory: directory,
 		backend: &backend{inbox: newInbox(), reloader: newReloader("", new(config.Cluster),
-			nil), describeProcess: func(status *pb.NodeStatus) { addProcessCounters(status.Counters, nil) }},
+			0, nil), describeProcess: func(status *pb.NodeStatus) { addProcessCounters(status.Counters, nil) }},
 		logger: slog.New(slog.DiscardHandler),
 		openHost: func(_ storage.FS, scheduler storage.Scheduler) (host, error) {
 			return &fakeHost{scheduler: scheduler, work: work, pending: map[*wire.Request]func(*wire.Response){}}, open()

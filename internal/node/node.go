@@ -145,7 +145,7 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 	network := transport.Start(transport.Options{
 		Cluster: options.Cluster, Node: id, Identity: identity, Receive: inbox.addFrame, Logger: options.Logger,
 	}, listeners[0])
-	reloader := newReloader(options.ConfigPath, options.Cluster, options.Logger)
+	reloader := newReloader(options.ConfigPath, options.Cluster, id, options.Logger)
 	reloader.subscribers = append(reloader.subscribers, network.SetCluster)
 	loop, stopAPI = newEventLoop(ctx, options, id, directory, inbox, network, reloader), func() {}
 	if !self.Witness {

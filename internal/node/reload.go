@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -14,32 +15,40 @@ import (
 	"woodhaven.example/escrowdb/internal/replica"
 )
 
-// reloadInterval is how often the configuration file is compared with its last content.
-const reloadInterval = 250 * time.Millisecond
+const (
+	// reloadInterval is how often the configuration file is compared with its last content.
+	reloadInterval = 250 * time.Millisecond
+	// proposalInterval is how often a change of the membership is sent to the coordinator, for up to proposalTimeout.
+	proposalInterval = 50 * time.Millisecond
+	proposalTimeout  = 10 * time.Second
+)
 
-// reloader holds the running configuration, which the file, the API or a peer may replace with a successor.
-// It keeps the file up to date.
+// reloader holds the running configuration, which the file, the API or a peer may change. It merges every
+// change, and keeps the file up to date.
 type reloader struct {
 	path   string
+	node   config.NodeID
 	logger *slog.Logger
 	// subscribers are called with each new configuration, before current changes.
 	subscribers []func(cluster *config.Cluster)
 	current     atomic.Pointer[config.Cluster]
 	// alarm is non-nil while the file is rejected.
 	alarm atomic.Pointer[string]
+	// proposal is a change of the region's membership that the event loop has yet to send to the coordinator.
+	proposal atomic.Pointer[config.Cluster]
 
 	switchMutex sync.Mutex
 
 	fileMutex sync.Mutex
-	// storedVersion is the newest running version that the file has held.
-	storedVersion uint64
+	// stored is the newest running configuration that the file has held.
+	stored *config.Cluster
 	// lastContent and lastCluster are the file and the running configuration at the last comparison.
 	lastContent []byte
 	lastCluster *config.Cluster
 }
 
-func newReloader(path string, cluster *config.Cluster, logger *slog.Logger) *reloader {
-	r := &reloader{path: path, logger: logger, storedVersion: cluster.Version}
+func newReloader(path string, cluster *config.Cluster, node config.NodeID, logger *slog.Logger) *reloader {
+	r := &reloader{path: path, node: node, logger: logger, stored: cluster}
 	r.current.Store(cluster)
 	return r
 }
@@ -71,20 +80,36 @@ func (r *reloader) reloadFile() {
 	if err == nil {
 		next, err = config.Parse(content)
 	}
-	switch {
-	case err != nil:
-	case bytes.Equal(next.Encode(), current.Encode()):
-		r.storedVersion = current.Version
-	case next.ID == current.ID && max(next.Version, r.storedVersion) < current.Version:
-		// The running configuration came from a peer.
-		err = r.storeCluster(current)
-	default:
-		if err = current.CheckSuccessor(next); err == nil {
-			r.storedVersion = next.Version
-			r.adoptCluster(next)
-		}
+	if err == nil {
+		err = current.CheckSameCluster(next)
+	}
+	if err == nil {
+		err = r.reconcileFile(next, current)
 	}
 	r.setAlarm(err)
+}
+
+// reconcileFile merges an edit of the file into the running configuration, and stores what the file lacks.
+func (r *reloader) reconcileFile(file, current *config.Cluster) error {
+	switch file.ComputeDigest() {
+	case current.ComputeDigest():
+		r.stored = current
+		return nil
+	case r.stored.ComputeDigest():
+		return r.storeCluster(current)
+	}
+	err := r.stored.CheckEdit(file)
+	if err == nil {
+		err = current.CheckSuccessor(file)
+	}
+	if err == nil {
+		r.adoptCluster(file)
+	}
+	// A rejected edit must not keep a revocation from being stored.
+	if running := r.current.Load(); running != r.stored {
+		err = errors.Join(err, r.storeCluster(running))
+	}
+	return err
 }
 
 func (r *reloader) storeCluster(cluster *config.Cluster) error {
@@ -92,41 +117,65 @@ func (r *reloader) storeCluster(cluster *config.Cluster) error {
 		r.logger.Error("cannot write the configuration file", "error", err)
 		return fmt.Errorf("cannot store version %d in %s: check that its directory is writable", cluster.Version, r.path)
 	}
-	r.storedVersion, r.lastCluster = cluster.Version, nil
+	r.stored, r.lastCluster = cluster, nil
 	return nil
 }
 
-// applyCluster stores and adopts an operator's change. It requires the very next version, so that of two concurrent
-// changes only one succeeds.
-func (r *reloader) applyCluster(next *config.Cluster) error {
+// applyCluster stores and adopts an operator's change.
+func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster) error {
+	needsCommit, err := r.current.Load().CheckRequest(next, r.node.Region())
+	if err != nil {
+		return err
+	}
+	// The peers of a removed node ignore it, so only the operator can tell it. It stops before it sends another message.
+	if needsCommit && next.GetNode(r.node).State != config.NodeRemoved {
+		if err := r.commitMembership(ctx, next); err != nil {
+			return err
+		}
+	}
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
-	current := r.current.Load()
-	if next.Version != current.Version+1 {
-		return fmt.Errorf("version is %d, expected %d: the node runs version %d", next.Version, current.Version+1, current.Version)
-	}
-	if err := current.CheckSuccessor(next); err != nil {
+	merged := r.current.Load().Merge(next)
+	if err := r.storeCluster(merged); err != nil {
 		return err
 	}
-	if err := r.storeCluster(next); err != nil {
-		return err
-	}
-	r.adoptCluster(next)
+	r.adoptCluster(merged)
 	return nil
 }
 
-// adoptCluster switches to a checked successor, unless it is not newer. It does no I/O, so the event loop may call it.
+// commitMembership returns once the coordinator has decided the version of next's membership.
+func (r *reloader) commitMembership(ctx context.Context, next *config.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	proposed := &next.Regions[r.node.Region()]
+	for {
+		if running := &r.current.Load().Regions[r.node.Region()]; running.HasSameMembership(proposed) {
+			return nil
+		} else if running.Version >= proposed.Version {
+			return fmt.Errorf("region %s has committed another version %d: %w", running.Name, running.Version, config.ErrConcurrentChange)
+		}
+		r.proposal.Store(next)
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the coordinator of region %s has not committed version %d: %w", proposed.Name, proposed.Version, ctx.Err())
+		case <-time.After(proposalInterval):
+		}
+	}
+}
+
+// adoptCluster merges a checked configuration into the running one. It does no I/O, so the event loop may call it.
 func (r *reloader) adoptCluster(next *config.Cluster) {
 	r.switchMutex.Lock()
 	defer r.switchMutex.Unlock()
-	if next.Version <= r.current.Load().Version {
+	current := r.current.Load()
+	if next = current.Merge(next); next == current {
 		return
 	}
 	for _, subscriber := range r.subscribers {
 		subscriber(next)
 	}
 	r.current.Store(next)
-	r.logger.Info("configuration reloaded", "version", next.Version)
+	r.logger.Info("configuration reloaded", "version", next.Version, "membership_version", next.Regions[r.node.Region()].Version)
 }
 
 func (r *reloader) setAlarm(cause error) {
@@ -148,5 +197,8 @@ type reloadingHost struct {
 
 func (h reloadingHost) Tick() {
 	h.SetCluster(h.reloader.current.Load())
+	if proposal := h.reloader.proposal.Swap(nil); proposal != nil {
+		h.ProposeMembership(proposal)
+	}
 	h.Host.Tick()
 }

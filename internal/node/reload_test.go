@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,7 +16,7 @@ import (
 func TestReloadAcceptsOnlyValidSuccessors(t *testing.T) {
 	path, first := filepath.Join(t.TempDir(), "cluster.json"), configtest.NewCluster(2, 3, 3, "us")
 	require.NoError(t, first.Save(path))
-	reloader := newReloader(path, first, slog.New(slog.DiscardHandler))
+	reloader := newReloader(path, first, 0, slog.New(slog.DiscardHandler))
 	var versions []uint64
 	reloader.subscribers = append(reloader.subscribers, func(cluster *config.Cluster) { versions = append(versions, cluster.Version) })
 	reloader.reloadFile()
@@ -38,7 +39,7 @@ func TestReloadAcceptsOnlyValidSuccessors(t *testing.T) {
 	require.NoError(t, second.Save(path))
 	reloader.reloadFile()
 	require.Nil(t, reloader.alarm.Load())
-	require.Equal(t, second, reloader.current.Load())
+	require.Equal(t, second.Clone(), reloader.current.Load())
 	require.Equal(t, []uint64{second.Version}, versions)
 
 	fromPeer := second.NewSuccessor()
@@ -51,6 +52,51 @@ func TestReloadAcceptsOnlyValidSuccessors(t *testing.T) {
 	reloader.reloadFile()
 	require.Contains(t, *reloader.alarm.Load(), "version is 1")
 
-	require.NoError(t, reloader.applyCluster(fromPeer.NewSuccessor()))
-	require.ErrorContains(t, reloader.applyCluster(fromPeer.NewSuccessor()), "version is 3, expected 4")
+	require.NoError(t, reloader.applyCluster(t.Context(), fromPeer.NewSuccessor()))
+	require.ErrorContains(t, reloader.applyCluster(t.Context(), fromPeer), "version is 2, expected 4")
+}
+
+func TestNoFileUndoesARevocation(t *testing.T) {
+	path, first := filepath.Join(t.TempDir(), "cluster.json"), configtest.NewCluster(2, 3, 3, "us")
+	secret := first.AddToken("leaked", config.ScopeAdmin)
+	require.NoError(t, first.Save(path))
+	reloader := newReloader(path, first, 0, slog.New(slog.DiscardHandler))
+	revoked, outdated := first.NewSuccessor(), first.NewSuccessor().NewSuccessor()
+	revoked.Tokens = nil
+	for _, file := range []*config.Cluster{revoked, outdated} {
+		require.NoError(t, file.Save(path))
+		reloader.reloadFile()
+		_, isAccepted := reloader.current.Load().Authenticate(secret)
+		require.False(t, isAccepted)
+	}
+	require.Contains(t, *reloader.alarm.Load(), `token "leaked" is revoked`)
+
+	// A change from a peer replaces the rejected file, but never one of an unknown format.
+	reloader.adoptCluster(revoked.NewSuccessor())
+	reloader.reloadFile()
+	stored, err := config.Load(path)
+	require.NoError(t, err)
+	require.Empty(t, stored.Tokens)
+	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 3}`), 0o600))
+	reloader.adoptCluster(stored.NewSuccessor())
+	reloader.reloadFile()
+	_, err = config.Load(path)
+	require.ErrorContains(t, err, "format_version is 3")
+}
+
+func TestMembershipChangeNeedsTheCoordinator(t *testing.T) {
+	path, first := filepath.Join(t.TempDir(), "cluster.json"), configtest.NewCluster(2, 6, 3, "us")
+	reloader := newReloader(path, first, 0, slog.New(slog.DiscardHandler))
+	committed, concurrent := first.NewRegionSuccessor(0), first.NewRegionSuccessor(0)
+	committed.GetNode(1).State, concurrent.GetNode(2).State = config.NodeDraining, config.NodeDraining
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorContains(t, reloader.applyCluster(canceled, concurrent), "has not committed version 1")
+	require.Same(t, first, reloader.current.Load())
+	require.Same(t, concurrent, reloader.proposal.Load())
+
+	reloader.adoptCluster(committed)
+	require.ErrorIs(t, reloader.commitMembership(t.Context(), concurrent), config.ErrConcurrentChange)
+	require.ErrorIs(t, reloader.applyCluster(t.Context(), concurrent), config.ErrConcurrentChange)
+	require.NoError(t, reloader.applyCluster(t.Context(), committed))
 }

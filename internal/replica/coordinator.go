@@ -87,7 +87,7 @@ func (c *coordinatorReplica) observeNewLeader(group int) {
 	}
 }
 
-func (c *coordinatorReplica) handleTick() {}
+func (c *coordinatorReplica) handleTick() { c.host.adoptCommittedMembership(c.GetMembership()) }
 
 func (c *coordinatorReplica) flush() {
 	leader, host := c.leader, c.host
@@ -107,7 +107,7 @@ func (c *coordinatorReplica) flush() {
 
 // Apply implements raftgroup.StateMachine.
 func (c *coordinatorReplica) Apply(entry []byte) error {
-	if err := c.Log.Apply(entry); err != nil || c.leader == nil {
+	if err := c.Log.Apply(entry); err != nil || c.leader == nil || cut.IsMembershipEntry(entry) {
 		return err
 	}
 	c.leader.proposing = false

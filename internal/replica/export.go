@@ -27,7 +27,7 @@ func (l *shardLeader) serveStreamRead(operation *operation) {
 		if l.host.recordFailure(err); err == nil {
 			l.replyToCaller(operation, &wire.Response{Stream: &pb.ReadStreamResponse{
 				Data: data, EndOffset: max(l.ledger.GetReceiveCursor(origin).Offset, l.replication.incoming[origin].proposed.Offset),
-				ConfigurationVersion: l.host.Cluster.Version,
+				ConfigurationVersion: l.host.Cluster.Regions[origin].Restore.Version,
 			}})
 		}
 	})

@@ -15,19 +15,16 @@ import (
 	"woodhaven.example/escrowdb/internal/witness"
 )
 
-// configurationSendInterval is the least time between two messages to a peer that runs another configuration.
-const configurationSendInterval = 500 * time.Millisecond
-
-// membership is the state with which a node follows the configuration.
+// membership is the state with which a node follows its region's membership.
 //
-// Every envelope carries the sender's configuration version, and the newer side of an exchange sends its
-// configuration, so a change that one node accepts reaches all. The node record lists the replicas on the disk, and
-// the version that last changed them. Only a configuration of at least that version adds or deletes replicas, so an
-// outdated file can neither delete a replica nor recreate a deleted one under its old Raft ID.
+// The node record lists the replicas on the disk, and the membership version that last changed them. Only a
+// configuration of at least that version adds or deletes replicas, so an outdated file can neither delete a replica nor
+// recreate a deleted one under its old Raft ID.
 type membership struct {
+	configurationExchange
 	// groups is the placement of this region.
 	groups []config.Group
-	// newestVersion is the highest version that the disk or a peer has shown.
+	// newestVersion is the highest membership version that the disk or a node of this region has shown.
 	newestVersion uint64
 	sendTimes     map[config.NodeID]time.Duration
 	// scopes holds the storage of each open shard.
@@ -37,30 +34,11 @@ type membership struct {
 	deletionCount int
 }
 
-// SetCluster switches to a newer configuration. It ignores any other, and raises an alarm for an invalid successor.
-func (h *Host) SetCluster(cluster *config.Cluster) {
-	if cluster.Version <= h.Cluster.Version || h.err != nil {
-		return
-	}
-	if err := h.Cluster.CheckSuccessor(cluster); err != nil {
-		h.raiseAlarm(fmt.Sprintf("configuration version %d is rejected: %v", cluster.Version, err))
-		return
-	}
-	if h.Cluster = cluster; h.OnCluster != nil {
-		h.OnCluster(cluster)
-	}
-	h.recordFailure(h.adoptCluster())
-	h.startup.check.SetWitnesses(h.startup.witnesses, h.listHostedPlacements())
-	for group := range h.membership.groups {
-		if running := h.findGroup(uint32(group)); running != nil {
-			running.Placement, running.JoinVersions = h.getTargetPlacement(group)
-		}
-	}
-}
-
 // adoptCluster derives the placement and the witnesses from h.Cluster.
 func (h *Host) adoptCluster() error {
 	cluster := h.Cluster
+	h.membership.setCluster(cluster)
+	h.counters["membership_version"] = h.getMembershipVersion()
 	h.placement = placeAllGroups(cluster)
 	h.membership.groups, h.membership.isReconciled = cluster.GetGroups(h.region), false
 	h.fitUntil = append(h.fitUntil, make([]time.Duration, len(cluster.Regions[h.region].Nodes)-len(h.fitUntil))...)
@@ -84,40 +62,11 @@ func placeAllGroups(cluster *config.Cluster) (placements [][][]config.NodeID) {
 	return placements
 }
 
-// stampVersions marks an outgoing envelope, and the region messages in it that this node does not merely relay.
-func (h *Host) stampVersions(envelope *wire.Envelope) {
-	envelope.ConfigurationVersion = h.Cluster.Version
-	for _, message := range envelope.RegionMessages {
-		if int(message.FromRegion) == h.region {
-			message.RestoreVersion = h.disk.record.RestoreVersion
-		}
-	}
-}
+func (h *Host) getMembershipVersion() uint64 { return h.Cluster.Regions[h.region].Version }
 
-// exchangeConfiguration reports whether the rest of the envelope may be processed.
-func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope) bool {
-	if envelope.ConfigurationVersion > h.Cluster.Version && len(envelope.Configuration) > 0 {
-		if cluster, err := config.Parse(envelope.Configuration); err != nil {
-			h.raiseAlarm(fmt.Sprintf("the configuration from node %s is rejected: %v", h.Cluster.GetNode(from).Name, err))
-		} else {
-			h.SetCluster(cluster)
-		}
-	}
-	if h.err != nil || h.Cluster.GetNode(from).State == config.NodeRemoved {
-		return false
-	}
-	if state := &h.membership; envelope.ConfigurationVersion != h.Cluster.Version && h.now >= state.sendTimes[from] {
-		state.newestVersion = max(state.newestVersion, envelope.ConfigurationVersion)
-		state.sendTimes[from] = h.now + configurationSendInterval
-		// An empty envelope makes a newer peer send its configuration.
-		if reply := h.getEnvelope(from, false); envelope.ConfigurationVersion < h.Cluster.Version {
-			reply.Configuration = h.Cluster.Encode()
-		}
-	}
-	return envelope.ConfigurationVersion >= h.Cluster.Regions[from.Region()].Restore.Version
+func (n groupNode) IsPlacementCurrent() bool {
+	return n.getMembershipVersion() >= n.membership.newestVersion
 }
-
-func (n groupNode) IsPlacementCurrent() bool { return n.Cluster.Version >= n.membership.newestVersion }
 
 func (h *Host) getTargetPlacement(group int) (nodes []config.NodeID, joinVersions []uint64) {
 	return h.placement[h.region][group][:config.ReplicaCount], listJoinVersions(h.membership.groups[group])
@@ -157,12 +106,12 @@ func (h *Host) reconcileReplicas() {
 	if state.isReconciled || state.deletionCount > 0 {
 		return
 	}
-	if h.Cluster.Version < record.ConfigurationVersion {
-		h.raiseAlarm(fmt.Sprintf("the configuration has version %d, but this node has run version %d", h.Cluster.Version,
+	if h.getMembershipVersion() < record.ConfigurationVersion {
+		h.raiseAlarm(fmt.Sprintf("the configuration has version %d, but this node has run version %d", h.getMembershipVersion(),
 			record.ConfigurationVersion))
 		return
 	}
-	record.ConfigurationVersion, state.isReconciled = h.Cluster.Version, true
+	record.ConfigurationVersion, state.isReconciled = h.getMembershipVersion(), true
 	var created []*wire.HostedReplica
 	for group := range state.groups {
 		member, isMember := state.groups[group].FindMember(record.NodeName)

@@ -22,6 +22,7 @@ const fragmentTimeout = 10 * time.Second
 func splitEnvelope(envelope *wire.Envelope, payload []byte, sizeLimit int) (parts [][]byte) {
 	header := wire.Marshal(&wire.Envelope{
 		Disk: envelope.Disk, WallTime: envelope.WallTime, CanLead: envelope.CanLead, ConfigurationVersion: envelope.ConfigurationVersion,
+		ConfigurationDigest: envelope.ConfigurationDigest, MembershipVersion: envelope.MembershipVersion, RestoreVersion: envelope.RestoreVersion,
 		ClusterVersion: envelope.ClusterVersion,
 	})
 	for len(payload) > 0 {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -28,7 +29,9 @@ func (s *service) ApplyConfiguration(ctx context.Context, message *pb.Configurat
 	if s.applyCluster == nil {
 		return nil, status.Error(codes.FailedPrecondition, "this node has no configuration file")
 	}
-	if err := s.applyCluster(next); err != nil {
+	if err := s.applyCluster(ctx, next); errors.Is(err, context.DeadlineExceeded) {
+		return nil, status.Error(codes.DeadlineExceeded, err.Error())
+	} else if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return &pb.ApplyConfigurationResponse{}, nil

@@ -40,7 +40,7 @@ type Options struct {
 	// NodeTLS verifies the API listeners of other nodes, from which the web console collects reports.
 	NodeTLS *tls.Config
 	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route.
-	ApplyCluster func(next *config.Cluster) error
+	ApplyCluster func(ctx context.Context, next *config.Cluster) error
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

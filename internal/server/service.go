@@ -24,7 +24,7 @@ type service struct {
 	cluster      atomic.Pointer[config.Cluster]
 	converter    *Converter
 	backend      Backend
-	applyCluster func(next *config.Cluster) error
+	applyCluster func(ctx context.Context, next *config.Cluster) error
 	// stopping ends when Server.Stop is called.
 	stopping context.Context
 	// reloaded is closed and replaced after each change of cluster.

@@ -19,12 +19,15 @@ const (
 	rebalanceTimeout = time.Minute
 )
 
-// operator changes the membership of one region during the load, with the health check and the planner of
-// `escrowdb cluster`. Unlike that command, it also drains nodes and undoes drains in the middle of a move.
-type operator struct {
+// regionOperator changes the membership of one region during the load, with the health check and the planner of
+// `escrowdb cluster`. Unlike that command, it also drains nodes and undoes drains in the middle of a move, and
+// makes concurrent changes.
+type regionOperator struct {
 	s      *simulation
 	region int
 	check  *admin.HealthCheck
+	// proposal is the change that the coordinator has yet to decide, or nil.
+	proposal *config.Cluster
 	// obstacle is why the last change is not complete, or "".
 	obstacle string
 }
@@ -41,19 +44,18 @@ func (s *simulation) addSpareNodes(region int) {
 	}
 }
 
-func (o *operator) runStep() {
+func (o *regionOperator) runStep() {
 	s := o.s
 	defer s.scheduleAfter(operatorInterval, o.runStep)
-	// A change goes to one node, which may crash before it has spread or stored it, so it is repeated.
-	if target := s.drawServer(o.region).process; target != nil {
-		cluster := s.cluster
-		target.enqueueInput(func() { target.host.SetCluster(cluster) })
-	}
-	if s.client.isLoading && (s.cluster.Version == 0 || s.random.drawChance(0.06)) {
-		o.changeNode()
+	if o.proposal != nil && s.cluster.Regions[o.region].Version < o.proposal.Regions[o.region].Version {
+		s.proposeMembership(s.drawServer(o.region), o.proposal)
 		return
 	}
-	if o.check == nil || o.check.Cluster != s.cluster {
+	if o.proposal = nil; s.client.isLoading && (o.isInitial() || s.random.drawChance(0.06)) {
+		o.applyCluster(o.drawNodeChange())
+		return
+	}
+	if o.check == nil || o.check.Cluster.Regions[o.region].Version != s.cluster.Regions[o.region].Version {
 		o.check = &admin.HealthCheck{Cluster: s.cluster, Region: o.region, AllowsDraining: true}
 	}
 	if o.obstacle = o.check.FindObstacle(o.collectStatuses()); o.obstacle != "" {
@@ -63,52 +65,71 @@ func (o *operator) runStep() {
 	if s.counters["sim_moves"] += uint64(len(moves)); next != nil {
 		o.applyCluster(next)
 	} else if target := s.drawServer(o.region); s.cluster.GetNode(target.id).State == config.NodeDraining && s.random.drawChance(0.1) {
-		// The process keeps running until it learns of its removal, if it ever does.
-		next, home := s.cluster.NewSuccessor(), s.regions[o.region]
-		next.GetNode(target.id).State, target.isAbsent = config.NodeRemoved, true
-		home.servers = slices.DeleteFunc(home.servers, func(server *node) bool { return server == target })
-		s.counters["sim_removed_nodes"]++
+		next := s.cluster.NewRegionSuccessor(o.region)
+		next.GetNode(target.id).State = config.NodeRemoved
 		o.applyCluster(next)
 	}
 }
 
-// changeNode adds a spare node, drains a node, or undoes a drain.
-func (o *operator) changeNode() {
-	s, home, next := o.s, o.s.regions[o.region], o.s.cluster.NewSuccessor()
+// isInitial reports whether no spare node has been added.
+func (o *regionOperator) isInitial() bool {
+	return len(o.s.cluster.Regions[o.region].Nodes) == len(o.s.regions[o.region].nodes)-spareNodeCount
+}
+
+// drawNodeChange returns a configuration that adds a spare node, drains a node, or undoes a drain. It may be invalid.
+func (o *regionOperator) drawNodeChange() *config.Cluster {
+	s, home, next := o.s, o.s.regions[o.region], o.s.cluster.NewRegionSuccessor(o.region)
 	settings := &next.Regions[o.region]
-	if index := len(settings.Nodes); index < len(home.nodes) && (s.cluster.Version == 0 || s.random.drawChance(0.5)) {
+	if index := len(settings.Nodes); index < len(home.nodes) && (o.isInitial() || s.random.drawChance(0.5)) {
 		added := home.nodes[index]
 		settings.Nodes = append(settings.Nodes, newNodeSettings(added.id, added.name, fmt.Sprintf("zone-%d", 1+s.random.IntN(4)), false))
-		if s.cluster.Version == 0 {
+		if o.isInitial() {
 			// The first change replaces a node, so that every run moves a replica.
-			old := next.GetNode(s.cluster.PlaceGroups(o.region)[0][0])
+			old := next.GetNode(s.cluster.PlaceGroups(o.region)[0][s.random.IntN(config.ReplicaCount)])
 			old.State, settings.Nodes[index].Zone = config.NodeDraining, old.Zone
 		}
-		o.applyCluster(next)
-		added.cluster, added.isAbsent, home.servers = next, false, append(home.servers, added)
-		added.startProcess()
-		return
-	}
-	target := next.GetNode(s.drawServer(o.region).id)
-	if target.State == "" {
+	} else if target := next.GetNode(s.drawServer(o.region).id); target.State == "" {
 		target.State = config.NodeDraining
 	} else {
 		target.State = ""
 	}
-	if next.Validate() == nil {
-		o.applyCluster(next)
-	}
+	return next
 }
 
-func (o *operator) applyCluster(next *config.Cluster) {
-	if err := o.s.cluster.CheckSuccessor(next); err != nil {
+// applyCluster ignores an invalid configuration.
+func (o *regionOperator) applyCluster(next *config.Cluster) {
+	s := o.s
+	if next.Validate() != nil {
+		return
+	}
+	if _, err := s.cluster.CheckRequest(next, o.region); err != nil {
 		failRun("the operator built an invalid successor: %w", err)
 	}
-	o.s.logger.Info("configuration", "version", next.Version, "groups", fmt.Sprint(next.Regions[o.region].Groups))
-	o.s.cluster, o.obstacle = next, "the configuration has just changed"
+	o.proposal, o.obstacle = next, "the configuration has just changed"
+	s.proposeMembership(s.drawServer(o.region), next)
+	if concurrent := o.drawNodeChange(); s.client.isLoading && s.random.drawChance(0.3) && concurrent.Validate() == nil {
+		s.counters["sim_concurrent_changes"]++
+		s.proposeMembership(s.drawServer(o.region), concurrent)
+	}
 }
 
-func (o *operator) collectStatuses() map[string]*pb.NodeStatus {
+// followMembership starts the nodes that cluster has added. The process of a removed node keeps running until it learns
+// of its removal, if it ever does.
+func (o *regionOperator) followMembership(cluster *config.Cluster) {
+	home := o.s.regions[o.region]
+	for index, settings := range cluster.Regions[o.region].Nodes {
+		if target := home.nodes[index]; target.cluster == nil {
+			target.cluster, target.isAbsent, home.servers = cluster, false, append(home.servers, target)
+			o.s.scheduleAfter(0, target.startProcess)
+		} else if settings.State == config.NodeRemoved && !target.isAbsent {
+			target.isAbsent = true
+			home.servers = slices.DeleteFunc(slices.Clone(home.servers), func(server *node) bool { return server == target })
+			o.s.counters["sim_removed_nodes"]++
+		}
+	}
+}
+
+func (o *regionOperator) collectStatuses() map[string]*pb.NodeStatus {
 	statuses := map[string]*pb.NodeStatus{}
 	for _, target := range o.s.regions[o.region].servers {
 		if target.process != nil && target.pausedUntil <= o.s.now {
@@ -118,24 +139,6 @@ func (o *operator) collectStatuses() map[string]*pb.NodeStatus {
 		}
 	}
 	return statuses
-}
-
-// waitUntilIdle does nothing in a run without membership changes.
-func (o *operator) waitUntilIdle() {
-	if o == nil {
-		return
-	}
-	o.s.runUntil(rebalanceTimeout, func() bool { return o.obstacle == "" })
-	if o.obstacle != "" {
-		failRun("the membership change did not finish within %v: %s", rebalanceTimeout, o.obstacle)
-	}
-}
-
-// storeCluster writes the node's configuration file, which may fail or be cut short by a crash.
-func (n *node) storeCluster(cluster *config.Cluster) {
-	if n.s.random.drawChance(0.7) {
-		n.cluster = cluster
-	}
 }
 
 // newNodeSettings gives the node addresses only so that its configuration is valid.

@@ -106,11 +106,7 @@ func (s *simulation) startCluster() {
 		}
 		s.scheduleAfter(s.random.drawUniform(20*time.Millisecond), created.startProcess)
 	}
-	if s.options.ChangeMembership {
-		s.operator = &operator{s: s, region: s.random.IntN(len(s.regions))}
-		s.addSpareNodes(s.operator.region)
-		s.scheduleAfter(operatorInterval, s.operator.runStep)
-	}
+	s.operator = startOperator(s)
 	s.network, s.client = newNetwork(s), &client{s: s}
 }
 

@@ -37,7 +37,7 @@ type Options struct {
 	NodeCount, ShardCount int
 	// RouteToLeaders sends each operation to its shard's preferred leader, as the SDK does, instead of a random node.
 	RouteToLeaders bool
-	// ChangeMembership adds, drains and removes nodes of one region during the load.
+	// ChangeMembership adds, drains and removes nodes of two regions during the load.
 	ChangeMembership bool
 	// EnvelopeSize overrides that of replica.Tuning.
 	EnvelopeSize int
@@ -73,9 +73,8 @@ type simulation struct {
 	counters map[string]uint64
 	trace    *xxhash.Digest
 
-	// cluster is the newest configuration.
-	cluster *config.Cluster
-	// operator is nil without Options.ChangeMembership.
+	// cluster is the merge of every configuration that a node has run.
+	cluster  *config.Cluster
 	operator *operator
 	nodes    []*node
 	regions  []*region

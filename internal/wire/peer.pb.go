@@ -44,11 +44,17 @@ type Envelope struct {
 	WitnessAnswer        *WitnessAnswer   `protobuf:"bytes,16,opt,name=witness_answer,json=witnessAnswer,proto3" json:"witness_answer,omitempty"`
 	Fingerprints         []*Fingerprint   `protobuf:"bytes,30,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	ConfigurationVersion uint64           `protobuf:"varint,20,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
-	// The sender's cluster file, for a receiver with an older one.
-	Configuration []byte        `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	Fragment      *Fragment     `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	BlockRequests []*BlockRange `protobuf:"bytes,50,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
-	BlockReplies  []*BlockRange `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
+	// The sender's cluster file, for a receiver with another digest.
+	Configuration       []byte `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	ConfigurationDigest uint64 `protobuf:"fixed64,40,opt,name=configuration_digest,json=configurationDigest,proto3" json:"configuration_digest,omitempty"`
+	// Those of the sender's region, in the sender's configuration.
+	MembershipVersion uint64 `protobuf:"varint,41,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	RestoreVersion    uint64 `protobuf:"varint,42,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	// For the leader of the coordinator.
+	MembershipProposal *Membership   `protobuf:"bytes,43,opt,name=membership_proposal,json=membershipProposal,proto3" json:"membership_proposal,omitempty"`
+	Fragment           *Fragment     `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	BlockRequests      []*BlockRange `protobuf:"bytes,50,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
+	BlockReplies       []*BlockRange `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
 	// The highest cluster version that the sender has seen. Nothing in the envelope is newer.
 	ClusterVersion uint32 `protobuf:"varint,25,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -214,6 +220,34 @@ func (x *Envelope) GetConfigurationVersion() uint64 {
 func (x *Envelope) GetConfiguration() []byte {
 	if x != nil {
 		return x.Configuration
+	}
+	return nil
+}
+
+func (x *Envelope) GetConfigurationDigest() uint64 {
+	if x != nil {
+		return x.ConfigurationDigest
+	}
+	return 0
+}
+
+func (x *Envelope) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
+func (x *Envelope) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
+}
+
+func (x *Envelope) GetMembershipProposal() *Membership {
+	if x != nil {
+		return x.MembershipProposal
 	}
 	return nil
 }
@@ -1900,8 +1934,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x89\n" +
-	"\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xe0\v\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x12\x19\n" +
@@ -1925,7 +1958,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0ewitness_answer\x18\x10 \x01(\v2\x1c.escrowdb.wire.WitnessAnswerR\rwitnessAnswer\x12>\n" +
 	"\ffingerprints\x18\x1e \x03(\v2\x1a.escrowdb.wire.FingerprintR\ffingerprints\x123\n" +
 	"\x15configuration_version\x18\x14 \x01(\x04R\x14configurationVersion\x12$\n" +
-	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\x123\n" +
+	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\x121\n" +
+	"\x14configuration_digest\x18( \x01(\x06R\x13configurationDigest\x12-\n" +
+	"\x12membership_version\x18) \x01(\x04R\x11membershipVersion\x12'\n" +
+	"\x0frestore_version\x18* \x01(\x04R\x0erestoreVersion\x12J\n" +
+	"\x13membership_proposal\x18+ \x01(\v2\x19.escrowdb.wire.MembershipR\x12membershipProposal\x123\n" +
 	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12@\n" +
 	"\x0eblock_requests\x182 \x03(\v2\x19.escrowdb.wire.BlockRangeR\rblockRequests\x12>\n" +
 	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12'\n" +
@@ -2113,13 +2150,14 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*WitnessQuery)(nil),    // 20: escrowdb.wire.WitnessQuery
 	(*WitnessAnswer)(nil),   // 21: escrowdb.wire.WitnessAnswer
 	(*DiskPosition)(nil),    // 22: escrowdb.wire.DiskPosition
-	(*RaftEntry)(nil),       // 23: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 24: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),         // 25: escrowdb.wire.Request
-	(*Response)(nil),        // 26: escrowdb.wire.Response
-	(*Cursor)(nil),          // 27: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 28: escrowdb.wire.Cut
-	(*Hint)(nil),            // 29: escrowdb.wire.Hint
+	(*Membership)(nil),      // 23: escrowdb.wire.Membership
+	(*RaftEntry)(nil),       // 24: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 25: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),         // 26: escrowdb.wire.Request
+	(*Response)(nil),        // 27: escrowdb.wire.Response
+	(*Cursor)(nil),          // 28: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 29: escrowdb.wire.Cut
+	(*Hint)(nil),            // 30: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	22, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -2137,39 +2175,40 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	20, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
 	21, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	2,  // 14: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	1,  // 15: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	5,  // 16: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	5,  // 17: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	23, // 18: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	24, // 19: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	25, // 20: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	26, // 21: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	27, // 22: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	27, // 23: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	28, // 24: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	12, // 25: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	28, // 26: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	28, // 27: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	15, // 28: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	17, // 29: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	18, // 30: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	19, // 31: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	6,  // 32: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	7,  // 33: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	29, // 34: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	27, // 35: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	16, // 36: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	27, // 37: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	27, // 38: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	27, // 39: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	27, // 40: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	27, // 41: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	22, // 42: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	23, // 15: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	1,  // 16: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	5,  // 17: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	5,  // 18: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	24, // 19: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	25, // 20: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	26, // 21: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	27, // 22: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	28, // 23: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	28, // 24: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	29, // 25: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	12, // 26: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	29, // 27: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	29, // 28: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	15, // 29: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	17, // 30: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	18, // 31: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	19, // 32: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	6,  // 33: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	7,  // 34: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	30, // 35: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	28, // 36: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	16, // 37: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	28, // 38: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	28, // 39: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	28, // 40: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	28, // 41: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	28, // 42: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	22, // 43: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

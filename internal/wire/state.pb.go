@@ -82,7 +82,9 @@ type Cut struct {
 	// The highest clock that any shard reported.
 	Clock uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	// A cut that raises it discards the staged net changes that it does not cover.
-	NetEpoch      uint64 `protobuf:"varint,4,opt,name=net_epoch,json=netEpoch,proto3" json:"net_epoch,omitempty"`
+	NetEpoch uint64 `protobuf:"varint,4,opt,name=net_epoch,json=netEpoch,proto3" json:"net_epoch,omitempty"`
+	// Set only in a Raft entry of the coordinator that is no cut, and has no other field.
+	Membership    *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *Cut) GetNetEpoch() uint64 {
 		return x.NetEpoch
 	}
 	return 0
+}
+
+func (x *Cut) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
 }
 
 type RaftEntry struct {
@@ -379,7 +388,8 @@ func (x *GroupRecord) GetFiles() []byte {
 type CoordinatorState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest cuts, oldest first.
-	Cuts          []*Cut `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts          []*Cut      `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Membership    *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +431,76 @@ func (x *CoordinatorState) GetCuts() []*Cut {
 	return nil
 }
 
+func (x *CoordinatorState) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+// Membership is one version of a region's nodes and placement.
+type Membership struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The version of the cluster file that made the change.
+	ConfigurationVersion uint64 `protobuf:"varint,2,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	// The region's entry in that file.
+	Region        []byte `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_internal_wire_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Membership) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Membership) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *Membership) GetRegion() []byte {
+	if x != nil {
+		return x.Region
+	}
+	return nil
+}
+
 // LedgerState is the replicated state of a shard, less what is derived from its history logs.
 type LedgerState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -441,7 +521,7 @@ type LedgerState struct {
 
 func (x *LedgerState) Reset() {
 	*x = LedgerState{}
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +533,7 @@ func (x *LedgerState) String() string {
 func (*LedgerState) ProtoMessage() {}
 
 func (x *LedgerState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +546,7 @@ func (x *LedgerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerState.ProtoReflect.Descriptor instead.
 func (*LedgerState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerState) GetClock() uint64 {
@@ -550,7 +630,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +642,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +655,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Debt) GetAccount() uint32 {
@@ -605,7 +685,7 @@ type ExpiryClock struct {
 
 func (x *ExpiryClock) Reset() {
 	*x = ExpiryClock{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +697,7 @@ func (x *ExpiryClock) String() string {
 func (*ExpiryClock) ProtoMessage() {}
 
 func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +710,7 @@ func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
 func (*ExpiryClock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpiryClock) GetTime() uint64 {
@@ -668,7 +748,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +760,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +773,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Postponement) GetStartOffset() uint64 {
@@ -750,7 +830,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +842,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +855,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -882,7 +962,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +974,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +987,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -946,7 +1026,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1038,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1051,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -1024,7 +1104,7 @@ type StagedNet struct {
 
 func (x *StagedNet) Reset() {
 	*x = StagedNet{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1116,7 @@ func (x *StagedNet) String() string {
 func (*StagedNet) ProtoMessage() {}
 
 func (x *StagedNet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1129,7 @@ func (x *StagedNet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNet.ProtoReflect.Descriptor instead.
 func (*StagedNet) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StagedNet) GetSource() uint32 {
@@ -1107,7 +1187,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1199,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1212,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -1174,7 +1254,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1266,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1279,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -1236,7 +1316,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1328,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1341,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -1295,7 +1375,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1387,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1400,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -1350,7 +1430,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1442,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1455,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -1414,7 +1494,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1506,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1519,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -1481,7 +1561,7 @@ type NodeRecord struct {
 	// One position per start that was vouched for, oldest first. Each but the last is where that start ended.
 	Starts   []*DiskPosition  `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`
 	Replicas []*HostedReplica `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// The newest configuration that replicas has followed.
+	// The newest membership version of the region that replicas has followed.
 	ConfigurationVersion uint64 `protobuf:"varint,7,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// The configuration version of the region's last restore before this disk was created.
 	RestoreVersion uint64 `protobuf:"varint,8,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
@@ -1491,7 +1571,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1583,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1596,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -1586,7 +1666,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1678,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1691,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -1638,7 +1718,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1730,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1743,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -1683,7 +1763,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1775,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1788,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -1732,14 +1812,17 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x19internal/wire/state.proto\x12\rescrowdb.wire\"4\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\aR\x04hash\"p\n" +
+	"\x04hash\x18\x02 \x01(\aR\x04hash\"\xab\x01\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1e\n" +
 	"\n" +
 	"components\x18\x02 \x03(\x06R\n" +
 	"components\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12\x1b\n" +
-	"\tnet_epoch\x18\x04 \x01(\x04R\bnetEpoch\"]\n" +
+	"\tnet_epoch\x18\x04 \x01(\x04R\bnetEpoch\x129\n" +
+	"\n" +
+	"membership\x18\x0f \x01(\v2\x19.escrowdb.wire.MembershipR\n" +
+	"membership\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1759,9 +1842,17 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x1b.escrowdb.wire.RaftSnapshotR\n" +
 	"checkpoint\x12\x14\n" +
-	"\x05files\x18\x06 \x01(\fR\x05files\":\n" +
+	"\x05files\x18\x06 \x01(\fR\x05files\"u\n" +
 	"\x10CoordinatorState\x12&\n" +
-	"\x04cuts\x18\x01 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xd4\x03\n" +
+	"\x04cuts\x18\x01 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\x129\n" +
+	"\n" +
+	"membership\x18\x0f \x01(\v2\x19.escrowdb.wire.MembershipR\n" +
+	"membership\"s\n" +
+	"\n" +
+	"Membership\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
+	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\fR\x06region\"\xd4\x03\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -1881,7 +1972,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),            // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),               // 1: escrowdb.wire.Cut
@@ -1889,60 +1980,63 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*RaftSnapshot)(nil),      // 3: escrowdb.wire.RaftSnapshot
 	(*GroupRecord)(nil),       // 4: escrowdb.wire.GroupRecord
 	(*CoordinatorState)(nil),  // 5: escrowdb.wire.CoordinatorState
-	(*LedgerState)(nil),       // 6: escrowdb.wire.LedgerState
-	(*Debt)(nil),              // 7: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),       // 8: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),      // 9: escrowdb.wire.Postponement
-	(*OriginState)(nil),       // 10: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),       // 11: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),       // 12: escrowdb.wire.NettedRange
-	(*StagedNet)(nil),         // 13: escrowdb.wire.StagedNet
-	(*CreditStreamState)(nil), // 14: escrowdb.wire.CreditStreamState
-	(*Inflow)(nil),            // 15: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),       // 16: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),           // 17: escrowdb.wire.LogFile
-	(*AccountImage)(nil),      // 18: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),      // 19: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),        // 20: escrowdb.wire.NodeRecord
-	(*HostedReplica)(nil),     // 21: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),      // 22: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),     // 23: escrowdb.wire.WitnessRecord
+	(*Membership)(nil),        // 6: escrowdb.wire.Membership
+	(*LedgerState)(nil),       // 7: escrowdb.wire.LedgerState
+	(*Debt)(nil),              // 8: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),       // 9: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),      // 10: escrowdb.wire.Postponement
+	(*OriginState)(nil),       // 11: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),       // 12: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),       // 13: escrowdb.wire.NettedRange
+	(*StagedNet)(nil),         // 14: escrowdb.wire.StagedNet
+	(*CreditStreamState)(nil), // 15: escrowdb.wire.CreditStreamState
+	(*Inflow)(nil),            // 16: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),       // 17: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),           // 18: escrowdb.wire.LogFile
+	(*AccountImage)(nil),      // 19: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),      // 20: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),        // 21: escrowdb.wire.NodeRecord
+	(*HostedReplica)(nil),     // 22: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),      // 23: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),     // 24: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	2,  // 0: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
-	3,  // 1: escrowdb.wire.GroupRecord.checkpoint:type_name -> escrowdb.wire.RaftSnapshot
-	1,  // 2: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
-	1,  // 3: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	10, // 4: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	14, // 5: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	15, // 6: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	8,  // 7: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	7,  // 8: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	9,  // 9: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	9,  // 10: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 11: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 12: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	12, // 13: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	13, // 14: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
-	11, // 15: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	0,  // 16: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 17: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 18: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 19: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
-	0,  // 20: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 21: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	17, // 22: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	18, // 23: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	17, // 24: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	19, // 25: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	21, // 26: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	23, // 27: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	19, // 28: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
+	2,  // 1: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
+	3,  // 2: escrowdb.wire.GroupRecord.checkpoint:type_name -> escrowdb.wire.RaftSnapshot
+	1,  // 3: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
+	6,  // 4: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
+	1,  // 5: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
+	11, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	15, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	16, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	9,  // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	8,  // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	10, // 11: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	10, // 12: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 13: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 14: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	13, // 15: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	14, // 16: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
+	12, // 17: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	0,  // 18: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 19: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 20: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 21: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
+	0,  // 22: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 23: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	18, // 24: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	19, // 25: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	18, // 26: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	20, // 27: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	22, // 28: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	24, // 29: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	20, // 30: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1956,7 +2050,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,104 @@
+package config
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ComputeDigest returns a hash of the whole configuration.
+func (c *Cluster) ComputeDigest() uint64 { return xxhash.Sum64(encodeJSON(c.Clone())) }
+
+// Merge returns the configuration that has the changes of both c and other, which must pass CheckSameCluster. It
+// returns c or other itself if that has both, and modifies neither. It is commutative, associative and idempotent, so
+// nodes that exchange configurations in any order converge:
+//
+//   - A region's membership is that with the later restore, and then the higher Region.Version. The region's
+//     coordinator commits one membership per version, so the later one descends from the earlier.
+//   - A token stays unless either side has revoked it. Revoked certificates are a union. Versions take the maximum.
+//   - A node's addresses, a token's name and scope, and the rights policy are those with the later Stamp. A restore
+//     also replaces its region's addresses.
+func (c *Cluster) Merge(other *Cluster) *Cluster {
+	return c.mergeRegions(other, func(int) bool { return true })
+}
+
+// mergeRegions is Merge, except that it keeps c's membership of the regions for which isAccepted is false.
+func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool) *Cluster {
+	merged, other := c.Clone(), source.Clone()
+	merged.Tokens = mergeTokens(merged, other)
+	merged.IssuedTokens = append(merged.IssuedTokens, other.IssuedTokens...)
+	merged.RevokedCertificates = append(merged.RevokedCertificates, other.RevokedCertificates...)
+	merged.Version, merged.MigratedVersion = max(c.Version, other.Version), max(c.MigratedVersion, other.MigratedVersion)
+	merged.ClusterVersion = max(c.ClusterVersion, other.ClusterVersion)
+	if other.RightsPolicyStamp.isAfter(merged.RightsPolicyStamp) {
+		merged.RightsPolicy, merged.RightsPolicyStamp = other.RightsPolicy, other.RightsPolicyStamp
+	}
+	for index := range merged.Regions {
+		kept, discarded := &merged.Regions[index], &other.Regions[index]
+		if compareMemberships(kept, discarded) < 0 && isAccepted(index) {
+			*kept, *discarded = *discarded, *kept
+		}
+		kept.mergeAddresses(discarded)
+	}
+	switch merged.recordEdits(); merged.ComputeDigest() {
+	case c.ComputeDigest():
+		return c
+	case source.ComputeDigest():
+		return source
+	}
+	return merged
+}
+
+func mergeTokens(a, b *Cluster) (tokens []Token) {
+	for _, token := range a.Tokens {
+		if index := b.indexToken(token.SHA256); index >= 0 && b.Tokens[index].Stamp.isAfter(token.Stamp) {
+			token = b.Tokens[index]
+		}
+		if !b.hasRevoked(token, a) {
+			tokens = append(tokens, token)
+		}
+	}
+	for _, token := range b.Tokens {
+		if a.indexToken(token.SHA256) < 0 && !a.hasRevoked(token, b) {
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens
+}
+
+// hasRevoked reports whether c has revoked a token of source. A file of format 1 revokes a token only by omitting it,
+// so it has revoked those that only an older file of format 1 lists.
+func (c *Cluster) hasRevoked(token Token, source *Cluster) bool {
+	wasIssued := slices.Contains(c.IssuedTokens, token.SHA256) || token.IsMigrated && c.MigratedVersion > source.MigratedVersion
+	return wasIssued && c.indexToken(token.SHA256) < 0
+}
+
+// compareMemberships is a total order. The digest decides only between files that were edited or migrated.
+func compareMemberships(a, b *Region) int {
+	return cmp.Or(compareRestores(a.Restore, b.Restore), cmp.Compare(a.Version, b.Version),
+		cmp.Compare(a.hashMembership(), b.hashMembership()))
+}
+
+func (r *Region) hashMembership() uint64 {
+	values := []any{r.Restore}
+	for _, group := range r.Groups {
+		values = append(values, group)
+	}
+	for _, node := range r.Nodes {
+		values = append(values, node.Name, node.Zone, node.Witness, node.State)
+	}
+	return hashValues(values...)
+}
+
+// HasSameMembership reports whether the regions differ at most in their nodes' addresses.
+func (r *Region) HasSameMembership(other *Region) bool { return compareMemberships(r, other) == 0 }
+
+func (r *Region) mergeAddresses(other *Region) {
+	for index, node := range other.Nodes[:min(len(r.Nodes), len(other.Nodes))] {
+		if kept := &r.Nodes[index]; r.hasSameRestore(other) && node.Name == kept.Name && node.Stamp.isAfter(kept.Stamp) {
+			node.Zone, node.Witness, node.State = kept.Zone, kept.Witness, kept.State
+			*kept = node
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package cut
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// membershipField is the number of wire.Cut.Membership.
+const membershipField = 15
+
+// EncodeMembershipEntry returns the Raft entry that proposes a membership.
+func EncodeMembershipEntry(proposal *wire.Membership) []byte {
+	return wire.Marshal(&wire.Cut{Membership: proposal})
+}
+
+// IsMembershipEntry reports whether entry is a result of EncodeMembershipEntry.
+func IsMembershipEntry(entry []byte) bool {
+	field, _, _ := protowire.ConsumeTag(entry)
+	return field == membershipField
+}
+
+// GetMembership returns the region's newest committed membership, or nil. The caller must not modify it.
+func (l *Log) GetMembership() *wire.Membership { return l.state.Membership }
+
+// applyMembership commits only the first proposal for each version.
+func (l *Log) applyMembership(proposal *wire.Membership) {
+	if proposal.GetVersion() > l.state.Membership.GetVersion() {
+		l.state.Membership = proposal
+	}
+}
