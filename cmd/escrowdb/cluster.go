@@ -105,7 +105,7 @@ func newClusterCommand() *cobra.Command {
 		}, func(ctx context.Context, s *adminSession, _ []string) error {
 			return s.forEachRegion(func(region int) error { return s.reportHealthy(region, s.Rebalance(ctx, region, s.moveLimit)) })
 		}),
-		newAddCommand(), newReplaceCommand(), newDrainCommand(), newRemoveCommand(), newRestartCommand(),
+		newAddCommand(), newReplaceCommand(), newDrainCommand(), newRemoveCommand(), newRestartCommand(), newUpgradeCommand(),
 	)
 	return command
 }

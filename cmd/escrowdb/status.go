@@ -12,7 +12,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/version"
 )
 
 // nodeStatusResult is one element of the output of status --json.
@@ -93,13 +92,14 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 }
 
 func formatNodeVersion(node *pb.NodeVersion) string {
-	switch {
-	case node == nil:
-		return fmt.Sprintf("%d (first release)", version.Initial)
-	case node.GetMaxVersion() > node.GetClusterVersion():
-		return fmt.Sprintf("%d (%s, supports %d)", node.GetClusterVersion(), node.GetRelease(), node.GetMaxVersion())
+	if node == nil {
+		return "first release"
 	}
-	return fmt.Sprintf("%d (%s)", node.GetClusterVersion(), node.GetRelease())
+	text := fmt.Sprintf("%s, cluster version %d", node.GetRelease(), node.GetClusterVersion())
+	if node.GetMaxVersion() > node.GetClusterVersion() {
+		text += fmt.Sprintf(", supports %d", node.GetMaxVersion())
+	}
+	return text
 }
 
 func formatPeerRegions(peers []*pb.PeerRegionStatus) string {

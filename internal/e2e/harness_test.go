@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -100,10 +101,12 @@ func newID(region string) string { return fmt.Sprintf("%s.e2e-%d", region, idCou
 // devCluster is an `escrowdb dev` process with the default topology.
 type devCluster struct {
 	directory string
-	command   *exec.Cmd
-	exited    chan struct{}
-	endpoints *client.Endpoints
-	clients   devcluster.Clients
+	// executable, if set, runs dev instead of the binary under test.
+	executable string
+	command    *exec.Cmd
+	exited     chan struct{}
+	endpoints  *client.Endpoints
+	clients    devcluster.Clients
 }
 
 // getSharedCluster returns a running cluster without faults. Tests use it one at a time, and undo their faults.
@@ -141,7 +144,7 @@ func (c *devCluster) startProcesses(t *testing.T, flags ...string) {
 	require.NoError(t, err)
 	defer logFile.Close()
 	command, exited := newCommand(t, "dev", "--data-dir", c.directory, "--base-port", "0"), make(chan struct{})
-	command.Args = append(command.Args, flags...)
+	command.Path, command.Args = cmp.Or(c.executable, command.Path), append(command.Args, flags...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr.Setpgid = true
 	require.NoError(t, command.Start())
