@@ -17,9 +17,9 @@ func TestImportsPointDownward(t *testing.T) {
 		"node",
 		"server transport console credentials statementcsv token",
 		"replica",
-		"diskrepair raftgroup rights walltime witness",
+		"diskrepair raftgroup rights witness",
 		"ledger",
-		"cut stream storage",
+		"cut stream storage walltime",
 		"annotation api api/escrowdb/v1 codec config ids jsonerror money version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {
