@@ -81,7 +81,7 @@ func drawTuning(random source) replica.Tuning {
 		tuning.CheckpointBytes = drawLogUniform(random, 8<<10, 512<<10)
 		tuning.ImageArrivals = drawLogUniform[uint64](random, 500, 20_000)
 		tuning.NetThreshold = drawLogUniform[uint64](random, 64, 8<<10)
-		tuning.NetAge = time.Nanosecond
+		tuning.NetAge, tuning.ScrubInterval = time.Nanosecond, 10*time.Millisecond
 		tuning.NetBatchSize = drawLogUniform(random, 1<<10, 32<<10)
 		tuning.MemtableEntries = drawLogUniform(random, 100, 5000)
 	}
