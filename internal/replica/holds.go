@@ -23,7 +23,7 @@ func (e *holdExpiry) handleTick() {
 	if e.pendingEntries > 0 || e.ledger.CountOpenHolds() == 0 {
 		return
 	}
-	if now := max(e.host.wallTime.getTimestamp(), e.ledger.GetClock()); e.ledger.HasDueHold(now) {
+	if now := e.ledger.PredictExpiryTime(e.replica.readClock(false)); e.ledger.HasDueHold(now) {
 		open := e.proposer.getOpenProposal()
 		open.entry = e.ledger.AppendDueExpiries(open.entry, now, maxExpiriesPerEntry)
 		e.pendingEntries = len(e.proposer.queued) + len(e.proposer.inFlight)

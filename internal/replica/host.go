@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/walltime"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -34,7 +35,7 @@ type Host struct {
 	fragments  fragmentAssembler
 	router     router
 	payees     payeeCache
-	wallTime   wallClock
+	wallTime   *walltime.Agreement
 	// observedClock is the highest clock of another shard that this node's proposals must be past.
 	observedClock cut.Timestamp
 
@@ -82,7 +83,7 @@ func NewHost(options Options) (*Host, error) {
 	}
 	h.supportedVersions = version.GetSupported()
 	h.router, h.repair = newRouter(h), h.newRepairState()
-	h.wallTime = newWallClock(h)
+	h.wallTime = walltime.NewAgreement(h.Node, h.regionCount)
 	var records map[uint32][][]byte
 	var err error
 	if h.disk, records, err = openDisk(&h.Options); err != nil {
@@ -133,7 +134,7 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 	if !h.exchangeConfiguration(from, envelope) {
 		return
 	}
-	h.wallTime.observePeer(from, envelope.WallTime)
+	h.wallTime.ObservePeer(from, envelope.WallTime, h.now)
 	h.disk.witnessTable.Observe(from, envelope.Disk)
 	h.receiveWitnessMessages(from, envelope)
 	if from.Region() == h.region {
@@ -248,7 +249,7 @@ func (h *Host) Tick() {
 		h.raiseAlarm("the disk is stalled")
 		return
 	}
-	h.wallTime.handleTick()
+	h.updateWallTime()
 	h.disk.migrateTo(h.Cluster.GetClusterVersion())
 	h.tickStartup()
 	if !h.startup.running {

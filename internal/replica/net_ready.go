@@ -96,7 +96,9 @@ func (s *shardReplica) isCutOff(peer int) bool {
 // RestoreState implements raftgroup.StateMachine.
 func (s *shardReplica) RestoreState(state []byte) error {
 	clear(s.readyNets[:])
-	return s.Ledger.RestoreState(state)
+	err := s.Ledger.RestoreState(state)
+	s.clock.ObserveCommitted(s.GetClock(), s.host.now)
+	return err
 }
 
 // isOld tells a peer that was cut off at offset from one that only has a window in flight.

@@ -92,7 +92,6 @@ func (h *Host) sendEnvelopes() {
 		h.updateSpacing()
 	}
 	var position *wire.DiskPosition
-	var wallTime int64
 	var canLead bool
 	outbox.pending = slices.DeleteFunc(outbox.pending, func(lane *outboxLane) bool {
 		envelope := &lane.envelope
@@ -100,9 +99,9 @@ func (h *Host) sendEnvelopes() {
 			return false
 		}
 		if position == nil {
-			position, wallTime, canLead = h.getDiskPosition(), h.Clock.WallTime(), h.canLead()
+			position, canLead = h.getDiskPosition(), h.canLead()
 		}
-		envelope.Disk, envelope.WallTime, envelope.CanLead = position, wallTime, canLead
+		envelope.Disk, envelope.WallTime, envelope.CanLead = position, h.wallTime.GetReportedTime(lane.node, h.now), canLead
 		if h.startup.check.IsAwaitingAnswer(lane.node) {
 			envelope.Disk = nil
 		}

@@ -7,6 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/walltime"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -68,7 +69,8 @@ type remoteBatch struct {
 // getOpenProposal returns the proposal to which the caller appends one command, which the cluster version must allow.
 func (p *proposer) getOpenProposal() *proposal {
 	if len(p.queued) == 0 || len(p.queued[len(p.queued)-1].entry) >= maxEntrySize {
-		p.queued = append(p.queued, proposal{entry: ledger.AppendClock(make([]byte, 0, p.lastEntrySize+64), 0), openTime: p.host.now})
+		entry := ledger.AppendTime(make([]byte, 0, p.lastEntrySize+64), walltime.Reading{})
+		p.queued = append(p.queued, proposal{entry: entry, openTime: p.host.now})
 	}
 	open := &p.queued[len(p.queued)-1]
 	open.finishCommand()
@@ -106,6 +108,10 @@ func (p *proposer) flush() {
 			return
 		}
 		next := &p.queued[0]
+		reading := p.replica.readClock(len(next.writes) > 0)
+		if reading.Timestamp == 0 && len(next.writes) > 0 {
+			return
+		}
 		if len(next.entry) < maxEntrySize && !p.beginRound() {
 			return
 		}
@@ -119,10 +125,12 @@ func (p *proposer) flush() {
 			p.addRemoteBatches(next)
 		}
 		// The entry starts with a placeholder for the clock.
-		ledger.AppendClock(next.entry[:0], max(p.host.wallTime.getTimestamp(), p.host.observedClock))
+		reading.Timestamp = max(reading.Timestamp, p.host.observedClock)
+		ledger.AppendTime(next.entry[:0], reading)
 		if !p.group.Propose(next.entry) {
 			return
 		}
+		p.replica.clock.ObserveProposed(reading, p.host.now)
 		p.host.counters["entries_proposed"]++
 		p.inFlight, p.lastEntrySize = append(p.inFlight, *next), min(len(next.entry), maxEntrySize)
 		p.queued[0], p.queued = proposal{}, p.queued[1:]

@@ -6,6 +6,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/raftgroup"
+	"woodhaven.example/escrowdb/internal/walltime"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -20,6 +21,7 @@ type shardReplica struct {
 	group *raftgroup.Group
 	// leader is nil unless this replica leads.
 	leader     *shardLeader
+	clock      walltime.ShardClock
 	comparison comparison
 	deferred   deferredWrites
 	// readyNets is indexed by peer and origin, and readyTime is when they were last worked on.
@@ -32,6 +34,7 @@ type shardReplica struct {
 func (s *shardReplica) getGroup() *raftgroup.Group { return s.group }
 
 func (s *shardReplica) start() (err error) {
+	s.clock.ObserveCommitted(s.GetClock(), s.host.now)
 	s.group, err = s.host.startGroup(s.shard, s, func(leading bool) {
 		if s.leader = nil; leading {
 			s.leader = newShardLeader(s)
@@ -60,6 +63,8 @@ func (s *shardReplica) Apply(entry []byte) error {
 	s.deferred.recordResults(results, s.host.now)
 	if s.leader != nil {
 		s.leader.handleApplied()
+	} else {
+		s.clock.ObserveCommitted(s.GetClock(), s.host.now)
 	}
 	return nil
 }

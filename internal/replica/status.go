@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
@@ -98,7 +99,7 @@ func (h *Host) getPeerStatus(region int) *pb.PeerRegionStatus {
 		worst = max(worst, leader.links.getState(region))
 		status.Link = linkStateNames[worst]
 		leader.replication.addCatchUpStatus(region, status)
-		if component := leader.ledger.GetCut().Vector[region]; component != 0 {
+		if component := leader.ledger.GetCut().Vector[region]; component >= cut.MinWallTimestamp {
 			status.LagSeconds = max(status.LagSeconds, time.Duration(h.Clock.WallTime()-int64(component)).Seconds())
 		}
 	}

@@ -49,6 +49,8 @@ type Agreement struct {
 	// agreed is the last time on which a majority of the regions agreed, and hasMajority means that it still does.
 	agreed      epoch
 	hasMajority bool
+	// disagreementTime is the updateTime of the last update without a majority.
+	disagreementTime time.Duration
 	// floor is the latest time that is known not to be in the future, and lowest the earliest of any region.
 	floor, lowest epoch
 	alarms        alarmTable
@@ -102,7 +104,7 @@ func (a *Agreement) UpdateTime(cluster *config.Cluster, wallTime int64, now time
 	known := slices.DeleteFunc(slices.Clone(a.regions), func(clock epoch) bool { return clock == 0 })
 	a.lowest = slices.Min(append(slices.Clone(known), a.lowest))
 	if a.floor, a.hasMajority = findQuorumTime(known, len(a.regions)/2+1); !a.hasMajority {
-		a.floor = max(a.floor, min(a.agreed, region))
+		a.floor, a.disagreementTime = max(a.floor, min(a.agreed, region)), a.updateTime
 		return true
 	}
 	// A nearby clock is more precise, since a sample is behind by the delay of its message.
@@ -147,11 +149,11 @@ func (a *Agreement) updateRegions(cluster *config.Cluster, now time.Duration) {
 	}
 }
 
-// HasAgreedTime reports whether the node knows the time. A majority that is behind this region's clock does not count,
-// because delayed messages look the same.
+// HasAgreedTime reports whether the node knows the time. A majority that is behind this region's clock counts only
+// once it has outlasted the samples, because delayed messages look the same.
 func (a *Agreement) HasAgreedTime() bool {
 	region := a.regions[a.self.Region()]
-	return a.hasMajority && region != 0 && region <= a.agreed+Tolerance
+	return a.hasMajority && ((region != 0 && region <= a.agreed+Tolerance) || a.updateTime-a.disagreementTime > sampleLifetime)
 }
 
 // findQuorumTime returns the latest time that quorum of the clocks have reached, or 0, and whether as many agree with it.
