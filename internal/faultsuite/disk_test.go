@@ -79,7 +79,7 @@ func TestCorruptDisk(t *testing.T) {
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
 			for offset := 5000; offset < min(len(content), 64<<10); offset += 5000 {
-				content[offset] ^= 0x10
+				content[offset] ^= 0xff // The write-ahead log corrects a single bit.
 			}
 			require.NoError(t, os.WriteFile(path, content, 0o600))
 		}
