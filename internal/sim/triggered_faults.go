@@ -9,8 +9,8 @@ import (
 
 const (
 	maxFiringCount = 6
-	// catchUpDuration keeps the load from ending, and disarming the triggers, before the events of a catch-up occur.
-	catchUpDuration = 500 * time.Millisecond
+	// phaseDuration keeps the load from ending, and disarming the triggers, before the events of a phase occur.
+	phaseDuration = 500 * time.Millisecond
 )
 
 // protocolEvent is a step of a node that opens a window too short for faults at random times to hit.
@@ -69,27 +69,29 @@ func (i *injector) armTriggers() {
 	random := i.s.random
 	home, phase := i.drawRegion(), drawElement(random, protocolPhases...)
 	for index, event := range phase.events {
-		inject := (*injector).stallLane
+		inject, lossProbability := (*injector).stallLane, 0.05
 		if index == len(phase.events)-1 {
-			inject = (*injector).cyclePower
+			inject, lossProbability = drawElement(random, (*injector).cyclePower, (*injector).cycleRegionPower), 0.8
 		}
-		if random.drawChance(0.4) {
+		if random.drawChance(0.25) {
 			inject = drawElement(random, (*injector).stallLane, (*injector).stallPeer, (*injector).cyclePower,
 				(*injector).cycleRegionPower, (*injector).restartProcess, (*injector).blockOutgoingLinks)
 		}
-		i.armTrigger(home, event, inject)
+		i.armTrigger(home, event, lossProbability, inject)
 	}
 	phase.start(i, home)
 }
 
-func (i *injector) armTrigger(home *region, event protocolEvent, inject func(*injector, *node)) {
+// armTrigger also drops, with lossProbability per receiver in home, the messages of the turn in which event occurs.
+func (i *injector) armTrigger(home *region, event protocolEvent, lossProbability float64, inject func(*injector, *node)) {
 	s := i.s
 	armed := &trigger{event: event, remainingCount: 1 + s.random.IntN(maxFiringCount), lastCounts: map[*process]uint64{}}
 	armed.inject = func(target *node) {
 		s.logger.Info("trigger", "event", event.name, "node", target.name)
 		s.counters["sim_triggered_by_"+event.name]++
-		// The turn may lose any of its messages. It must end before its process does.
-		i.raiseCounts(s.listOutgoingLinks(target, i.drawSubset(home.nodes)), 0, getBlockedCount)
+		receivers := slices.DeleteFunc(slices.Clone(home.nodes), func(*node) bool { return !s.random.drawChance(lossProbability) })
+		i.raiseCounts(s.listOutgoingLinks(target, receivers), 0, getBlockedCount)
+		// The turn must end before its process does.
 		s.scheduleAfter(0, func() {
 			if slices.Contains(home.triggers, armed) {
 				inject(i, target)
@@ -133,6 +135,7 @@ func (i *injector) deposeLeader(home *region) {
 		inject := drawElement(i.s.random, (*injector).restartProcess, (*injector).restartGracefully, (*injector).blockOutgoingLinks)
 		inject(i, drawElement(i.s.random, leaders...))
 	}
+	i.s.runFor(phaseDuration)
 }
 
 // forceSnapshot keeps entries from a server, and blocks until it has had time to catch up.
@@ -141,7 +144,7 @@ func (i *injector) forceSnapshot(home *region) {
 	for _, sender := range home.nodes {
 		i.raiseCounts(i.s.listOutgoingLinks(sender, []*node{target}), duration, getBlockedCount)
 	}
-	i.s.runFor(duration + catchUpDuration)
+	i.s.runFor(duration + phaseDuration)
 }
 
 // forceNetChange isolates home, and blocks until it has had time to catch up.
@@ -150,7 +153,7 @@ func (i *injector) forceNetChange(home *region) {
 	for _, other := range i.s.regions {
 		i.raiseCounts(i.s.listLinksBetween(home, other), duration, getBlockedCount)
 	}
-	i.s.runFor(duration + catchUpDuration)
+	i.s.runFor(duration + phaseDuration)
 }
 
 func (i *injector) drawLagDuration() time.Duration {
