@@ -3,20 +3,27 @@
 package plantedbugs
 
 import (
-	"bufio"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 var seedCount = flag.Int("seeds", 1000, "number of seeds within which each bug must be caught")
+
+// sampleNames lists the bugs that -short selects. Few seeds catch each, and they break different promises.
+var sampleNames = []string{"vote_before_sync", "confirm_before_sync", "apply_grant_twice", "forget_refusal", "keep_net_overlap"}
 
 // buildSimulator builds escrowsim with the files in contents replaced.
 func buildSimulator(t *testing.T, contents map[string]string) string {
@@ -34,34 +41,60 @@ func buildSimulator(t *testing.T, contents map[string]string) string {
 	return executable
 }
 
-// findFailure runs seeds in ascending order, and returns the first that fails, with its message.
-func findFailure(t *testing.T, executable string, arguments []string) (seed int, message string) {
-	command := exec.Command(executable, append(arguments, "--workers", "1", "--seeds", strconv.Itoa(*seedCount))...)
-	output, err := command.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
-	defer func() { _, _ = command.Process.Kill(), command.Wait() }() // The remaining seeds do not matter.
-	for lines := bufio.NewScanner(output); lines.Scan(); {
-		if _, err := fmt.Sscanf(lines.Text(), "seed %d FAILED:", &seed); err == nil {
-			return seed, lines.Text()
-		}
+// corePool holds one token per running simulator. All bugs share it, so the last ones to be caught get every core.
+type corePool chan struct{}
+
+// findFailure starts seeds in ascending order, and returns the first to fail, with its message.
+func (cores corePool) findFailure(t *testing.T, executable string, arguments []string) (failedSeed int, message string) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var runs sync.WaitGroup
+	var firstFailure sync.Once
+	for seed := 1; seed <= *seedCount && ctx.Err() == nil; seed++ {
+		cores <- struct{}{}
+		runs.Go(func() {
+			defer func() { <-cores }()
+			output, err := runSeed(ctx, executable, arguments, seed)
+			if line, _, _ := strings.Cut(output, "\n"); strings.HasPrefix(line, fmt.Sprintf("seed %d FAILED:", seed)) {
+				firstFailure.Do(func() { failedSeed, message = seed, line })
+				cancel()
+			} else if err != nil && ctx.Err() == nil {
+				t.Errorf("seed %d ended without a result: %v\n%s", seed, err, output)
+				cancel()
+			}
+		})
 	}
-	t.Fatalf("none of %d seeds caught the bug", *seedCount)
-	return 0, ""
+	runs.Wait()
+	require.NotZero(t, failedSeed, "none of %d seeds caught the bug", *seedCount)
+	return failedSeed, message
+}
+
+func runSeed(ctx context.Context, executable string, arguments []string, seed int) (string, error) {
+	output, err := exec.CommandContext(ctx, executable, append([]string{"--seed", strconv.Itoa(seed)}, arguments...)...).CombinedOutput()
+	return string(output), err
+}
+
+func selectBugs(t *testing.T) []plantedBug {
+	if !testing.Short() {
+		return plantedBugs
+	}
+	sample := slices.DeleteFunc(slices.Clone(plantedBugs), func(bug plantedBug) bool { return !slices.Contains(sampleNames, bug.name) })
+	require.Len(t, sample, len(sampleNames))
+	return sample
 }
 
 func TestSimulatorCatchesBug(t *testing.T) {
-	unmodified := buildSimulator(t, nil)
-	for _, bug := range plantedBugs {
+	unmodified, cores := buildSimulator(t, nil), make(corePool, runtime.GOMAXPROCS(0))
+	for _, bug := range selectBugs(t) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			var arguments []string
 			if bug.faults != "" {
 				arguments = []string{"--faults", bug.faults}
 			}
-			seed, message := findFailure(t, buildSimulator(t, applySubstitutions(t, bug)), arguments)
+			seed, message := cores.findFailure(t, buildSimulator(t, applySubstitutions(t, bug)), arguments)
 			t.Logf("%s: %.200s", bug.name, message)
-			output, err := exec.Command(unmodified, append(arguments, "--seed", strconv.Itoa(seed))...).CombinedOutput()
+			output, err := runSeed(t.Context(), unmodified, arguments, seed)
 			require.NoError(t, err, "seed %d fails without the bug too:\n%s", seed, output)
 		})
 	}
