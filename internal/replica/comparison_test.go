@@ -108,10 +108,19 @@ func TestDifferingReplicaRaisesAnAlarm(t *testing.T) {
 		return bytes.ReplaceAll(payload, []byte("us.alice"), []byte("us.alicf"))
 	}
 	region.openAccount("us.alice")
-	region.runFor(time.Minute)
+	region.corrupt = nil
+	region.runFor(5 * time.Second)
 	for node := range damaged {
 		require.Equal(t, []string{"shard 0: this replica differs from the one on node us-3"}, region.getStatus(node).Alarms)
 	}
-	require.Len(t, region.getStatus(damaged).Alarms, 2)
-	require.EqualValues(t, 2, region.getStatus(damaged).Counters["replica_mismatches"])
+	require.Len(t, region.getStatus(damaged).Alarms, 3)
+	require.Contains(t, region.getStatus(damaged).Alarms,
+		"shard 0: this replica is quarantined and rebuilt, since both other replicas have outvoted it")
+
+	region.runFor(time.Minute)
+	for node := range config.NodeID(3) {
+		require.Empty(t, region.getStatus(node).Alarms)
+		require.Zero(t, region.getStatus(node).Counters["replica_mismatches"])
+		require.True(t, region.getStatus(node).Replicas[0].Placed)
+	}
 }

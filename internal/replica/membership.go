@@ -102,6 +102,7 @@ func (h *Host) listHostedPlacements() (placements [][]config.NodeID) {
 
 // reconcileReplicas deletes and creates replicas until the node hosts those of the configuration.
 func (h *Host) reconcileReplicas() {
+	h.rebuildOutvotedReplicas()
 	state, record := &h.membership, h.disk.record
 	if state.isReconciled || state.deletionCount > 0 {
 		return
@@ -119,10 +120,10 @@ func (h *Host) reconcileReplicas() {
 		case hosted != nil && (!isMember || hosted.JoinVersion != member.JoinVersion):
 			h.deleteReplica(hosted)
 		case hosted == nil && isMember:
-			created = append(created, &wire.HostedReplica{Group: uint32(group), JoinVersion: member.JoinVersion})
+			created = append(created, &wire.HostedReplica{Group: uint32(group), JoinVersion: member.JoinVersion, RebuildCount: record.RebuildCount})
 		}
 	}
-	record.Replicas = append(record.Replicas, created...)
+	record.Replicas, record.Quarantines = append(record.Replicas, created...), nil
 	h.disk.storeNodeRecord()
 	for _, hosted := range created {
 		h.recordFailure(h.createReplica(int(hosted.Group)))
@@ -174,7 +175,8 @@ func (h *Host) removeShardFiles(isDeleted func(shard int) bool) {
 		number, isShardFile := strings.CutPrefix(name, ledger.FilePrefix)
 		if _, err := fmt.Sscanf(number, "%d.", &shard); isShardFile && err == nil && isDeleted(shard) {
 			h.membership.deletionCount++
-			h.Scheduler.Schedule(storage.LaneBulk, func() error { return h.FS.Remove(name) }, func() { h.membership.deletionCount-- })
+			discardFile := newDiscardTask(h.FS, h.disk.record, shard, name, names)
+			h.Scheduler.Schedule(storage.LaneBulk, discardFile, func() { h.membership.deletionCount-- })
 		}
 	}
 }

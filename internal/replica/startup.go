@@ -122,8 +122,8 @@ func (h *Host) startGroup(group int, machine raftgroup.StateMachine, onLeadershi
 	placement, joinVersions := h.getTargetPlacement(group)
 	return raftgroup.Start(raftgroup.Options{
 		Group: uint32(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
-		CheckpointBytes: h.Tuning.CheckpointBytes,
-		Node:            groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
+		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes,
+		Node: groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
 		OnLeadership: onLeadership,
 	}, h.startup.stored[group], machine, h.now)
 }

@@ -1565,8 +1565,12 @@ type NodeRecord struct {
 	ConfigurationVersion uint64 `protobuf:"varint,7,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// The configuration version of the region's last restore before this disk was created.
 	RestoreVersion uint64 `protobuf:"varint,8,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of replicas that this disk has discarded for a rebuild.
+	RebuildCount uint64 `protobuf:"varint,20,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
+	// The rebuilds whose new replica has not been created yet.
+	Quarantines   []*Quarantine `protobuf:"bytes,21,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -1655,18 +1659,87 @@ func (x *NodeRecord) GetRestoreVersion() uint64 {
 	return 0
 }
 
+func (x *NodeRecord) GetRebuildCount() uint64 {
+	if x != nil {
+		return x.RebuildCount
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetQuarantines() []*Quarantine {
+	if x != nil {
+		return x.Quarantines
+	}
+	return nil
+}
+
+type Quarantine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The rebuild_count that includes this rebuild.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quarantine) Reset() {
+	*x = Quarantine{}
+	mi := &file_internal_wire_state_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quarantine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quarantine) ProtoMessage() {}
+
+func (x *Quarantine) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
+func (*Quarantine) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Quarantine) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Quarantine) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // HostedReplica is a replica on a node's disk.
 type HostedReplica struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	JoinVersion   uint64                 `protobuf:"varint,2,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Group       uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	JoinVersion uint64                 `protobuf:"varint,2,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
+	// That of the NodeRecord when the replica was created.
+	RebuildCount  uint64 `protobuf:"varint,3,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1751,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1764,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -1708,6 +1781,13 @@ func (x *HostedReplica) GetJoinVersion() uint64 {
 	return 0
 }
 
+func (x *HostedReplica) GetRebuildCount() uint64 {
+	if x != nil {
+		return x.RebuildCount
+	}
+	return 0
+}
+
 // WitnessTable holds a node's records of other nodes' disks.
 type WitnessTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1718,7 +1798,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1810,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1823,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -1763,7 +1843,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1855,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1868,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -1939,7 +2019,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fstart_number\x18\x02 \x01(\x04R\vstartNumber\x12\x19\n" +
 	"\bstart_id\x18\x03 \x01(\x06R\astartId\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xd4\x02\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xb6\x03\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1950,10 +2030,17 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06starts\x18\x05 \x03(\v2\x1b.escrowdb.wire.DiskPositionR\x06starts\x128\n" +
 	"\breplicas\x18\x06 \x03(\v2\x1c.escrowdb.wire.HostedReplicaR\breplicas\x123\n" +
 	"\x15configuration_version\x18\a \x01(\x04R\x14configurationVersion\x12'\n" +
-	"\x0frestore_version\x18\b \x01(\x04R\x0erestoreVersion\"H\n" +
+	"\x0frestore_version\x18\b \x01(\x04R\x0erestoreVersion\x12#\n" +
+	"\rrebuild_count\x18\x14 \x01(\x04R\frebuildCount\x12;\n" +
+	"\vquarantines\x18\x15 \x03(\v2\x19.escrowdb.wire.QuarantineR\vquarantines\":\n" +
+	"\n" +
+	"Quarantine\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"m\n" +
 	"\rHostedReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
-	"\fjoin_version\x18\x02 \x01(\x04R\vjoinVersion\"F\n" +
+	"\fjoin_version\x18\x02 \x01(\x04R\vjoinVersion\x12#\n" +
+	"\rrebuild_count\x18\x03 \x01(\x04R\frebuildCount\"F\n" +
 	"\fWitnessTable\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\arecords\"\\\n" +
 	"\rWitnessRecord\x12\x12\n" +
@@ -1972,7 +2059,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),            // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),               // 1: escrowdb.wire.Cut
@@ -1996,9 +2083,10 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*AccountImage)(nil),      // 19: escrowdb.wire.AccountImage
 	(*DiskPosition)(nil),      // 20: escrowdb.wire.DiskPosition
 	(*NodeRecord)(nil),        // 21: escrowdb.wire.NodeRecord
-	(*HostedReplica)(nil),     // 22: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),      // 23: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),     // 24: escrowdb.wire.WitnessRecord
+	(*Quarantine)(nil),        // 22: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),     // 23: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),      // 24: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),     // 25: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
@@ -2029,14 +2117,15 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	19, // 25: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
 	18, // 26: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
 	20, // 27: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	22, // 28: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	24, // 29: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	20, // 30: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 28: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	22, // 29: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	25, // 30: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	20, // 31: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -2050,7 +2139,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

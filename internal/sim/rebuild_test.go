@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// startComparedShard returns the nodes of the only shard of us, its leader first.
+func startComparedShard(t *testing.T, seed uint64) (r *scriptedRun, replicas []*node) {
+	r = startIdleAccounts(t, seed, 1, 100_000)
+	r.runFor(3 * time.Second)
+	for _, id := range r.regions[regionUS].placement[0] {
+		replicas = append(replicas, r.regions[regionUS].nodes[id.Index()])
+	}
+	return r, replicas
+}
+
+// openDivergingAccount opens us.alice at leader. Each node of accountIDs applies that ID instead. The region is
+// isolated first, since its peers would stop a stream whose history changes.
+func (r *scriptedRun) openDivergingAccount(leader *node, accountIDs map[*node]string) {
+	r.blockLinks(regionUS, regionEU, regionSA, regionAP, regionAF)
+	r.network.observe = func(sent message) {
+		if accountID, found := accountIDs[sent.to]; found {
+			copy(sent.payload, bytes.ReplaceAll(sent.payload, []byte("us.alice"), []byte(accountID)))
+		}
+	}
+	response := r.callNode(leader, &wire.Request{Operation: wire.Operation_OPEN, Account: "us.alice", Currency: "USD", Amount: 5})
+	require.Equal(r.t, wire.Code_OK, response.Code)
+	r.runFor(10 * time.Millisecond)
+	r.network.observe = nil
+}
+
+func getCounter(target *node, name string) uint64 { return target.process.host.GetCounter(name) }
+
+func (r *scriptedRun) waitForRebuild(target *node) {
+	r.runUntil(5*time.Second, func() bool { return getCounter(target, "replicas_rebuilt") > 0 })
+	require.EqualValues(r.t, 1, getCounter(target, "replicas_rebuilt"))
+}
+
+func (r *scriptedRun) requireEqualReplicas(replicas []*node) {
+	r.runFor(8 * time.Second)
+	require.Empty(r.t, r.findDefect(r.regions[regionUS]))
+	for _, target := range replicas {
+		counters := r.callNode(target, &wire.Request{Operation: wire.Operation_STATUS}).Status.Counters
+		require.Positive(r.t, counters["replica_comparisons"], target.name)
+		require.Zero(r.t, counters["replica_mismatches"], target.name)
+	}
+}
+
+func TestOutvotedLeaderStopsServingAndRebuilds(t *testing.T) {
+	r, replicas := startComparedShard(t, 1)
+	leader, running := replicas[0], replicas[0].process
+	r.openDivergingAccount(leader, map[*node]string{replicas[1]: "us.alicf", replicas[2]: "us.alicf"})
+	r.waitForRebuild(leader)
+	read := r.callNode(leader, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.alicf"})
+	require.Equal(t, wire.Code_OK, read.Code, "the majority's state must be served")
+
+	r.requireEqualReplicas(replicas)
+	require.Same(t, running, leader.process)
+	require.EqualValues(t, 1, getCounter(leader, "replicas_deleted"), "the coordinator's replica must keep running")
+	require.Zero(t, getCounter(replicas[1], "replicas_rebuilt")+getCounter(replicas[2], "replicas_rebuilt"))
+}
+
+func TestRebuildSurvivesPowerLoss(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, replicas := startComparedShard(t, seed)
+			diverged := replicas[2]
+			file, err := diverged.disk.Create("shard-0.marker")
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+			require.NoError(t, diverged.disk.SyncDirectory())
+			r.openDivergingAccount(replicas[0], map[*node]string{diverged: "us.alicf"})
+			r.waitForRebuild(diverged)
+			r.runFor(time.Millisecond << seed)
+			diverged.cutPower()
+			diverged.startProcess()
+
+			r.requireEqualReplicas(replicas)
+			names, err := diverged.disk.List()
+			require.NoError(t, err)
+			require.Subset(t, names, []string{"quarantine-1.shard-0.marker", "quarantine-1.shard-0.stream-0"})
+		})
+	}
+}
+
+func requireNoRebuild(t *testing.T, replicas []*node) {
+	for _, target := range replicas {
+		require.Positive(t, getCounter(target, "replica_differences"), target.name)
+		require.Zero(t, getCounter(target, "replicas_rebuilt"), target.name)
+	}
+}
+
+func TestNoReplicaIsRebuiltIfAllDiffer(t *testing.T) {
+	r, replicas := startComparedShard(t, 1)
+	r.openDivergingAccount(replicas[0], map[*node]string{replicas[1]: "us.alicf", replicas[2]: "us.alicg"})
+	r.runFor(5 * time.Second)
+	requireNoRebuild(t, replicas)
+}
+
+func TestCopyOfLeaderDoesNotOutvoteFollower(t *testing.T) {
+	r, replicas := startComparedShard(t, 1)
+	emptied := replicas[2]
+	emptied.killProcess()
+	emptied.replaceDisk(memfs.New())
+	r.openDivergingAccount(replicas[0], map[*node]string{replicas[1]: "us.alicf"})
+	emptied.startProcess()
+	r.runFor(8 * time.Second)
+	requireNoRebuild(t, replicas)
+}
