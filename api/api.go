@@ -5,7 +5,7 @@ import _ "embed"
 
 //go:generate go -C ../tools run ./protogen
 
-// OpenAPIDocument describes the JSON routes, in OpenAPI 2.0.
+// OpenAPIDocument describes the JSON routes, in OpenAPI 3.0.
 //
-//go:embed escrowdb.swagger.json
+//go:embed escrowdb.openapi.json
 var OpenAPIDocument []byte

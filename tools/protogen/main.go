@@ -11,14 +11,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"slices"
 
 	"github.com/bufbuild/protocompile"
-	_ "google.golang.org/genproto/googleapis/api/annotations" // Registers google/api/annotations.proto.
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protodesc"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/descriptorpb"
 	"google.golang.org/protobuf/types/pluginpb"
 )
@@ -27,6 +25,7 @@ const (
 	// repositoryRoot is relative to the working directory, tools/.
 	repositoryRoot = ".."
 	apiFile        = "api/escrowdb/v1/ledger.proto"
+	openAPIFile    = "api/escrowdb.openapi.json"
 	wirePattern    = "internal/wire/*.proto"
 )
 
@@ -72,13 +71,8 @@ func generateCode() error {
 func compileFiles(paths []string) ([]*descriptorpb.FileDescriptorProto, error) {
 	compiler := protocompile.Compiler{
 		SourceInfoMode: protocompile.SourceInfoStandard,
-		Resolver: protocompile.CompositeResolver{
-			protocompile.ResolverFunc(func(path string) (protocompile.SearchResult, error) {
-				descriptor, err := protoregistry.GlobalFiles.FindFileByPath(path)
-				return protocompile.SearchResult{Desc: descriptor}, err
-			}),
-			protocompile.WithStandardImports(&protocompile.SourceResolver{ImportPaths: []string{repositoryRoot}}),
-		},
+		Resolver: protocompile.WithStandardImports(
+			&protocompile.SourceResolver{ImportPaths: []string{repositoryRoot, repositoryRoot + "/api"}}),
 	}
 	files, err := compiler.Compile(context.Background(), paths...)
 	if err != nil {
@@ -127,12 +121,15 @@ func runPlugin(plugin plugin, descriptors []*descriptorpb.FileDescriptorProto) e
 		return fmt.Errorf("generator failed: %s", response.GetError())
 	}
 	for _, file := range response.File {
-		content := file.GetContent()
-		if filepath.Ext(file.GetName()) == ".json" {
-			// The JSON routes write the enum value Reason.none as "".
-			content = strings.ReplaceAll(content, `"none"`, `""`)
+		path, content := file.GetName(), []byte(file.GetContent())
+		if filepath.Ext(path) == ".json" {
+			index := slices.IndexFunc(descriptors, func(file *descriptorpb.FileDescriptorProto) bool { return file.GetName() == apiFile })
+			if content, err = convertToOpenAPI3(content, descriptors[index]); err != nil {
+				return err
+			}
+			path = openAPIFile
 		}
-		if err := os.WriteFile(filepath.Join(repositoryRoot, file.GetName()), []byte(content), 0o644); err != nil {
+		if err := os.WriteFile(filepath.Join(repositoryRoot, path), content, 0o644); err != nil {
 			return err
 		}
 	}

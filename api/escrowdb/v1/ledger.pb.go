@@ -703,7 +703,7 @@ type CreateHoldRequest struct {
 	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	To        string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Amount    int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	// How long the hold lasts. Default 7 days, at most 366.
+	// How long the hold lasts; in JSON, seconds such as "600s". Default 7 days, at most 366.
 	Timeout *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// Refuse at once, with rights_unavailable, instead of waiting for another region.
 	LocalOnly bool `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
@@ -2160,9 +2160,8 @@ func (x *Statement) GetNextPageToken() string {
 }
 
 type GetBalanceRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	// Required.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccountId     string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4268,46 +4267,46 @@ var File_api_escrowdb_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/escrowdb/v1/ledger.proto\x12\vescrowdb.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xab\x02\n" +
-	"\x14CreateAccountRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12'\n" +
+	"\x1capi/escrowdb/v1/ledger.proto\x12\vescrowdb.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1fgoogle/api/field_behavior.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb5\x02\n" +
+	"\x14CreateAccountRequest\x12\x13\n" +
+	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1f\n" +
+	"\bcurrency\x18\x02 \x01(\tB\x03\xe0A\x02R\bcurrency\x12'\n" +
 	"\x0fopening_balance\x18\x03 \x01(\x03R\x0eopeningBalance\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12K\n" +
 	"\bmetadata\x18\x05 \x03(\v2/.escrowdb.v1.CreateAccountRequest.MetadataEntryR\bmetadata\x12\x16\n" +
 	"\x06frozen\x18\x06 \x01(\bR\x06frozen\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x01\n" +
-	"\x0eDepositRequest\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x02\n" +
+	"\x0eDepositRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1c\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
+	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1b\n" +
+	"\x06amount\x18\x03 \x01(\x03B\x03\xe0A\x02R\x06amount\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12E\n" +
 	"\bmetadata\x18\x05 \x03(\v2).escrowdb.v1.DepositRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x02\n" +
-	"\x0fWithdrawRequest\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x02\n" +
+	"\x0fWithdrawRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
+	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1b\n" +
+	"\x06amount\x18\x03 \x01(\x03B\x03\xe0A\x02R\x06amount\x12\x1d\n" +
 	"\n" +
 	"local_only\x18\x04 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\tR\treference\x12F\n" +
 	"\bmetadata\x18\x06 \x03(\v2*.escrowdb.v1.WithdrawRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"/\n" +
-	"\x05Payee\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xd6\x02\n" +
-	"\x0fTransferRequest\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
+	"\x05Payee\x12\x13\n" +
+	"\x02to\x18\x01 \x01(\tB\x03\xe0A\x02R\x02to\x12\x1b\n" +
+	"\x06amount\x18\x02 \x01(\x03B\x03\xe0A\x02R\x06amount\"\xe0\x02\n" +
+	"\x0fTransferRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
+	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12*\n" +
 	"\x06payees\x18\x05 \x03(\v2\x12.escrowdb.v1.PayeeR\x06payees\x12\x1d\n" +
@@ -4317,13 +4316,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bmetadata\x18\b \x03(\v2*.escrowdb.v1.TransferRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x02\n" +
-	"\x11CreateHoldRequest\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf7\x02\n" +
+	"\x11CreateHoldRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\x123\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
+	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x13\n" +
+	"\x02to\x18\x03 \x01(\tB\x03\xe0A\x02R\x02to\x12\x1b\n" +
+	"\x06amount\x18\x04 \x01(\x03B\x03\xe0A\x02R\x06amount\x123\n" +
 	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1d\n" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
@@ -4331,48 +4330,48 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.CreateHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb7\x02\n" +
-	"\x12CaptureHoldRequest\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x02\n" +
+	"\x12CaptureHoldRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x17\n" +
-	"\ahold_id\x18\x02 \x01(\tR\x06holdId\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1b\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
+	"\ahold_id\x18\x02 \x01(\tB\x03\xe0A\x02R\x06holdId\x12\x13\n" +
+	"\x02id\x18\x03 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1b\n" +
+	"\x06amount\x18\x04 \x01(\x03B\x03\xe0A\x02R\x06amount\x12\x1b\n" +
 	"\tkeep_open\x18\x05 \x01(\bR\bkeepOpen\x12\x1c\n" +
 	"\treference\x18\x06 \x01(\tR\treference\x12I\n" +
 	"\bmetadata\x18\a \x03(\v2-.escrowdb.v1.CaptureHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfc\x01\n" +
-	"\x0fVoidHoldRequest\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8b\x02\n" +
+	"\x0fVoidHoldRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x17\n" +
-	"\ahold_id\x18\x02 \x01(\tR\x06holdId\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1c\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
+	"\ahold_id\x18\x02 \x01(\tB\x03\xe0A\x02R\x06holdId\x12\x13\n" +
+	"\x02id\x18\x03 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12F\n" +
 	"\bmetadata\x18\x05 \x03(\v2*.escrowdb.v1.VoidHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x02\n" +
-	"\rRefundRequest\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe4\x02\n" +
+	"\rRefundRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
-	"\x05payer\x18\x03 \x01(\tR\x05payer\x12\x1d\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
+	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x19\n" +
+	"\x05payer\x18\x03 \x01(\tB\x03\xe0A\x02R\x05payer\x12\"\n" +
 	"\n" +
-	"payment_id\x18\x04 \x01(\tR\tpaymentId\x12\x16\n" +
-	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x1d\n" +
+	"payment_id\x18\x04 \x01(\tB\x03\xe0A\x02R\tpaymentId\x12\x1b\n" +
+	"\x06amount\x18\x05 \x01(\x03B\x03\xe0A\x02R\x06amount\x12\x1d\n" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12D\n" +
 	"\bmetadata\x18\b \x03(\v2(.escrowdb.v1.RefundRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x01\n" +
-	"\rFreezeRequest\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe9\x01\n" +
+	"\rFreezeRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1c\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
+	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\tR\treference\x12D\n" +
 	"\bmetadata\x18\x04 \x03(\v2(.escrowdb.v1.FreezeRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
@@ -4389,9 +4388,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\fcross_region\x18\x05 \x01(\bR\vcrossRegion\x12:\n" +
 	"\aregions\x18\x06 \x01(\v2\x1b.escrowdb.v1.RegionProgressH\x00R\aregions\x88\x01\x01B\n" +
 	"\n" +
-	"\b_regions\"#\n" +
-	"\x11GetAccountRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xa9\x03\n" +
+	"\b_regions\"(\n" +
+	"\x11GetAccountRequest\x12\x13\n" +
+	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\"\xa9\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -4407,16 +4406,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"+\n" +
-	"\x17BatchGetAccountsRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"L\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
+	"\x17BatchGetAccountsRequest\x12\x15\n" +
+	"\x03ids\x18\x01 \x03(\tB\x03\xe0A\x02R\x03ids\"L\n" +
 	"\x18BatchGetAccountsResponse\x120\n" +
-	"\baccounts\x18\x01 \x03(\v2\x14.escrowdb.v1.AccountR\baccounts\"Q\n" +
-	"\x11GetPaymentRequest\x12\x1d\n" +
+	"\baccounts\x18\x01 \x03(\v2\x14.escrowdb.v1.AccountR\baccounts\"[\n" +
+	"\x11GetPaymentRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1d\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tR\tpaymentId\"\xaf\x06\n" +
+	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xaf\x06\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -4444,11 +4443,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
 	"\f_expire_timeB\x12\n" +
-	"\x10_ordered_by_time\"H\n" +
-	"\x0eGetHoldRequest\x12\x1d\n" +
+	"\x10_ordered_by_time\"R\n" +
+	"\x0eGetHoldRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x17\n" +
-	"\ahold_id\x18\x02 \x01(\tR\x06holdId\"\x8f\x04\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
+	"\ahold_id\x18\x02 \x01(\tB\x03\xe0A\x02R\x06holdId\"\x8f\x04\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -4469,10 +4468,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bmetadata\x18\r \x03(\v2\x1f.escrowdb.v1.Hold.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +
-	"\x13GetStatementRequest\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe7\x01\n" +
+	"\x13GetStatementRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x129\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x129\n" +
 	"\n" +
 	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
 	"\bend_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12\x1b\n" +
@@ -4490,11 +4489,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0fclosing_balance\x18\x06 \x01(\tR\x0eclosingBalance\x12\x14\n" +
 	"\x05final\x18\a \x01(\bR\x05final\x12,\n" +
 	"\aentries\x18\b \x03(\v2\x12.escrowdb.v1.EntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\"b\n" +
-	"\x11GetBalanceRequest\x12\x1d\n" +
+	"\x0fnext_page_token\x18\t \x01(\tR\rnextPageToken\"l\n" +
+	"\x11GetBalanceRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12.\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xa4\x01\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x123\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampB\x03\xe0A\x02R\x04time\"\xa4\x01\n" +
 	"\aBalance\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1a\n" +
@@ -4509,10 +4508,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x92\x01\n" +
-	"\x12ListEntriesRequest\x12\x1d\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x97\x01\n" +
+	"\x12ListEntriesRequest\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1b\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12!\n" +
@@ -4538,10 +4537,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\b_balance\"k\n" +
 	"\x13ListEntriesResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.escrowdb.v1.EntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x89\x01\n" +
-	"\rPlacementHint\x12\x1d\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8e\x01\n" +
+	"\rPlacementHint\x12\"\n" +
 	"\n" +
-	"account_id\x18\x01 \x01(\tR\taccountId\x12\x16\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
 	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x11\n" +
@@ -4584,9 +4583,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x13history_lag_seconds\x18\x05 \x01(\x01R\x11historyLagSeconds\x122\n" +
 	"\x15history_backlog_bytes\x18\x06 \x01(\x04R\x13historyBacklogBytes\x120\n" +
 	"\x14history_seconds_left\x18\a \x01(\x01R\x12historySecondsLeft\"\x19\n" +
-	"\x17GetConfigurationRequest\")\n" +
-	"\rConfiguration\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\tR\acontent\"\x1c\n" +
+	"\x17GetConfigurationRequest\".\n" +
+	"\rConfiguration\x12\x1d\n" +
+	"\acontent\x18\x01 \x01(\tB\x03\xe0A\x02R\acontent\"\x1c\n" +
 	"\x1aApplyConfigurationResponse\"Y\n" +
 	"\x11ReadStreamRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/getkin/kin-openapi/openapi2"
+	"github.com/getkin/kin-openapi/openapi2conv"
+	"github.com/getkin/kin-openapi/openapi3"
+	"google.golang.org/protobuf/types/descriptorpb"
+)
+
+// convertToOpenAPI3 converts the output of protoc-gen-openapiv2 for source, and adds what the server does beyond
+// grpc-gateway's defaults.
+func convertToOpenAPI3(swagger []byte, source *descriptorpb.FileDescriptorProto) ([]byte, error) {
+	var version2 openapi2.T
+	if err := json.Unmarshal(swagger, &version2); err != nil {
+		return nil, err
+	}
+	document, err := openapi2conv.ToV3(&version2)
+	if err != nil {
+		return nil, err
+	}
+	document.Components.SecuritySchemes["bearer"].Value = openapi3.NewSecurityScheme().WithType("http").WithScheme("bearer")
+	messages := map[*openapi3.Schema]*descriptorpb.DescriptorProto{}
+	for _, message := range source.MessageType {
+		if schema := document.Components.Schemas["v1"+message.GetName()]; schema != nil {
+			messages[schema.Value] = message
+		}
+	}
+	for _, path := range document.Paths.Map() {
+		for _, operation := range path.Operations() {
+			if body := operation.RequestBody; body != nil {
+				body.Value.Extensions = nil
+				body.Value.Content.Get("application/json").Schema.Value.WithoutAdditionalProperties()
+			}
+			for _, response := range operation.Responses.Map() {
+				describeResponse(response.Value.Content.Get("application/json").Schema.Value, messages)
+			}
+		}
+	}
+	requireOnePayeeForm(document.Components.Schemas["LedgerTransferBody"].Value)
+	addStatementCSV(document)
+	if err := document.Validate(context.Background()); err != nil {
+		return nil, fmt.Errorf("validate the OpenAPI document: %w", err)
+	}
+	content, err := json.MarshalIndent(document, "", "  ")
+	return append(content, '\n'), err
+}
+
+// describeResponse adjusts schema and the schemas below it: the server writes every field that is not `optional`,
+// never writes an unspecified enum value, and writes Reason.none as "".
+func describeResponse(schema *openapi3.Schema, messages map[*openapi3.Schema]*descriptorpb.DescriptorProto) {
+	if schema.Items != nil {
+		describeResponse(schema.Items.Value, messages)
+	}
+	schema.Default = nil
+	schema.Enum = slices.DeleteFunc(schema.Enum, func(value any) bool { return strings.HasSuffix(value.(string), "_unspecified") })
+	if index := slices.Index(schema.Enum, "none"); index >= 0 {
+		schema.Enum[index] = ""
+	}
+	schema.Required = nil
+	for _, field := range messages[schema].GetField() {
+		if !field.GetProto3Optional() {
+			schema.Required = append(schema.Required, field.GetName())
+		}
+		describeResponse(schema.Properties[field.GetName()].Value, messages)
+	}
+}
+
+// requireOnePayeeForm requires either to and amount, or payees. The alternatives repeat the properties' types, since
+// generators ignore a bare list of required names.
+func requireOnePayeeForm(transfer *openapi3.Schema) {
+	payees := openapi3.NewArraySchema().WithMinItems(1)
+	payees.Items = transfer.Properties["payees"].Value.Items
+	transfer.OneOf = openapi3.SchemaRefs{
+		openapi3.NewObjectSchema().WithRequired([]string{"to", "amount"}).
+			WithPropertyRef("to", transfer.Properties["to"]).WithPropertyRef("amount", transfer.Properties["amount"]).NewRef(),
+		openapi3.NewObjectSchema().WithRequired([]string{"payees"}).WithProperty("payees", payees).NewRef(),
+	}
+}
+
+func addStatementCSV(document *openapi3.T) {
+	const statementPath = "/v1/accounts/{account_id}/statement"
+	operation := *document.Paths.Value(statementPath).Get
+	operation.OperationID, operation.Summary = "Ledger_GetStatementCsv", "Returns all pages of a statement as CSV."
+	operation.Parameters = slices.DeleteFunc(slices.Clone(operation.Parameters), func(parameter *openapi3.ParameterRef) bool {
+		return strings.HasPrefix(parameter.Value.Name, "page_")
+	})
+	operation.Responses = openapi3.NewResponses(openapi3.WithName("default", operation.Responses.Default().Value))
+	operation.AddResponse(http.StatusOK, openapi3.NewResponse().WithDescription("UTF-8 with a byte order mark.").
+		WithContent(openapi3.NewContentWithSchema(openapi3.NewStringSchema(), []string{"text/csv"})))
+	document.AddOperation(statementPath+".csv", http.MethodGet, &operation)
+}
