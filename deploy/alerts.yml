@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: "The balances of region {{ $labels.region }} do not sum to its net inflow."
       - alert: EscrowDBReplicasDiffer
-        expr: escrowdb_replica_mismatches > 0
+        expr: escrowdb_replica_mismatches > 0 or increase(escrowdb_replicas_rebuilt_total[1h]) > 0
         labels: {severity: page}
         annotations:
           summary: "A replica on {{ $labels.instance }} differs from another at the same applied index."

@@ -450,7 +450,8 @@ The relayed catch-up runs, the gRPC token scopes and the fault suite were not re
 
 A model that did not write the replacement rule agreed that the old one was wrong, and accepted the new one. It is milder by at most 1 s after a region restarts
 with a blocked link: false refusals that were planted 0.5 and 0.85 s after the recorded one now pass, and one at 1 s is still caught. The allowance also
-applies when the blocked link leads to no witness of the region, which is wider than needed.
+applied when the blocked link led to no witness of the region, which was wider than needed. It has since been limited to links to the two
+following regions, which hold the witnesses. For `ap` those are `af`, as in 97001, and `us`. The records were not checked again.
 
 ## The check at `c196b28`
 

@@ -50,7 +50,7 @@ type suspendedReplica struct {
 }
 
 func (h *Host) newRepairState() repairState {
-	for _, name := range []string{"disk_damages", "history_repairs", "index_rebuilds", "image_rebuilds", "wal_repairs"} {
+	for _, name := range []string{"disk_damages", "history_repairs", "index_rebuilds", "image_rebuilds", "wal_repairs", "replicas_rebuilt"} {
 		h.counters[name] = 0 // A series that starts at 1 shows no increase.
 	}
 	return repairState{
