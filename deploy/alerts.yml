@@ -19,6 +19,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} reports an alarm; `escrowdb status` prints it."
+      - alert: EscrowDBDiskDamaged
+        expr: escrowdb_disk_damages_total > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged data on its disk since it started."
       - alert: EscrowDBAuditMissing
         expr: sum by (region) (increase(escrowdb_audits_completed_total[1h])) == 0
         for: 10m
