@@ -24,6 +24,9 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrInvalid means that a field is malformed. The call was not executed.
 	ErrInvalid = errors.New("invalid request")
+	// ErrRestored means that the call refers to something that the restore of a region has lost, and was not executed. If that
+	// is a write in the client's consistency token, the client has replaced the token, and the read can be repeated.
+	ErrRestored = errors.New("lost in a restore")
 	// ErrUnauthorized means that the bearer token is wrong or does not permit the call, which was not executed.
 	ErrUnauthorized = errors.New("unauthorized")
 	// ErrQueueFull means that the call was not sent, because it would exceed [Options.MaxPendingOperations].
@@ -63,12 +66,13 @@ func (e *UnknownOutcomeError) Unwrap() []error { return []error{ErrUnknownOutcom
 
 // finalErrors lists the status codes after which a call is known not to have been executed.
 var finalErrors = map[codes.Code]error{
-	codes.InvalidArgument:  ErrInvalid,
-	codes.OutOfRange:       ErrInvalid,
-	codes.AlreadyExists:    ErrConflict,
-	codes.NotFound:         ErrNotFound,
-	codes.Unauthenticated:  ErrUnauthorized,
-	codes.PermissionDenied: ErrUnauthorized,
+	codes.InvalidArgument:    ErrInvalid,
+	codes.OutOfRange:         ErrInvalid,
+	codes.AlreadyExists:      ErrConflict,
+	codes.FailedPrecondition: ErrRestored,
+	codes.NotFound:           ErrNotFound,
+	codes.Unauthenticated:    ErrUnauthorized,
+	codes.PermissionDenied:   ErrUnauthorized,
 }
 
 // attemptError is the failure of one attempt on one node.

@@ -225,6 +225,7 @@ func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
 		c.abandonOperation(pending, errors.New(failure.Error()))
 		return
 	}
+	c.token.replaceLostToken(failure)
 	c.completeOperation(pending, nil, failure)
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -18,6 +19,13 @@ func (t *sessionToken) merge(text string) error {
 		}
 	}
 	return err
+}
+
+// replaceLostToken moves past the writes that failure reports as lost, if any, so that only calls in flight fail too.
+func (t *sessionToken) replaceLostToken(failure *attemptError) {
+	if errors.Is(failure, ErrRestored) {
+		_ = t.merge(token.FindReplacement(failure.message)) // The caller gets failure in either case.
+	}
 }
 
 func (t *sessionToken) format() string {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -30,28 +29,6 @@ func (c *Client) ListEntries(
 	ctx context.Context, request *pb.ListEntriesRequest, options ...CallOption,
 ) (*pb.ListEntriesResponse, error) {
 	return callUnary(ctx, c, pb.LedgerClient.ListEntries, request, c.options.AttemptTimeout, options)
-}
-
-// IterateEntries yields all entries of an account, page by page. An error ends the sequence.
-func (c *Client) IterateEntries(ctx context.Context, accountID string, options ...CallOption) iter.Seq2[*pb.Entry, error] {
-	return func(yield func(*pb.Entry, error) bool) {
-		for pageToken := ""; ; {
-			request := &pb.ListEntriesRequest{AccountId: accountID, PageSize: MaxPageSize, PageToken: pageToken}
-			page, err := c.ListEntries(ctx, request, options...)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, entry := range page.GetEntries() {
-				if !yield(entry, nil) {
-					return
-				}
-			}
-			if pageToken = page.GetNextPageToken(); pageToken == "" {
-				return
-			}
-		}
-	}
 }
 
 // GetAudit sums all accounts in one snapshot of the client's region. Since that takes time in proportion to the
@@ -147,6 +124,7 @@ func callUnary[Request proto.Message, Response any](
 		}
 		lastNode, lastError = target, newAttemptError(target.name, err)
 		if !lastError.isRetryable() {
+			c.token.replaceLostToken(lastError)
 			return nil, lastError
 		}
 		failureCount++

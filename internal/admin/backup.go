@@ -26,6 +26,7 @@ type streamFetch struct {
 	// minimumVersion is the configuration that the shard's leader must run.
 	minimumVersion uint64
 	endOffset      uint64
+	hasStagedNet   bool
 }
 
 func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offset uint64) ([]byte, error) {
@@ -41,6 +42,9 @@ func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offse
 			return nil, fmt.Errorf("the shard's leader runs configuration version %d, not %d", version, f.minimumVersion)
 		}
 		f.endOffset = min(f.endOffset, response.GetEndOffset())
+		if f.hasStagedNet = f.hasStagedNet || response.GetHasStagedNetChange(); len(response.GetData()) == 0 && (f.hasStagedNet || response.GetIsNetted()) {
+			break
+		}
 		if data := response.GetData(); len(data) > 0 && offset < f.endOffset {
 			return data[:min(uint64(len(data)), f.endOffset-offset)], nil
 		}
@@ -48,9 +52,9 @@ func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offse
 	return nil, nil
 }
 
-// fetchStream extends a stream of archive from a region, and returns the end offset of that region's copy. The archive
+// fetchStream extends a stream of archive from a region, and returns the end of that region's copy. The archive
 // stays shorter if the region lacks a part of the history.
-func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, region, shard, origin int) (uint64, error) {
+func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, region, shard, origin int) (backup.StreamEnd, error) {
 	fetch := &streamFetch{
 		request: pb.ReadStreamRequest{Shard: uint32(shard), Origin: uint32(origin)}, endOffset: math.MaxUint64,
 		minimumVersion: o.Cluster.Regions[origin].Restore.Version,
@@ -79,7 +83,7 @@ func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, reg
 		err = fmt.Errorf("fetch origin %s on shard %d from %s: %w", o.Cluster.Regions[origin].Name, shard,
 			o.Cluster.Regions[region].Name, err)
 	}
-	return fetch.endOffset, err
+	return backup.StreamEnd{Offset: fetch.endOffset, HasStagedNet: fetch.hasStagedNet}, err
 }
 
 // Backup extends archive until it contains a cut with every write that the region confirmed before the call.
@@ -90,12 +94,12 @@ func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region i
 		err := archive.ForEachStream(func(shard, step int) error {
 			origin := (region + step) % len(o.Cluster.Regions)
 			summary := &archive.Shards[shard].Streams[origin]
-			endOffset, err := o.fetchStream(ctx, archive, region, shard, origin)
+			end, err := o.fetchStream(ctx, archive, region, shard, origin)
 			switch {
-			case errors.Is(err, stream.ErrFork) || err == nil && step == 0 && endOffset < summary.End.Offset:
+			case errors.Is(err, stream.ErrFork) || err == nil && step == 0 && end.Offset < summary.End.Offset:
 				return errors.Join(fmt.Errorf("%s is damaged, or holds records that a restore discarded; use a new directory",
 					archive.Directory), err)
-			case err == nil && summary.End.Offset < endOffset:
+			case err == nil && summary.End.Offset < end.Offset:
 				return fmt.Errorf("shard %d is still fetching the history of %s after a partition; repeat the backup later", shard,
 					o.Cluster.Regions[origin].Name)
 			case pass == 0 && step == 0:

@@ -9,16 +9,21 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/backup"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/stream"
 )
 
-// Restore rebuilds the disks of some regions, whose nodes should be stopped.
+// Restore rebuilds the disks of some regions, whose nodes must be stopped.
 type Restore struct {
 	// Peers is a session with the other regions. It is nil if all regions are restored.
 	Peers *Operator
+	// Endpoints is used to check that the nodes are stopped. It may be nil if all regions are restored.
+	Endpoints *client.Endpoints
 	// Cluster is the newest configuration. Run replaces it with the one that fences the old disks.
 	Cluster *config.Cluster
 	Regions []int
@@ -35,42 +40,33 @@ type RestoreReport struct {
 	Warnings []string               `json:"warnings"`
 }
 
-// Run fences the regions, gathers the longest copy of every stream, and writes the disks.
+// Run gathers the longest copy of every stream, writes the disks, and fences the regions. A fence cannot be undone, so it
+// follows a complete rebuild.
 func (r *Restore) Run(ctx context.Context) (_ *RestoreReport, err error) {
 	if r.Peers == nil && len(r.Sources) == 0 {
 		return nil, errors.New("no region survives, so at least one backup or salvaged disk is needed")
 	}
-	for _, source := range r.Sources {
-		if err := source.Verify(); err != nil {
-			return nil, err
-		}
+	name, err := r.findRunningNode(ctx)
+	if err == nil && name != "" {
+		err = fmt.Errorf("node %s is running, and could confirm payments that the restore would lose; stop every node of its region", name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkInputs(ctx); err != nil {
+		return nil, err
 	}
 	if err := os.Mkdir(r.OutputDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	scratchDirectory := filepath.Join(r.OutputDirectory, ".scratch")
-	defer func() { err = errors.Join(err, os.RemoveAll(scratchDirectory)) }()
-	merged, err := backup.Open(filepath.Join(scratchDirectory, ".streams"), r.Cluster, true)
-	if err != nil {
-		return nil, err
-	}
-	defer merged.Close()
-	if err := r.fenceRegions(ctx); err != nil {
-		return nil, err
-	}
-	warnings, err := r.gatherStreams(ctx, merged)
-	if err != nil {
-		return nil, err
-	}
-	// A nil slice would be encoded as null.
-	report := &RestoreReport{Warnings: append([]string{}, warnings...)}
-	for _, region := range r.Regions {
-		r.Logger.Printf("Rebuilding %s from %d bytes of history", r.Cluster.Regions[region].Name, merged.GetSize())
-		regionReport, err := r.rebuildRegion(merged, region, filepath.Join(scratchDirectory, r.Cluster.Regions[region].Name))
+	defer func() {
 		if err != nil {
-			return nil, err
+			err = errors.Join(err, os.RemoveAll(r.OutputDirectory))
 		}
-		report.Regions = append(report.Regions, regionReport)
+	}()
+	report, err := r.rebuildAndFence(ctx)
+	if err != nil {
+		return nil, err
 	}
 	content, err := json.MarshalIndent(report, "", "  ")
 	if err == nil {
@@ -91,72 +87,65 @@ func (r *Restore) listPeers() (peers []int) {
 	return peers
 }
 
-// fenceRegions first checks that every shard of every peer answers, since a fence cannot be undone.
-func (r *Restore) fenceRegions(ctx context.Context) error {
-	next := r.Cluster.NewSuccessor()
-	for _, region := range r.Regions {
-		next.MarkRestored(region)
-	}
-	if err := next.Validate(); err != nil {
-		return err
-	}
-	if r.Cluster = next; r.Peers == nil {
-		return nil
-	}
-	for _, peer := range r.listPeers() {
-		err := r.Peers.waitUntil(ctx, func() (string, error) {
-			for _, status := range r.Peers.FetchStatuses(ctx, peer) {
-				if status.GetReady() {
-					return "", nil
-				}
-			}
-			return fmt.Sprintf("region %s is not ready, and may hold records that the restore must not reuse", next.Regions[peer].Name), nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	r.Logger.Printf("Fencing the old disks with configuration version %d", next.Version)
-	return r.Peers.Apply(ctx, next)
-}
-
-func (r *Restore) gatherStreams(ctx context.Context, merged *backup.Archive) (warnings []string, err error) {
-	if r.Peers == nil && len(r.Sources) == 1 && r.Sources[0].Cut != nil {
-		return nil, merged.TrimFrom(r.Sources[0])
-	}
-	// Each peer may have adopted a different part of a lost stream, so all are asked, and they come before the archives.
-	type streamKey struct{ shard, origin int }
-	endOffsets := map[streamKey]uint64{}
-	err = merged.ForEachStream(func(shard, origin int) error {
-		for _, peer := range r.listPeers() {
-			if peer == origin || slices.Contains(r.Regions, origin) {
-				endOffset, err := r.Peers.fetchStream(ctx, merged, peer, shard, origin)
-				if err != nil {
-					return err
-				}
-				endOffsets[streamKey{shard, origin}] = max(endOffsets[streamKey{shard, origin}], endOffset)
-			}
-		}
-		if r.Peers != nil && origin == len(r.Cluster.Regions)-1 {
-			r.Logger.Printf("[%d/%d] Fetched %d bytes from the other regions", shard+1, len(merged.Shards), merged.GetSize())
-		}
-		return nil
-	})
-	if err == nil {
-		warnings, err = merged.Merge(r.Sources)
-	}
+func (r *Restore) rebuildAndFence(ctx context.Context) (_ *RestoreReport, err error) {
+	stopTime := time.Now()
+	merged, err := backup.Open(filepath.Join(r.OutputDirectory, ".streams"), r.Cluster, true)
 	if err != nil {
 		return nil, err
 	}
-	return warnings, merged.ForEachStream(func(shard, origin int) error {
-		if length, endOffset := merged.Shards[shard].Streams[origin].End.Offset, endOffsets[streamKey{shard, origin}]; length < endOffset {
-			return fmt.Errorf("shard %d: a peer has received origin %s up to offset %d as a net change, but the history after offset %d is in no source",
-				shard, r.Cluster.Regions[origin].Name, endOffset, length)
-		}
-		return nil
-	})
+	defer func() { err = errors.Join(err, merged.Close(), os.RemoveAll(merged.Directory)) }()
+	gatherer := &backup.Gatherer{Archive: merged, Peers: restorePeers{ctx, r.Peers}, PeerRegions: r.listPeers(), Sources: r.Sources}
+	r.Logger.Printf("Gathering the history from %d regions and %d archives", len(gatherer.PeerRegions), len(r.Sources))
+	if _, err := gatherer.GatherStreams(); err != nil {
+		return nil, err
+	}
+	next := gatherer.NewFence(r.Cluster, r.Regions, stopTime)
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	r.Cluster = next
+	report, err := r.rebuildRegions(gatherer)
+	if err != nil || r.Peers == nil {
+		return report, err
+	}
+
+	r.Logger.Printf("Fencing the old disks with configuration version %d", next.Version)
+	if err := r.Peers.Apply(ctx, next); err != nil {
+		return nil, err
+	}
+	rebuiltEnds := r.listStreamEnds(merged)
+	if err := r.Peers.waitUntil(ctx, gatherer.GatherStreams); err != nil || slices.Equal(rebuiltEnds, r.listStreamEnds(merged)) {
+		return report, err
+	}
+	r.Logger.Printf("The other regions received more records before the fence")
+	return r.rebuildRegions(gatherer)
 }
 
+// listStreamEnds returns the ends of the restored regions' streams.
+func (r *Restore) listStreamEnds(merged *backup.Archive) (ends []stream.Cursor) {
+	for _, shard := range merged.Shards {
+		for _, region := range r.Regions {
+			ends = append(ends, shard.Streams[region].End)
+		}
+	}
+	return ends
+}
+
+func (r *Restore) rebuildRegions(gatherer *backup.Gatherer) (*RestoreReport, error) {
+	// A nil slice would be encoded as null.
+	report, scratchDirectory := &RestoreReport{Warnings: append([]string{}, gatherer.Warnings...)}, filepath.Join(r.OutputDirectory, ".scratch")
+	for _, region := range r.Regions {
+		r.Logger.Printf("Rebuilding %s from %d bytes of history", r.Cluster.Regions[region].Name, gatherer.Archive.GetSize())
+		regionReport, err := r.rebuildRegion(gatherer.Archive, region, scratchDirectory)
+		if err := errors.Join(err, os.RemoveAll(scratchDirectory)); err != nil {
+			return nil, err
+		}
+		report.Regions = append(report.Regions, regionReport)
+	}
+	return report, nil
+}
+
+// rebuildRegion replaces the data directories of an earlier call.
 func (r *Restore) rebuildRegion(merged *backup.Archive, region int, scratchDirectory string) (_ *backup.RegionReport, err error) {
 	var disks []*storage.OSFS
 	defer func() {
@@ -165,6 +154,9 @@ func (r *Restore) rebuildRegion(merged *backup.Archive, region int, scratchDirec
 		}
 	}()
 	openDirectory := func(path string) (storage.FS, error) {
+		if err := os.RemoveAll(path); err != nil {
+			return nil, err
+		}
 		disk, err := storage.NewOSFS(path)
 		if err == nil {
 			disks = append(disks, disk)

@@ -77,9 +77,9 @@ func TestVerifyFindsEveryDamagedByte(t *testing.T) {
 
 func TestMergePrefersTheReplicaWithTheHigherTerm(t *testing.T) {
 	merged := newArchive(t, 0, nil)
-	warnings, err := merged.Merge([]*Archive{
+	warnings, err := merged.mergeStream([]*Archive{
 		newArchive(t, 1, encodeDeposits(1, 7, 8, 9)), newArchive(t, 2, encodeDeposits(1, 2, 3)), newArchive(t, 0, encodeDeposits(1)),
-	})
+	}, 0, 0)
 	require.NoError(t, err)
 	require.Len(t, warnings, 1)
 	require.Equal(t, encodeDeposits(1, 2, 3), readAll(t, merged))

@@ -33,24 +33,21 @@ func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster) error {
 	return errors.Join(err, a.Save())
 }
 
-// Merge extends each stream with what sources have beyond it, and returns a warning for each copy that differs.
+// mergeStream extends a stream with what sources have beyond it, and returns a warning for each copy that differs.
 // Backups hold committed records only, so they come first. Salvaged replicas follow in the order in which they would
 // win an election, since a stale one may end with entries that were overwritten.
-func (a *Archive) Merge(sources []*Archive) (warnings []string, err error) {
-	err = a.ForEachStream(func(shard, origin int) error {
-		getRank := func(source *Archive) uint64 { return cmp.Or(source.Shards[shard].Term, math.MaxUint64) }
-		for _, source := range slices.SortedStableFunc(slices.Values(sources), func(x, y *Archive) int {
-			return cmp.Or(cmp.Compare(getRank(y), getRank(x)), cmp.Compare(y.Shards[shard].Index, x.Shards[shard].Index))
-		}) {
-			if err := a.Extend(shard, origin, source.GetSource(shard, origin)); errors.Is(err, stream.ErrFork) {
-				warnings = append(warnings, fmt.Sprintf("the rest of %s is ignored: %v", source.getPath(shard, origin), err))
-			} else if err != nil {
-				return err
-			}
+func (a *Archive) mergeStream(sources []*Archive, shard, origin int) (warnings []string, err error) {
+	getRank := func(source *Archive) uint64 { return cmp.Or(source.Shards[shard].Term, math.MaxUint64) }
+	for _, source := range slices.SortedStableFunc(slices.Values(sources), func(x, y *Archive) int {
+		return cmp.Or(cmp.Compare(getRank(y), getRank(x)), cmp.Compare(y.Shards[shard].Index, x.Shards[shard].Index))
+	}) {
+		if err := a.Extend(shard, origin, source.GetSource(shard, origin)); errors.Is(err, stream.ErrFork) {
+			warnings = append(warnings, fmt.Sprintf("the rest of %s is ignored: %v", source.getPath(shard, origin), err))
+		} else if err != nil {
+			return nil, err
 		}
-		return nil
-	})
-	return warnings, err
+	}
+	return warnings, nil
 }
 
 // TrimFrom fills an empty archive with exactly the state at the cut of backup. It changes offsets, so it is only for a

@@ -25,6 +25,15 @@ type RegionReport struct {
 	// unless Repairs lists them.
 	ShardsCompleteUntil []time.Time     `json:"shards_complete_until"`
 	Repairs             []ledger.Repair `json:"repairs"`
+	// SummarizedPeriods precede CompleteUntil.
+	SummarizedPeriods []SummarizedPeriod `json:"summarized_periods"`
+}
+
+// SummarizedPeriod is a period whose writes on one shard are in effect, but have no IDs any more, so they must not be repeated.
+type SummarizedPeriod struct {
+	Shard int       `json:"shard"`
+	After time.Time `json:"after"`
+	Until time.Time `json:"until"`
 }
 
 // Rebuild writes the disk of every node of a region, whose restore cluster must already record. It builds the shards
@@ -84,7 +93,11 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, scratch stora
 		return nil, nil, err
 	}
 	// A nil slice would be encoded as null.
-	report.Repairs = append([]ledger.Repair{}, repairs...)
+	report.Repairs, report.SummarizedPeriods = append([]ledger.Repair{}, repairs...), []SummarizedPeriod{}
+	for _, period := range rebuilder.SummarizedPeriods {
+		report.SummarizedPeriods = append(report.SummarizedPeriods,
+			SummarizedPeriod{Shard: period.Shard, After: convertTimestamp(period.After), Until: convertTimestamp(period.Until)})
+	}
 
 	checkpoints := make([]replica.Checkpoint, len(a.Shards)+1)
 	for shard, built := range rebuilder.Shards {

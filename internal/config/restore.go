@@ -11,6 +11,8 @@ type Restore struct {
 	Count uint64 `json:"count"`
 	// Version is the Cluster.Version that recorded the restore, and the Region.Version from which the region continues.
 	Version uint64 `json:"version"`
+	// LostPeriods has an entry for this restore and the earlier ones. A read with a consistency token from one fails.
+	LostPeriods []LostPeriod `json:"lost_periods,omitempty"`
 	// AuthoritySHA256 is the hash of the certificate authority that nodes must use, once a restore has replaced it.
 	AuthoritySHA256 string `json:"authority_sha256,omitempty"`
 }

@@ -47,6 +47,9 @@ type Planner struct {
 	clock  Timestamp
 	// latest is, by origin, the highest timestamp of a posting that any shard has.
 	latest Vector
+	// summarized is, by origin, the timestamp of the last summary that any shard has. That shard lacks the state at the
+	// origin's cuts shortly before it, so none below it is adopted any more.
+	summarized Vector
 	// candidates are, by origin, received cuts that are not adopted yet, oldest first.
 	candidates [][]Cut
 	// netEpoch is the epoch in which the candidates were received.
@@ -78,6 +81,7 @@ func (p *Planner) Observe(report *wire.ShardReport) {
 	p.clock = max(p.clock, report.Clock)
 	latest := NewVector(report.Latest)
 	p.latest.Merge(&latest)
+	p.summarized.Merge(new(NewVector(report.SummaryTimestamps)))
 	for origin, marker := range report.Markers[:min(len(report.Markers), len(shard.markers))] {
 		if marker.GetNumber() > shard.markers[origin].GetNumber() {
 			shard.markers[origin] = marker
@@ -159,6 +163,9 @@ func (p *Planner) adoptReceivedCuts(previous *Vector) Vector {
 			continue
 		}
 		newest := p.getReceivedCut(origin)
+		if newest.Vector[origin] < p.summarized[origin] {
+			continue
+		}
 		received[origin] = max(received[origin], newest.Vector[origin])
 		p.candidates[origin] = addCandidate(p.candidates[origin], &newest)
 	}
@@ -227,6 +234,11 @@ func (p *Planner) paceBacklog(previous, adopted *Vector) {
 // cut stays causally closed when all its components get the same limit.
 func (p *Planner) limitVector(previous, adopted *Vector, limit Timestamp) {
 	for origin := range p.candidates {
+		if previous[origin] < p.summarized[origin] {
+			limit = max(limit, p.summarized[origin])
+		}
+	}
+	for origin := range p.candidates {
 		adopted[origin] = max(previous[origin], min(adopted[origin], limit))
 	}
 }
@@ -258,9 +270,14 @@ func addCandidate(candidates []Cut, newest *Cut) []Cut {
 	return append(candidates, *newest)
 }
 
-// excludeSplitNets lowers received to the start of each staged net change that adopted covers only in part, and
+// excludeSplitNets lowers received to the start of each staged net change or summary that adopted covers only in part, and
 // reports whether there was one.
 func (p *Planner) excludeSplitNets(previous, adopted, received *Vector) (isSplit bool) {
+	for origin := range p.candidates {
+		if origin != p.region && previous[origin] < adopted[origin] && adopted[origin] < p.summarized[origin] {
+			received[origin], isSplit = previous[origin], true
+		}
+	}
 	for index := range p.shards {
 		shard := &p.shards[index]
 		for origin, net := range shard.stagedNets {

@@ -19,6 +19,22 @@ func (l *Ledger) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, e
 	return span.Read(offset, int(min(span.GetEnd().Offset-offset, uint64(sizeLimit))))
 }
 
+// ReadNet returns at most sizeLimit bytes, from position, of the net change that stands for the missing history of origin at
+// offset. It returns false if that history is not missing.
+func (l *Ledger) ReadNet(origin int, offset, position uint64, sizeLimit int) ([]byte, bool, error) {
+	log := &l.origins[origin]
+	index, isNetted := log.findRange(offset)
+	if missing, _ := log.getMissing(); !isNetted || offset < missing.Offset {
+		return nil, false, nil
+	}
+	netted := &log.ranges[index]
+	if position >= netted.netSize || sizeLimit == 0 {
+		return nil, true, nil
+	}
+	data, err := log.nets.Read(netted.netOffset+position, int(min(netted.netSize-position, uint64(sizeLimit))))
+	return data, true, err
+}
+
 // StreamSummary describes a prefix of one origin's stream on one shard.
 type StreamSummary struct {
 	End stream.Cursor

@@ -48,6 +48,9 @@ type tailPosting struct {
 func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
 	l := r.Shards[shard]
 	start := l.GetReceiveCursor(origin)
+	if r.isDeferring(shard) {
+		start = r.fillers[shard].deferred.GetEnd()
+	}
 	var err error
 	if origin != l.options.Region {
 		err = l.Apply(AppendReplicate(nil, origin, stream.Batch{Start: start, Records: records}))

@@ -41,6 +41,7 @@ func (r *Rebuilder) deferRecord(l *Ledger, payload []byte) bool {
 	if r.fillers[shard] == nil {
 		r.fillers[shard] = new(fillerReplay)
 	}
+	r.fillers[shard].deferred.Start = l.GetStreamEnd(l.options.Region)
 	r.fillers[shard].deferred.Append(payload)
 	return true
 }

@@ -12,6 +12,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/stream"
 )
 
 // streamLengths holds the length of the stream of us on each shard.
@@ -66,7 +67,9 @@ func (c *testCluster) rebuildRegion(streams [testShardCount][]byte) []Repair {
 	}
 	for shard, records := range streams {
 		require.NoError(c.t, rebuilder.ReplayRecords(shard, eu, c.readStream(eu, shard)))
-		require.NoError(c.t, rebuilder.ReplayRecords(shard, us, records))
+		for ; len(records) > 0; records = records[stream.GetRecordSize(records):] {
+			require.NoError(c.t, rebuilder.ReplayRecords(shard, us, records[:stream.GetRecordSize(records)]))
+		}
 	}
 	repairs, err := rebuilder.Repair()
 	require.NoError(c.t, err)

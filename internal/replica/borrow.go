@@ -82,7 +82,9 @@ type expiredDebit struct {
 
 type waitingDebit struct {
 	*operation
-	queue *debitQueue
+	// Amount is that of the operation, less any part that a restore has kept.
+	Amount int64
+	queue  *debitQueue
 	// priority is the shard's clock when the debit first had to wait.
 	priority cut.Timestamp
 	ticket   barrierTicket
@@ -146,7 +148,7 @@ func (b *borrowing) isBorrowing(key ledger.AccountKey) bool {
 }
 
 // enqueueDebit adds a debit to its account's queue, or returns it there after a proposal that did not decide it.
-func (b *borrowing) enqueueDebit(operation *operation, key ledger.AccountKey) {
+func (b *borrowing) enqueueDebit(operation *operation, key ledger.AccountKey, amount int64) {
 	if operation.waiter != nil {
 		operation.waiter.state = debitUncovered
 		b.markDue(operation.waiter.queue)
@@ -164,7 +166,7 @@ func (b *borrowing) enqueueDebit(operation *operation, key ledger.AccountKey) {
 		queue = &debitQueue{accountID: strings.Clone(operation.Account), key: key, requestTime: b.host.now - requestInterval}
 		b.queues, b.queuesByID[queue.accountID], b.queuesByKey[key] = append(b.queues, queue), queue, queue
 	}
-	debit := &waitingDebit{operation: operation, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.getTicket()}
+	debit := &waitingDebit{operation: operation, Amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.getTicket()}
 	if earlier, found := queue.expired[operation.PaymentId]; found {
 		debit.priority = earlier.priority
 	}

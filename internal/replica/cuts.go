@@ -110,6 +110,7 @@ func (t *cutTracker) sendReport() {
 	}
 	for origin := range t.host.regionCount {
 		report.Latest = append(report.Latest, t.ledger.GetLatest(origin))
+		report.SummaryTimestamps = append(report.SummaryTimestamps, t.ledger.GetSummaryTimestamp(origin))
 		report.Markers = append(report.Markers, t.ledger.GetMarker(origin).Encode(t.host.regionCount))
 	}
 	t.replication.fillReport(report)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -26,6 +27,9 @@ var paymentKinds = map[ledger.Kind]pb.PaymentKind{
 	ledger.KindRefund:     pb.PaymentKind_refund,
 	ledger.KindFreeze:     pb.PaymentKind_freeze,
 	ledger.KindUnfreeze:   pb.PaymentKind_unfreeze,
+
+	ledger.KindSummaryCredit: pb.PaymentKind_summary,
+	ledger.KindSummaryDebit:  pb.PaymentKind_summary,
 }
 
 func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
@@ -42,10 +46,16 @@ func (l *shardLeader) formatID(record *ledger.Record, name []byte) string {
 
 // getPaymentID returns the ID of the request that made record. That of an opening is the account's.
 func (l *shardLeader) getPaymentID(record *ledger.Record) string {
-	if record.Kind == ledger.KindOpening {
+	switch {
+	case record.Kind == ledger.KindOpening:
 		return string(record.AccountID)
+	case record.GetSource() == ledger.KindOpening:
+		return string(l.ledger.GetAccountID(record.Account))
+	case record.IsSummary():
+		return l.formatID(record, fmt.Appendf(nil, "restore-summary-%d", record.GetSortKey().Offset))
+	default:
+		return l.formatID(record, []byte(record.PaymentName.String()))
 	}
-	return l.formatID(record, []byte(record.PaymentName.String()))
 }
 
 func (l *shardLeader) describeAccount(accountID string, account *ledger.Account) *wire.AccountState {
@@ -71,7 +81,7 @@ func (l *shardLeader) describeAccount(accountID string, account *ledger.Account)
 func (l *shardLeader) describePayment(record *ledger.Record) *pb.Payment {
 	payment := &pb.Payment{
 		Id: l.getPaymentID(record), Status: pb.Status_confirmed, Reason: record.Refusal,
-		Kind: paymentKinds[record.Kind], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.Timestamp),
+		Kind: paymentKinds[record.GetSource()], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.Timestamp),
 		RelatedId: l.formatID(record, record.GetRelatedName()),
 	}
 	payment.Reference, payment.Metadata = annotation.Decode(record.Annotation)
@@ -88,7 +98,12 @@ func (l *shardLeader) describePayment(record *ledger.Record) *pb.Payment {
 	payment.AccountId, payment.Currency = string(l.ledger.GetAccountID(record.Account)), l.ledger.GetCurrency(record.Account).String()
 	// The kind separates an expiry from its hold, and an opening from a payment that has the account's ID.
 	payment.ChangeId = payment.AccountId + "/" + payment.Kind.String() + "/" + cmp.Or(payment.Id, payment.RelatedId)
+	if record.Role == ledger.RoleCompletion || (record.IsPartial() && record.Kind == ledger.KindHold) {
+		payment.ChangeId += fmt.Sprint("/", record.GetSortKey().Offset)
+	}
 	switch record.Kind {
+	case ledger.KindSummaryDebit:
+		payment.Amount = -record.Amount
 	case ledger.KindHold:
 		payment.ExpireTime = describeTime(record.GetProgress().Hold.Deadline)
 	case ledger.KindCapture:
@@ -126,7 +141,7 @@ func (l *shardLeader) describeHold(hold *ledger.Hold) *pb.Hold {
 	switch {
 	case progress.Remaining > 0:
 		described.State = pb.HoldState_open
-	case hold.Last.Kind == ledger.KindCapture:
+	case hold.Last.Kind == ledger.KindCapture || hold.Last.Role == ledger.RoleCompletion:
 		described.State = pb.HoldState_captured
 	case hold.Last.Kind == ledger.KindVoid:
 		described.State = pb.HoldState_voided

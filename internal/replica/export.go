@@ -23,14 +23,27 @@ func (l *shardLeader) serveStreamRead(operation *operation) {
 		return
 	}
 	l.group.Read(func() {
-		data, err := l.ledger.ReadStream(origin, operation.Stream.GetOffset(), exportChunkSize)
+		data, isNetted, err := readExportChunk(l.ledger, operation.Stream)
+		_, isStaged := l.ledger.GetStagedNet(origin)
 		if l.host.recordFailure(err); err == nil {
 			l.replyToCaller(operation, &wire.Response{Stream: &pb.ReadStreamResponse{
 				Data: data, EndOffset: max(l.ledger.GetReceiveCursor(origin).Offset, l.replication.incoming[origin].proposed.Offset),
+				IsNetted: isNetted, HasStagedNetChange: isStaged,
 				ConfigurationVersion: l.host.Cluster.Regions[origin].Restore.Version,
 			}})
 		}
 	})
+}
+
+func readExportChunk(shard *ledger.Ledger, request *pb.ReadStreamRequest) (data []byte, isNetted bool, err error) {
+	origin := int(request.GetOrigin())
+	if request != nil && request.NetChangePosition != nil {
+		return shard.ReadNet(origin, request.GetOffset(), request.GetNetChangePosition(), exportChunkSize)
+	}
+	if _, isNetted, err = shard.ReadNet(origin, request.GetOffset(), 0, 0); !isNetted {
+		data, err = shard.ReadStream(origin, request.GetOffset(), exportChunkSize)
+	}
+	return data, isNetted, err
 }
 
 // SalvagedShard is a replica on the disk of a stopped node, with its whole Raft log applied.

@@ -17,11 +17,13 @@ import (
 func (h *Host) Submit(request *wire.Request, index int, done func(index int, response *wire.Response)) {
 	h.now = h.Clock.Elapsed()
 	deadline := h.now + time.Duration(request.TimeoutMs)*time.Millisecond
-	switch {
+	switch lostToken := checkLostToken(h.Cluster, request); {
 	case request.Operation == wire.Operation_STATUS:
 		status := h.getStatus()
 		status.HotAccounts = h.listHotAccounts(int(request.PageSize))
 		done(index, &wire.Response{Status: status})
+	case lostToken != nil:
+		done(index, lostToken)
 	case h.err != nil || h.disk.stalled:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, "the node's disk is failing or stalled"))
 	case !h.router.admission.admitRequest(h.router.countPending()):

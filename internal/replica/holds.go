@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -64,7 +65,8 @@ func (l *shardLeader) replyWithHold(operation *operation) {
 	}
 	l.barrier.awaitOwner(operation, holdID, func() {
 		if !tryReply() {
-			l.replyFailure(operation, wire.Code_NOT_FOUND, "account %q has no confirmed hold %q", operation.Account, holdID)
+			l.replyToCaller(operation, newNotFoundFailure(l.ledger, l.host.getOwner(holdID), holdID,
+				fmt.Sprintf("account %q has no confirmed hold %q", operation.Account, holdID)))
 		}
 	})
 }

@@ -93,6 +93,8 @@ func (l *shardLeader) replyToCaller(operation *operation, response *wire.Respons
 		message := l.links.getMessage(operation.caller.region)
 		message.Replies = append(message.Replies, &wire.Reply{Id: operation.callID, Response: response})
 	} else {
+		// A write that survived a restore must not return a token that counts as lost.
+		response.Timestamp = l.host.Cluster.Regions[response.Origin].Restore.SkipLostPeriods(response.Timestamp)
 		l.host.sendReply(operation.caller.node, operation.callID, response)
 	}
 }

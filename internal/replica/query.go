@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/cut"
@@ -149,7 +150,8 @@ func (l *shardLeader) servePaymentLookup(operation *operation) {
 		if outcome := l.findOutcome(operation); outcome != nil {
 			l.replyWithOutcome(operation, outcome)
 		} else {
-			l.replyFailure(operation, wire.Code_NOT_FOUND, "account %q has no payment %q", operation.Account, operation.PaymentId)
+			l.replyToCaller(operation, newNotFoundFailure(l.ledger, l.host.region, operation.PaymentId,
+				fmt.Sprintf("account %q has no payment %q", operation.Account, operation.PaymentId)))
 		}
 	})
 }

@@ -102,7 +102,7 @@ func (l *shardLeader) proposeFirstAttempt(operation *operation) {
 
 func (l *shardLeader) finishWrite(operation *operation, result *ledger.Result) {
 	if result.Outcome == ledger.ShareTooSmall {
-		l.borrowing.enqueueDebit(operation, result.Account)
+		l.borrowing.enqueueDebit(operation, result.Account, operation.Amount-result.PaidAmount)
 		return
 	}
 	l.borrowing.dequeueDebit(operation)
@@ -119,6 +119,11 @@ func (l *shardLeader) finishWrite(operation *operation, result *ledger.Result) {
 		l.credits.replyAfterCredits(operation, response)
 	case ledger.Conflict:
 		l.replyConflict(operation)
+	case ledger.Summarized:
+		l.replyToCaller(operation, newSummarizedFailure(operation.PaymentId))
+	case ledger.RestRefused:
+		l.replyFailure(operation, wire.Code_RESTORED, "id %q: a restore kept %d of its amount, and the other %d fail with %v; "+
+			"repeat it once that is fixed", operation.PaymentId, result.PaidAmount, operation.Amount-result.PaidAmount, result.Refusal)
 	case ledger.AccountUnknown:
 		l.barrier.awaitOwner(operation, operation.Account, func() {
 			l.proposeWrite(operation, pb.Reason_account_not_found, l.borrowing.getReserve(operation))
@@ -134,13 +139,19 @@ func (l *shardLeader) replyConflict(operation *operation) {
 }
 
 // findOutcome returns the answer to a write or a payment lookup from this replica's history, or nil if that does not
-// have the ID. For a confirmed transfer it sets the shards of operation.payees.
+// have the ID, or has only a part of the write. For a confirmed transfer it sets the shards of operation.payees.
 func (l *shardLeader) findOutcome(operation *operation) *wire.Response {
 	var record ledger.Record
 	_, paymentName := ids.Split(operation.PaymentId)
 	found, err := l.ledger.FindPayment([]byte(operation.Account), l.host.getOwner(operation.getWriteID()), []byte(paymentName), &record)
 	if l.host.recordFailure(err); !found {
 		return nil
+	}
+	if record.IsPartial() && operation.Operation != wire.Operation_GET_PAYMENT {
+		if record.Kind != ledger.KindRefund {
+			return nil
+		}
+		record.LocalOnly = operation.LocalOnly // A partial refund lacks nothing else.
 	}
 	response := &wire.Response{Reason: record.Refusal, Origin: uint32(record.GetOrigin()), Timestamp: record.Timestamp}
 	if operation.Operation == wire.Operation_GET_PAYMENT {

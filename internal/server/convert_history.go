@@ -76,7 +76,7 @@ func (c *Converter) ConvertGetStatement(source *pb.GetStatementRequest, target *
 	if source.PageToken == "" {
 		return nil
 	}
-	payload, err := c.parseToken("page_token", source.PageToken, getStatementScope(target.Account))
+	payload, err := c.parseListingToken(source.PageToken, getStatementScope(target.Account))
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (c *Converter) RenderStatement(request *wire.Request, response *wire.Respon
 	if next := response.Statement.GetNext(); next != nil {
 		next = proto.CloneOf(next)
 		next.RequestedStart, next.RequestedEnd = request.Statement.RequestedStart, request.Statement.RequestedEnd
-		statement.NextPageToken = c.formatToken(wire.Marshal(next), getStatementScope(request.Account))
+		statement.NextPageToken = c.formatListingToken(wire.Marshal(next), getStatementScope(request.Account))
 	}
 	return statement
 }

@@ -48,6 +48,8 @@ func ConvertError(response *wire.Response) error {
 		code = codes.NotFound
 	case wire.Code_INVALID:
 		code = codes.InvalidArgument
+	case wire.Code_RESTORED:
+		code = codes.FailedPrecondition
 	case wire.Code_OVERLOADED:
 		code = codes.ResourceExhausted
 	case wire.Code_TIMEOUT:

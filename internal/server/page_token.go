@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -36,6 +38,31 @@ func (c *Converter) parseToken(field, text, scope string) (payload []byte, err e
 	return payload, nil
 }
 
+// addRestoreCount ties a scope to one history of the region, since a restore reorders and removes an account's postings.
+func addRestoreCount(scope string, restoreCount uint64) string {
+	if restoreCount == 0 {
+		return scope
+	}
+	return fmt.Sprintf("%s after restore %d", scope, restoreCount)
+}
+
+// formatListingToken returns the page token of a listing of an account's postings.
+func (c *Converter) formatListingToken(payload []byte, scope string) string {
+	return c.formatToken(payload, addRestoreCount(scope, c.cluster.Regions[c.region].Restore.Count))
+}
+
+func (c *Converter) parseListingToken(text, scope string) ([]byte, error) {
+	region := &c.cluster.Regions[c.region]
+	payload, err := c.parseToken("page_token", text, addRestoreCount(scope, region.Restore.Count))
+	for count := uint64(0); err != nil && count < region.Restore.Count; count++ {
+		if _, err := c.parseToken("page_token", text, addRestoreCount(scope, count)); err == nil {
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"page_token was issued before a restore of region %s; start again from the first page", region.Name)
+		}
+	}
+	return payload, err
+}
+
 func getEntriesScope(request *wire.Request) string {
 	if request.NewestFirst {
 		return fmt.Sprintf("account %q with newest_first", request.Account)
@@ -48,14 +75,14 @@ func (c *Converter) formatPageToken(request *wire.Request, pageStart uint64) str
 	if pageStart == 0 {
 		return ""
 	}
-	return c.formatToken(binary.AppendUvarint(nil, pageStart), getEntriesScope(request))
+	return c.formatListingToken(binary.AppendUvarint(nil, pageStart), getEntriesScope(request))
 }
 
 func (c *Converter) parsePageToken(request *wire.Request, text string) (pageStart uint64, err error) {
 	if text == "" {
 		return 0, nil
 	}
-	payload, err := c.parseToken("page_token", text, getEntriesScope(request))
+	payload, err := c.parseListingToken(text, getEntriesScope(request))
 	pageStart, _ = binary.Uvarint(payload)
 	return pageStart, err
 }

@@ -10,13 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/backup"
 	"woodhaven.example/escrowdb/internal/checker"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/storage"
-	"woodhaven.example/escrowdb/internal/storage/memfs"
-	"woodhaven.example/escrowdb/internal/wire"
 )
 
 var restoreSeedCount = flag.Uint64("restore-seeds", 2, "number of seeds of each restore test")
@@ -57,23 +52,6 @@ func (r restoreRun) newArchive() *backup.Archive {
 	return archive
 }
 
-// fetchStream copies a stream up to its end at the first answer.
-func (r restoreRun) fetchStream(archive *backup.Archive, region, shard, origin int) {
-	endOffset := uint64(1<<64 - 1)
-	require.NoError(r.t, archive.Extend(shard, origin, func(offset uint64) ([]byte, error) {
-		for deadline := r.now + recoveryTimeout; offset < endOffset && r.now < deadline; r.runFor(statusPollInterval) {
-			request := &pb.ReadStreamRequest{Shard: uint32(shard), Origin: uint32(origin), Offset: offset}
-			response := r.callNode(r.drawServer(region), &wire.Request{Operation: wire.Operation_READ_STREAM, Stream: request}).GetStream()
-			if response != nil {
-				if endOffset = min(endOffset, response.EndOffset); len(response.Data) > 0 && offset < endOffset {
-					return response.Data[:min(uint64(len(response.Data)), endOffset-offset)], nil
-				}
-			}
-		}
-		return nil, nil
-	}))
-}
-
 // loseRegion cuts the nodes of region 0 off from the other regions one by one, so that its shards' streams end at
 // different times there, and then cuts their power.
 func (r restoreRun) loseRegion() {
@@ -100,36 +78,8 @@ func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
 		sources = append(sources, r.newArchive())
 		require.NoError(r.t, sources[len(sources)-1].Salvage(survivor.disk, r.cluster))
 	}
-	next := r.cluster.NewSuccessor()
-	next.MarkRestored(0)
-	r.cluster = next
-	for _, peer := range r.nodes[len(r.regions[0].nodes):] {
-		peer.process.enqueueInput(func() { peer.process.host.SetCluster(next); peer.cluster = next })
-	}
-	r.runFor(statusPollInterval)
-	merged := r.newArchive()
-	require.NoError(r.t, merged.ForEachStream(func(shard, origin int) error {
-		for peer := 1; peer < len(r.regions); peer++ {
-			if origin == 0 || origin == peer {
-				r.fetchStream(merged, peer, shard, origin)
-			}
-		}
-		return nil
-	}))
-	warnings, err := merged.Merge(sources)
-	require.NoError(r.t, err)
+	report, warnings := r.simulation.restoreRegion(0, sources)
 	require.Empty(r.t, warnings)
-	return r.rebuildRegion(merged, 0)
-}
-
-func (r restoreRun) rebuildRegion(merged *backup.Archive, region int) *backup.RegionReport {
-	report, err := merged.Rebuild(r.cluster, region, memfs.New(), func(id config.NodeID) (storage.FS, error) {
-		target := r.regions[region].nodes[id.Index()]
-		target.disk, target.cluster = memfs.New(), r.cluster
-		r.scheduleAfter(r.random.drawUniform(100*time.Millisecond), target.startProcess)
-		return target.disk, nil
-	})
-	require.NoError(r.t, err)
 	return report
 }
 
@@ -178,8 +128,8 @@ func TestRestoreOfEveryRegionReturnsToTheBackupCut(t *testing.T) {
 	forEachRestoreSeed(t, func(r restoreRun) {
 		archive, trimmed := r.newArchive(), r.newArchive()
 		require.NoError(r.t, archive.ForEachStream(func(shard, origin int) error {
-			r.fetchStream(archive, 0, shard, origin)
-			return nil
+			_, err := restorePeers{r.simulation}.FetchStream(archive, backup.StreamCopy{Shard: shard, Origin: origin})
+			return err
 		}))
 		archive.Cut = new(archive.GetOldestMarker(0))
 		require.NoError(r.t, trimmed.TrimFrom(archive))

@@ -1042,8 +1042,10 @@ type ShardReport struct {
 	NetEpoch        uint64             `protobuf:"varint,7,opt,name=net_epoch,json=netEpoch,proto3" json:"net_epoch,omitempty"`
 	StagedNets      []*StagedNetReport `protobuf:"bytes,8,rep,name=staged_nets,json=stagedNets,proto3" json:"staged_nets,omitempty"`
 	RequestsDiscard bool               `protobuf:"varint,9,opt,name=requests_discard,json=requestsDiscard,proto3" json:"requests_discard,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// By origin: the timestamp of the last summary of lost postings in its stream, or 0.
+	SummaryTimestamps []uint64 `protobuf:"varint,14,rep,packed,name=summary_timestamps,json=summaryTimestamps,proto3" json:"summary_timestamps,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -1137,6 +1139,13 @@ func (x *ShardReport) GetRequestsDiscard() bool {
 		return x.RequestsDiscard
 	}
 	return false
+}
+
+func (x *ShardReport) GetSummaryTimestamps() []uint64 {
+	if x != nil {
+		return x.SummaryTimestamps
+	}
+	return nil
 }
 
 // StagedNetReport says that a shard can also apply any timestamp of origin from floor to that of marker.
@@ -2031,7 +2040,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12-\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\x06cursor\"\xce\x02\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\x06cursor\"\xfd\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x06R\x06closed\x12\x14\n" +
@@ -2042,7 +2051,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\tnet_epoch\x18\a \x01(\x04R\bnetEpoch\x12?\n" +
 	"\vstaged_nets\x18\b \x03(\v2\x1e.escrowdb.wire.StagedNetReportR\n" +
 	"stagedNets\x12)\n" +
-	"\x10requests_discard\x18\t \x01(\bR\x0frequestsDiscard\"k\n" +
+	"\x10requests_discard\x18\t \x01(\bR\x0frequestsDiscard\x12-\n" +
+	"\x12summary_timestamps\x18\x0e \x03(\x04R\x11summaryTimestamps\"k\n" +
 	"\x0fStagedNetReport\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12*\n" +

@@ -190,19 +190,22 @@ const (
 	Code_INVALID Code = 6
 	// Between nodes only: the receiver does not lead the shard.
 	Code_NOT_LEADER Code = 7
+	// The request was not executed, because it refers to something that a restore has lost.
+	Code_RESTORED Code = 12
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0: "OK",
-		1: "CONFLICT",
-		2: "NOT_FOUND",
-		3: "OVERLOADED",
-		4: "UNAVAILABLE",
-		5: "TIMEOUT",
-		6: "INVALID",
-		7: "NOT_LEADER",
+		0:  "OK",
+		1:  "CONFLICT",
+		2:  "NOT_FOUND",
+		3:  "OVERLOADED",
+		4:  "UNAVAILABLE",
+		5:  "TIMEOUT",
+		6:  "INVALID",
+		7:  "NOT_LEADER",
+		12: "RESTORED",
 	}
 	Code_value = map[string]int32{
 		"OK":          0,
@@ -213,6 +216,7 @@ var (
 		"TIMEOUT":     5,
 		"INVALID":     6,
 		"NOT_LEADER":  7,
+		"RESTORED":    12,
 	}
 )
 
@@ -1530,7 +1534,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\fWAIT_FOR_CUT\x10\"\x12\x0f\n" +
 	"\vREAD_AT_CUT\x10#\x12\x10\n" +
 	"\fAUDIT_AT_CUT\x10$\x12\x11\n" +
-	"\rREAD_ARRIVALS\x10(*v\n" +
+	"\rREAD_ARRIVALS\x10(*\x84\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\r\n" +
@@ -1541,7 +1545,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\aTIMEOUT\x10\x05\x12\v\n" +
 	"\aINVALID\x10\x06\x12\x0e\n" +
 	"\n" +
-	"NOT_LEADER\x10\aB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"NOT_LEADER\x10\a\x12\f\n" +
+	"\bRESTORED\x10\fB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_request_proto_rawDescOnce sync.Once

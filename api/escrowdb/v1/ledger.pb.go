@@ -171,6 +171,8 @@ const (
 	PaymentKind_refund           PaymentKind = 9
 	PaymentKind_freeze           PaymentKind = 10
 	PaymentKind_unfreeze         PaymentKind = 11
+	// The sum of an account's payments in a period that a restore kept only as net changes. Its amount may be negative.
+	PaymentKind_summary PaymentKind = 12
 )
 
 // Enum value maps for PaymentKind.
@@ -188,6 +190,7 @@ var (
 		9:  "refund",
 		10: "freeze",
 		11: "unfreeze",
+		12: "summary",
 	}
 	PaymentKind_value = map[string]int32{
 		"kind_unspecified": 0,
@@ -202,6 +205,7 @@ var (
 		"refund":           9,
 		"freeze":           10,
 		"unfreeze":         11,
+		"summary":          12,
 	}
 )
 
@@ -3324,10 +3328,12 @@ type ReadStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The index of the region that made the postings.
-	Origin        uint32 `protobuf:"varint,2,opt,name=origin,proto3" json:"origin,omitempty"`
-	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Origin uint32 `protobuf:"varint,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// If set, the data is that of the net change that stands for the missing history at offset, from this position.
+	NetChangePosition *uint64 `protobuf:"varint,4,opt,name=net_change_position,json=netChangePosition,proto3,oneof" json:"net_change_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadStreamRequest) Reset() {
@@ -3381,6 +3387,13 @@ func (x *ReadStreamRequest) GetOffset() uint64 {
 	return 0
 }
 
+func (x *ReadStreamRequest) GetNetChangePosition() uint64 {
+	if x != nil && x.NetChangePosition != nil {
+		return *x.NetChangePosition
+	}
+	return 0
+}
+
 type ReadStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty at the end, and where the region lacks the history.
@@ -3389,8 +3402,12 @@ type ReadStreamResponse struct {
 	EndOffset uint64 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// That of the shard's leader.
 	ConfigurationVersion uint64 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The region has the records at offset only as a net change.
+	IsNetted bool `protobuf:"varint,4,opt,name=is_netted,json=isNetted,proto3" json:"is_netted,omitempty"`
+	// The region has a net change that it may still apply or discard.
+	HasStagedNetChange bool `protobuf:"varint,5,opt,name=has_staged_net_change,json=hasStagedNetChange,proto3" json:"has_staged_net_change,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadStreamResponse) Reset() {
@@ -3442,6 +3459,20 @@ func (x *ReadStreamResponse) GetConfigurationVersion() uint64 {
 		return x.ConfigurationVersion
 	}
 	return 0
+}
+
+func (x *ReadStreamResponse) GetIsNetted() bool {
+	if x != nil {
+		return x.IsNetted
+	}
+	return false
+}
+
+func (x *ReadStreamResponse) GetHasStagedNetChange() bool {
+	if x != nil {
+		return x.HasStagedNetChange
+	}
+	return false
 }
 
 type NodeAddress struct {
@@ -4586,16 +4617,20 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\".\n" +
 	"\rConfiguration\x12\x1d\n" +
 	"\acontent\x18\x01 \x01(\tB\x03\xe0A\x02R\acontent\"\x1c\n" +
-	"\x1aApplyConfigurationResponse\"Y\n" +
+	"\x1aApplyConfigurationResponse\"\xa6\x01\n" +
 	"\x11ReadStreamRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"|\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x123\n" +
+	"\x13net_change_position\x18\x04 \x01(\x04H\x00R\x11netChangePosition\x88\x01\x01B\x16\n" +
+	"\x14_net_change_position\"\xcc\x01\n" +
 	"\x12ReadStreamResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x123\n" +
-	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\"D\n" +
+	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\x12\x1b\n" +
+	"\tis_netted\x18\x04 \x01(\bR\bisNetted\x121\n" +
+	"\x15has_staged_net_change\x18\x05 \x01(\bR\x12hasStagedNetChange\"D\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\xc1\x02\n" +
@@ -4687,7 +4722,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x13amount_exceeds_hold\x10\t\x12\x15\n" +
 	"\x11payment_not_found\x10\n" +
 	"\x12\x1a\n" +
-	"\x16amount_exceeds_payment\x10\v*\xb8\x01\n" +
+	"\x16amount_exceeds_payment\x10\v*\xc5\x01\n" +
 	"\vPaymentKind\x12\x14\n" +
 	"\x10kind_unspecified\x10\x00\x12\v\n" +
 	"\aopening\x10\x01\x12\v\n" +
@@ -4704,7 +4739,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x06freeze\x10\n" +
 	"\x12\f\n" +
-	"\bunfreeze\x10\v*S\n" +
+	"\bunfreeze\x10\v\x12\v\n" +
+	"\asummary\x10\f*S\n" +
 	"\tHoldState\x12\x15\n" +
 	"\x11state_unspecified\x10\x00\x12\b\n" +
 	"\x04open\x10\x01\x12\f\n" +
@@ -4966,6 +5002,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),

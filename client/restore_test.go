@@ -1,0 +1,71 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/client/clienttest"
+	"woodhaven.example/escrowdb/internal/token"
+)
+
+func TestTokenOfALostWriteFailsOneRead(t *testing.T) {
+	lostToken, message := token.Format([]uint64{5, 7}), token.FormatLostMessage("us", []uint64{9, 7})
+	for name, read := range map[string]func(ledger *client.Client) error{
+		"stream": func(ledger *client.Client) error { _, err := ledger.GetAccount(t.Context(), "us.a"); return err },
+		"unary":  func(ledger *client.Client) error { _, err := ledger.GetAudit(t.Context()); return err },
+	} {
+		ledger := openClient(t, client.Options{}, &clienttest.Node{
+			HandleOperation: func(b *batch, _ *operation) *result {
+				if b.GetConsistencyToken() == lostToken {
+					return clienttest.NewErrorResult(codes.FailedPrecondition, message)
+				}
+				return &result{Response: &pb.Result_Account{Account: new(pb.Account)}}
+			},
+			HandleUnary: func(ctx context.Context, _ any) (any, error) {
+				if sent := metadata.ValueFromIncomingContext(ctx, "consistency-token"); len(sent) > 0 && sent[0] == lostToken {
+					return nil, status.Error(codes.FailedPrecondition, message)
+				}
+				return new(pb.Audit), nil
+			},
+		})
+		require.NoError(t, ledger.MergeConsistencyToken(lostToken))
+		require.ErrorIs(t, read(ledger), client.ErrRestored, name)
+		require.NoError(t, read(ledger), name)
+		require.Equal(t, token.Format([]uint64{9, 7}), ledger.GetConsistencyToken(), name)
+	}
+}
+
+func TestIterateEntriesRestartsAfterARestore(t *testing.T) {
+	newPage := func(paymentIDs, nextPageToken string) *pb.ListEntriesResponse {
+		page := &pb.ListEntriesResponse{NextPageToken: nextPageToken}
+		for _, paymentID := range paymentIDs {
+			page.Entries = append(page.Entries, &pb.Entry{PaymentId: string(paymentID)})
+		}
+		return page
+	}
+	for restoredIDs, expectedErr := range map[string]error{"cbda": nil, "cad": client.ErrRestored} {
+		firstPages := make(chan *pb.ListEntriesResponse, 2)
+		firstPages <- newPage("ab", "stale")
+		firstPages <- newPage(restoredIDs, "")
+		ledger := openClient(t, client.Options{}, &clienttest.Node{HandleUnary: func(_ context.Context, request any) (any, error) {
+			if listing, isListing := request.(*pb.ListEntriesRequest); isListing && listing.GetPageToken() == "" {
+				return <-firstPages, nil
+			}
+			return nil, status.Error(codes.FailedPrecondition, "page_token was issued before a restore")
+		}})
+		var yieldedIDs string
+		var lastErr error
+		for entry, err := range ledger.IterateEntries(t.Context(), "us.a") {
+			yieldedIDs, lastErr = yieldedIDs+entry.GetPaymentId(), err
+		}
+		require.Equal(t, "abcd", yieldedIDs)
+		require.ErrorIs(t, lastErr, expectedErr)
+	}
+}

@@ -1,0 +1,241 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// StreamCopy names one region's copy of the stream of an origin on a shard.
+type StreamCopy struct{ Region, Shard, Origin int }
+
+// NewRequest returns the request for the copy's records at offset.
+func (c StreamCopy) NewRequest(offset uint64) *pb.ReadStreamRequest {
+	return &pb.ReadStreamRequest{Shard: uint32(c.Shard), Origin: uint32(c.Origin), Offset: offset}
+}
+
+// StreamEnd describes the end of a StreamCopy.
+type StreamEnd struct {
+	Offset uint64
+	// HasStagedNet means that the region has a net change that it may still apply or discard.
+	HasStagedNet bool
+}
+
+// Peers reads from the regions that survive.
+type Peers interface {
+	// FetchStream extends a stream of archive with the records that the copy has from there on, up to any missing history.
+	FetchStream(archive *Archive, from StreamCopy) (StreamEnd, error)
+	// ReadChunk returns the data of one ReadStream call to region.
+	ReadChunk(region int, request *pb.ReadStreamRequest) ([]byte, error)
+}
+
+// Gatherer fills an archive with the longest copy of every stream, for a restore.
+type Gatherer struct {
+	Archive *Archive
+	// Peers is not used if PeerRegions is empty.
+	Peers       Peers
+	PeerRegions []int
+	// Sources holds backups and salvaged disks.
+	Sources []*Archive
+	// Warnings names each copy in Sources that differs from the one used.
+	Warnings []string
+
+	// fetched is, by shard and origin, the prefix of Archive that a peer has too. The rest is rewritten in each pass.
+	fetched map[[2]int]ledger.StreamSummary
+}
+
+// GatherStreams makes one pass over all streams. Unless it returns an obstacle, no peer has more of a restored region.
+func (g *Gatherer) GatherStreams() (obstacle string, err error) {
+	if len(g.PeerRegions) == 0 && len(g.Sources) == 1 && g.Sources[0].Cut != nil {
+		return "", g.Archive.TrimFrom(g.Sources[0])
+	}
+	if g.Warnings = nil; g.fetched == nil {
+		g.fetched = map[[2]int]ledger.StreamSummary{}
+	}
+	// A filler needs the openings of the peers, so their streams come first.
+	for _, isPeer := range []bool{true, false} {
+		err := g.Archive.ForEachStream(func(shard, origin int) error {
+			if slices.Contains(g.PeerRegions, origin) != isPeer {
+				return nil
+			}
+			streamObstacle, err := g.gatherStream(shard, origin)
+			obstacle = cmp.Or(obstacle, streamObstacle)
+			return err
+		})
+		if err != nil {
+			return "", err
+		}
+	}
+	return obstacle, nil
+}
+
+func (g *Gatherer) gatherStream(shard, origin int) (obstacle string, err error) {
+	summary, key := &g.Archive.Shards[shard].Streams[origin], [2]int{shard, origin}
+	*summary = g.fetched[key]
+	// Each peer may have adopted a different part of a lost stream, so all are asked, and they come before the archives.
+	regions := g.PeerRegions
+	if slices.Contains(regions, origin) {
+		regions = []int{origin}
+	}
+	for isFirstRound := true; ; isFirstRound = false {
+		startOffset := summary.End.Offset
+		var longer []StreamCopy
+		for _, region := range regions {
+			from := StreamCopy{region, shard, origin}
+			end, err := g.Peers.FetchStream(g.Archive, from)
+			if err != nil {
+				return "", err
+			}
+			if end.HasStagedNet {
+				obstacle = fmt.Sprintf("shard %d of region %d has a staged net change of region %d", shard, region, origin)
+			}
+			if end.Offset > summary.End.Offset {
+				longer = append(longer, from)
+			}
+		}
+		if isFirstRound {
+			g.fetched[key] = *summary
+		}
+		if err := g.mergeSources(shard, origin); err != nil || len(longer) == 0 {
+			return obstacle, err
+		}
+		if summary.End.Offset > startOffset {
+			continue
+		}
+		if err := g.fillGap(longer); err != nil {
+			return "", fmt.Errorf("shard %d: replace the lost history of region %d at offset %d: %w", shard, origin, startOffset, err)
+		}
+		if summary.End.Offset == startOffset {
+			return cmp.Or(obstacle, fmt.Sprintf("shard %d of region %d has uncommitted records of region %d", shard, longer[0].Region, origin)), nil
+		}
+	}
+}
+
+func (g *Gatherer) mergeSources(shard, origin int) error {
+	warnings, err := g.Archive.mergeStream(g.Sources, shard, origin)
+	for _, warning := range warnings {
+		if !slices.Contains(g.Warnings, warning) {
+			g.Warnings = append(g.Warnings, warning)
+		}
+	}
+	return err
+}
+
+// fillGap extends a stream with a filler, up to the nearest end of a net change of the copies, if they have any.
+func (g *Gatherer) fillGap(copies []StreamCopy) error {
+	nearest := copies[0]
+	streams := g.Archive.Shards[nearest.Shard].Streams
+	var net *ledger.Net
+	for _, from := range copies {
+		candidate, err := g.fetchNet(from, streams[from.Origin].End.Offset)
+		if err != nil {
+			return err
+		}
+		if candidate.IsComplete && (net == nil || candidate.RangeEnd.Offset < net.RangeEnd.Offset) {
+			nearest, net = from, candidate
+		}
+	}
+	if net == nil {
+		return nil
+	}
+	nextCut, err := g.fetchMarker(nearest, net.RangeEnd.Offset)
+	if err != nil {
+		return err
+	}
+	filler, err := g.Archive.buildFiller(nearest.Shard, nearest.Origin, net, &nextCut)
+	if err != nil {
+		return err
+	}
+	return g.Archive.Extend(nearest.Shard, nearest.Origin, func(uint64) (data []byte, _ error) {
+		data, filler = filler, nil
+		return data, nil
+	})
+}
+
+// fetchNet returns the net change that stands for the missing history at offset. It is incomplete if there is none.
+func (g *Gatherer) fetchNet(from StreamCopy, offset uint64) (*ledger.Net, error) {
+	var records []byte
+	for {
+		request := from.NewRequest(offset)
+		request.NetChangePosition = new(uint64(len(records)))
+		data, err := g.Peers.ReadChunk(from.Region, request)
+		if records = append(records, data...); len(data) == 0 {
+			net := new(ledger.Net)
+			return net, cmp.Or(err, net.Extend(records))
+		}
+	}
+}
+
+// fetchMarker returns the first marker from offset on.
+func (g *Gatherer) fetchMarker(from StreamCopy, offset uint64) (cut.Cut, error) {
+	var records []byte
+	for {
+		data, err := g.Peers.ReadChunk(from.Region, from.NewRequest(offset+uint64(len(records))))
+		if len(data) == 0 {
+			return cut.Cut{}, errors.Join(err, fmt.Errorf("region %d has no marker after offset %d", from.Region, offset))
+		}
+		records = append(records, data...)
+		if marker, found, err := ledger.FindFirstMarker(records, len(g.Archive.Shards[from.Shard].Streams)); found {
+			return marker, err
+		}
+	}
+}
+
+// buildFiller returns the records from the end of a stream to that of net, which starts within the stream.
+func (a *Archive) buildFiller(shard, origin int, net *ledger.Net, nextCut *cut.Cut) ([]byte, error) {
+	regionCount, openings := len(a.Shards[shard].Streams), ledger.OpeningTable{}
+	gap, err := ledger.NewGap(origin, regionCount, net)
+	for other := 0; err == nil && other < regionCount; other++ {
+		err = a.VisitRecords(shard, other, openings.AddRecords)
+	}
+	overlap := ledger.StreamSummary{End: net.RangeStart}
+	if err == nil {
+		err = readRecords(a.GetSource(shard, origin), &overlap, regionCount, gap.RemoveRecords)
+	}
+	if err == nil && overlap.End != a.Shards[shard].Streams[origin].End {
+		err = stream.ErrFork
+	}
+	if err != nil {
+		return nil, err
+	}
+	return gap.BuildFiller(openings, nextCut)
+}
+
+// maxMarkerAge bounds the time from the last marker of a healthy region to its fetch.
+const maxMarkerAge = 3 * time.Second
+
+// NewFence returns the successor of cluster that records the restore of regions from the gathered streams.
+func (g *Gatherer) NewFence(cluster *config.Cluster, regions []int, stopTime time.Time) *config.Cluster {
+	next := cluster.NewSuccessor()
+	for _, region := range regions {
+		next.MarkRestored(region)
+		restore := &next.Regions[region].Restore
+		restore.LostPeriods = append(slices.Clip(restore.LostPeriods), g.getLostPeriod(region, stopTime))
+	}
+	return next
+}
+
+// getLostPeriod returns the period in which region, whose nodes were stopped at stopTime, may have lost writes. It trusts
+// stopTime, which must precede the fetches, only as far as the peers' timestamps agree.
+func (g *Gatherer) getLostPeriod(region int, stopTime time.Time) config.LostPeriod {
+	period := config.LostPeriod{After: g.Archive.GetOldestMarker(region).Vector[region], Until: uint64(stopTime.UnixNano())}
+	var peerTimestamp cut.Timestamp
+	for _, peer := range g.PeerRegions {
+		peerTimestamp = max(peerTimestamp, g.Archive.GetOldestMarker(peer).Vector[peer])
+	}
+	if peerTimestamp > 0 {
+		period.Until = min(max(period.Until, peerTimestamp), peerTimestamp+uint64(maxMarkerAge))
+	}
+	for _, shard := range g.Archive.Shards {
+		period.Until = max(period.Until, shard.Streams[region].Latest, shard.Streams[region].Marker.Vector[region])
+	}
+	return period
+}

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// repeatedWrite is a write of a restoreWorkload.
+type repeatedWrite struct {
+	operation     *pb.Operation
+	id, accountID string
+	mintTime      time.Duration
+	// payees is that of a transfer, hold or capture.
+	payees []*pb.Payee
+	// balanceChanges is the write's effect, by account ID.
+	balanceChanges map[string]int64
+	// token and timestamp are those of the first confirmation.
+	token     string
+	timestamp uint64
+}
+
+// restoreWorkload draws rounds of writes in one region, on accounts of its own. A write depends only on the confirmed
+// writes of earlier rounds. An account spends only its opening balance and its deposits, so no repeat lacks funds.
+type restoreWorkload struct {
+	s      *simulation
+	region int
+	// budgets is, by account ID, what the account may still spend.
+	budgets    map[string]int64
+	accountIDs []string
+	// followed holds the holds, transfers and captures that may get a follow-up.
+	followed     []*repeatedWrite
+	openingCount int
+}
+
+func (w *restoreWorkload) newOpening(owner int) *repeatedWrite {
+	w.openingCount++
+	request := &pb.CreateAccountRequest{
+		Id: fmt.Sprintf("%s.repeat-%d", w.s.cluster.Regions[owner].Name, w.openingCount), Currency: "USD", OpeningBalance: w.s.random.Int64N(3000),
+	}
+	return &repeatedWrite{
+		operation: &pb.Operation{Request: &pb.Operation_CreateAccount{CreateAccount: request}}, id: request.Id, accountID: request.Id,
+		balanceChanges: map[string]int64{request.Id: request.OpeningBalance},
+	}
+}
+
+func (w *restoreWorkload) drawRound() (round []*repeatedWrite) {
+	random := w.s.random
+	for range 1 + random.IntN(3) {
+		round = append(round, w.newOpening(w.region))
+	}
+	for _, accountID := range w.accountIDs {
+		round = append(round, w.drawPayment(accountID))
+	}
+	for _, parent := range w.followed {
+		if random.drawChance(0.4) {
+			round = append(round, w.drawFollowUp(parent))
+		}
+	}
+	return slices.DeleteFunc(round, func(write *repeatedWrite) bool { return write == nil })
+}
+
+func (w *restoreWorkload) newWrite(accountID string) *repeatedWrite {
+	return &repeatedWrite{
+		operation: new(pb.Operation), id: w.s.mintOrderedID(w.region), accountID: accountID, mintTime: w.s.now, balanceChanges: map[string]int64{},
+	}
+}
+
+func (w *repeatedWrite) addPayee(payeeID string, amount int64) {
+	w.payees = append(w.payees, &pb.Payee{To: payeeID, Amount: amount})
+	w.balanceChanges[w.accountID] -= amount
+	w.balanceChanges[payeeID] += amount
+}
+
+// spendBudget returns write, or nil if its account may not spend amount.
+func (w *restoreWorkload) spendBudget(write *repeatedWrite, amount int64) *repeatedWrite {
+	if w.budgets[write.accountID] < amount {
+		return nil
+	}
+	w.budgets[write.accountID] -= amount
+	return write
+}
+
+func (w *restoreWorkload) drawPayment(accountID string) *repeatedWrite {
+	random, write := w.s.random, w.newWrite(accountID)
+	others := slices.DeleteFunc(slices.Clone(w.accountIDs), func(other string) bool { return other == accountID })
+	switch amount := 1 + random.Int64N(300); random.IntN(5) {
+	case 0:
+		write.operation.Request = &pb.Operation_Deposit{Deposit: &pb.DepositRequest{AccountId: accountID, Id: write.id, Amount: 5 * amount}}
+		write.balanceChanges[accountID] = 5 * amount
+		return write
+	case 1, 2:
+		write.payees = []*pb.Payee{{To: drawElement(random, others...), Amount: amount}}
+		write.operation.Request = &pb.Operation_CreateHold{
+			CreateHold: &pb.CreateHoldRequest{AccountId: accountID, Id: write.id, To: write.payees[0].To, Amount: amount},
+		}
+		return w.spendBudget(write, amount)
+	default:
+		for _, index := range random.Perm(len(others))[:min(len(others), 1+random.IntN(3))] {
+			write.addPayee(others[index], 1+random.Int64N(amount))
+		}
+		write.operation.Request = &pb.Operation_Transfer{Transfer: &pb.TransferRequest{AccountId: accountID, Id: write.id, Payees: write.payees}}
+		return w.spendBudget(write, -write.balanceChanges[accountID])
+	}
+}
+
+func (w *restoreWorkload) drawFollowUp(parent *repeatedWrite) *repeatedWrite {
+	random := w.s.random
+	payee := drawElement(random, parent.payees...)
+	write, amount := w.newWrite(parent.accountID), drawElement(random, payee.Amount, 1+payee.Amount/3, 1+payee.Amount/4)
+	switch {
+	case parent.operation.GetCreateHold() == nil:
+		write.accountID = payee.To
+		write.addPayee(parent.accountID, amount)
+		write.operation.Request = &pb.Operation_Refund{
+			Refund: &pb.RefundRequest{AccountId: payee.To, Id: write.id, Payer: parent.accountID, PaymentId: parent.id, Amount: amount},
+		}
+		return w.spendBudget(write, amount)
+	case random.drawChance(0.15):
+		write.operation.Request = &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{AccountId: write.accountID, HoldId: parent.id, Id: write.id}}
+	default:
+		write.addPayee(payee.To, amount)
+		write.operation.Request = &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
+			AccountId: write.accountID, HoldId: parent.id, Id: write.id, Amount: amount, KeepOpen: random.drawChance(0.6),
+		}}
+	}
+	return write
+}
+
+func (w *repeatedWrite) isFunding() bool {
+	return w.operation.GetCreateAccount() != nil || w.operation.GetDeposit() != nil
+}
+
+func (w *restoreWorkload) recordConfirmation(write *repeatedWrite) {
+	if write.operation.GetCreateAccount() != nil {
+		w.accountIDs = append(w.accountIDs, write.accountID)
+	}
+	if write.isFunding() {
+		w.budgets[write.accountID] += write.balanceChanges[write.accountID]
+	} else if len(write.payees) > 0 && write.operation.GetRefund() == nil {
+		w.followed = append(w.followed, write)
+	}
+}

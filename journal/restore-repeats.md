@@ -1,0 +1,55 @@
+# Repeating writes after a restore
+
+## Problem
+
+The manual tells clients to repeat their writes after a restore. With the first design (restore.md) that paid twice. A
+property test that loses one shard at every position of a short script, restores, and repeats the script failed in 33
+cases. A lost opening moved the debit to a suspense account, where the repeat did not find its ID. A capture of a lost hold
+became a plain debit, so its retry was a conflict and the repeated hold could be captured again. A reconstructed body lacked
+`local_only`, `keep_open` and the payees on the lost shard. A repeated deposit left the account with its funding twice.
+
+## The part that a credit does not prove
+
+| Option | Outcome |
+| --- | --- |
+| Store the whole body in every credit | Rejected without trying: it costs bytes on every payment, helps no existing record, and does not cover openings or holds. |
+| Answer any repeat of a reconstructed ID with `confirmed` | Rejected: the other payees and the opening balance stay lost, silently. |
+| Post the proven part under the write's own ID, and let the repeat post the rest | Chosen. Both are ordinary postings with a role, so a second restore treats them like any others. |
+
+The funding deposit became an advance that the ledger withdraws again by itself. That lets the tests require the exact
+balances of a run without a loss.
+
+The test of three restores in a row found a bug in the first version: the rest of a transfer was computed after its amount
+had been lowered, which paid the last payee 0. It also disproved the assumption that repeats in the original order always
+succeed. A reconstructed debit takes the surviving balance first, so an earlier lost debit lacks funds until a later lost
+deposit has been repeated. Hence the manual has openings and deposits repeated first.
+
+## History that survives only as a net change
+
+| Option | Outcome |
+| --- | --- |
+| Mark the range as permanently missing | Rejected on reading the code: a region's own stream, backfill, relays, archives and statements would each need holes, and a peer that lacks the net change could never pass one. |
+| Append summaries at the end of the stream | Rejected: the surviving records after the range depend on its effect, and peers that have the net change would apply it twice. |
+| Write other records with the same size, effect and final hash | Chosen. The running hash is a CRC, so four free bytes reach any value. Replication and backup need no change. |
+
+Openings and freezes keep their offsets and hashes, since peers have already added them to the audit's digest. The first
+layout put a summary without effect before a grant, which then did not fit into a gap of 39 bytes; it now comes last. A gap
+of one or two records with short IDs and no marker can still be smaller than its summaries.
+
+Two changes to the running system were needed. A lagging region must adopt no cut inside the range, where only the other
+shards have records. And a net change that is staged but not adopted may lack its other halves, so the fence discards it.
+
+Every hold that was open at the start of the range is voided. Unchanged sums do not prove that a hold was untouched: a
+capture, a deposit and a new hold of one amount cancel out.
+
+## Tokens
+
+A restore count in the consistency token would be exact, but the first release's SDK parses and merges tokens. The fence
+therefore lists the period of possibly lost timestamps, and a read with a token in it fails. Raising the restored clocks past
+that period would let the operator's clock move the ledger's, so only the returned tokens are raised. The SDK reports the
+error once; a silent retry would hide the loss just as the 200 did.
+
+## Results
+
+60 simulated restores made 197 credits, 138 debits, 36 openings, 18 holds, 34 advances, 15 voids and 105 releases, with 27
+summarized periods. All 5,935 repeated writes were in effect at most once, and 954 of them got the error of a summarized ID.
