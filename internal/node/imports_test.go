@@ -15,12 +15,12 @@ func TestImportsPointDownward(t *testing.T) {
 	layers := map[string]int{}
 	for layer, names := range []string{
 		"node",
-		"server transport console credentials statementcsv token",
+		"server transport console credentials statementcsv",
 		"replica",
 		"diskrepair raftgroup rights witness",
 		"ledger",
 		"cut stream storage walltime",
-		"annotation api api/escrowdb/v1 codec config ids jsonerror money version wire",
+		"annotation api api/escrowdb/v1 codec config ids jsonerror money token version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			layers[name] = layer
