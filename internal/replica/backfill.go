@@ -10,9 +10,9 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// Backfill yields to live traffic. Its window is small, so it never queues much ahead of a live stream on a link. A
-// receiver proposes small batches at its share of backfillNodeRate, and none while its proposer has a queue.
-var backfillLimits = stream.Limits{BatchSize: 32 << 10, WindowSize: 768 << 10, ResendTimeout: time.Second}
+// Backfill yields to live traffic. A link's congestion window keeps it from queueing ahead of the live streams. A receiver
+// proposes small batches at its share of backfillNodeRate, and none while its proposer has a queue.
+const maxBackfillBatchSize = 32 << 10
 
 // backfillNodeRate is the volume of history per second that all replicas on a node apply together. It is about 100,000
 // postings, or a tenth of a core.
@@ -51,8 +51,25 @@ func (r *replication) chooseBackfillSource(origin int, offset uint64) int {
 	return origin
 }
 
-// sendBackfill serves the subscription in a new status from peer.
-func (r *replication) sendBackfill(peer, origin int) error {
+// sendBackfills serves the subscriptions in a new status from peer. They share the link's window equally.
+func (r *replication) sendBackfills(peer int, status *wire.LinkStatus) {
+	window, subscriptionCount, acknowledgedSize := &r.flows[peer].window, 0, 0
+	for origin := range r.incoming {
+		if catchUp, sender := r.getPeerCatchUp(peer, origin), &r.outgoing[peer][origin].backfill; catchUp.GetSubscribesBackfill() {
+			subscriptionCount++
+			acknowledgedSize += min(max(0, int(catchUp.MissingStart.GetOffset()-sender.GetAcknowledged())), sender.CountBytesInFlight())
+		}
+	}
+	if status.QueueDelayMs != nil {
+		window.ObserveQueueDelay(time.Duration(*status.QueueDelayMs) * time.Millisecond)
+	}
+	window.ObserveAcknowledgement(acknowledgedSize)
+	for origin := range r.incoming {
+		r.handleStreamError(peer, origin, r.sendBackfill(peer, origin, window.GetSize()/max(1, subscriptionCount)))
+	}
+}
+
+func (r *replication) sendBackfill(peer, origin, windowSize int) error {
 	sender, status := &r.outgoing[peer][origin].backfill, r.getPeerCatchUp(peer, origin)
 	if !status.GetSubscribesBackfill() || !r.links.isDirect(peer) {
 		*sender = stream.Sender{}
@@ -61,14 +78,12 @@ func (r *replication) sendBackfill(peer, origin int) error {
 	if r.isCatchingUp() {
 		return nil
 	}
-	if status.HasBackfillGap {
-		sender.ReportGap(backfillLimits, r.host.now)
-	}
 	cursor := stream.DecodeCursor(status.MissingStart)
 	span := r.ledger.GetSpan(origin, cursor.Offset)
 	span.Truncate(stream.DecodeCursor(status.MissingEnd))
-	limits := backfillLimits
-	limits.WindowSize /= r.throttle.getDivisor()
+	limits := replicationLimits
+	limits.WindowSize = min(windowSize, stream.MaxWindowSize/r.throttle.getDivisor())
+	limits.BatchSize = min(limits.WindowSize/4, maxBackfillBatchSize)
 	return r.sendRecords(peer, sender, &span, cursor, limits, batchTemplate{origin: origin, isBackfill: true})
 }
 
@@ -82,8 +97,7 @@ func (r *replication) receiveBackfillBatch(origin int, batch stream.Batch) error
 	}
 	records, err := backfill.received.Accept(batch)
 	if errors.Is(err, stream.ErrGap) {
-		backfill.hasGap = true
-		return nil
+		return err
 	}
 	if err != nil || ledger.ValidateRecords(records, r.host.regionCount) != nil {
 		return stream.ErrFork

@@ -118,13 +118,14 @@ func (e *creditExchange) releaseWaiters(shard int) {
 
 func (e *creditExchange) sendBatches(shard int) {
 	for {
-		batch, err := e.peers[shard].sender.NextBatch(e.ledger.GetCreditBacklog(shard), creditLimits, e.host.now)
-		if e.host.recordFailure(err); len(batch.Records) == 0 {
+		batch, isDue, err := e.peers[shard].sender.NextBatch(e.ledger.GetCreditBacklog(shard), creditLimits, e.host.now)
+		if e.host.recordFailure(err); !isDue {
 			return
 		}
 		if envelope := e.host.getLeaderEnvelope(shard); envelope != nil {
 			envelope.CreditBatches = append(envelope.CreditBatches, &wire.CreditBatch{
 				FromShard: uint32(e.shard), ToShard: uint32(shard), Start: batch.Start.Encode(), Records: batch.Records,
+				Pass: e.peers[shard].sender.GetPass(),
 			})
 		}
 	}
@@ -132,10 +133,10 @@ func (e *creditExchange) sendBatches(shard int) {
 
 // resendCredits repeats what is in flight to shard, which has a new leader.
 func (e *creditExchange) resendCredits(shard int) {
-	e.peers[shard].sender.Rewind(e.host.now)
+	e.peers[shard].sender.Rewind()
 	e.sendBatches(shard)
 	if e.peers[shard].proposed.Offset > 0 {
-		e.sendAck(shard)
+		e.sendAck(shard, 0)
 	}
 }
 
@@ -145,6 +146,7 @@ func (e *creditExchange) receiveAck(ack *wire.CreditAck) {
 		e.raiseForkAlarm(e.shard, shard)
 		return
 	}
+	e.peers[shard].sender.ReportGap(ack.GapPass)
 	e.cuts.hasNews = true
 	e.releaseWaiters(shard)
 	e.sendBatches(shard)
@@ -167,7 +169,11 @@ func (e *creditExchange) receiveBatch(encoded *wire.CreditBatch) {
 	}
 	if len(records) == 0 {
 		e.host.counters["credit_batches_dropped"]++
-		e.sendAck(shard)
+		if err != nil {
+			e.sendAck(shard, encoded.Pass)
+		} else {
+			e.sendAck(shard, 0)
+		}
 		return
 	}
 	open := e.proposer.getOpenProposal()
@@ -177,12 +183,12 @@ func (e *creditExchange) receiveBatch(encoded *wire.CreditBatch) {
 	}
 }
 
-func (e *creditExchange) sendAck(shard int) {
+func (e *creditExchange) sendAck(shard int, gapPass uint32) {
 	cursor := e.ledger.GetCreditCursor(shard)
 	e.peers[shard].acknowledged = cursor.Offset
 	if envelope := e.host.getLeaderEnvelope(shard); envelope != nil {
 		envelope.CreditAcks = append(envelope.CreditAcks,
-			&wire.CreditAck{FromShard: uint32(shard), ToShard: uint32(e.shard), Cursor: cursor.Encode()})
+			&wire.CreditAck{FromShard: uint32(shard), ToShard: uint32(e.shard), Cursor: cursor.Encode(), GapPass: gapPass})
 	}
 }
 
@@ -193,7 +199,7 @@ func (e *creditExchange) handleApplied() {
 	e.receiving = slices.DeleteFunc(e.receiving, func(shard int) bool {
 		peer := &e.peers[shard]
 		if e.ledger.GetCreditCursor(shard).Offset > peer.acknowledged {
-			e.sendAck(shard)
+			e.sendAck(shard, 0)
 		}
 		peer.isReceiving = peer.acknowledged < peer.proposed.Offset
 		return !peer.isReceiving

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/cut"
@@ -10,16 +9,32 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// grantLifetime is how long a grant counts against requests that were sent before their sender had seen it.
-const grantLifetime = 3 * time.Second
+const (
+	// requestReorderMargin is how far a peer's marker must be past a grant before the grant is forgotten, since the marker
+	// can overtake a request.
+	requestReorderMargin = cut.Timestamp(time.Second)
+	// A peer that has not seen the answer to a request after maxUnseenAge gets no more of that account until it has. Its
+	// waiting debits and their retries would otherwise add up to the whole balance.
+	maxUnseenAge = cut.Timestamp(time.Second)
+	// maxUnseenGrants bounds the grants that are kept for one peer.
+	maxUnseenGrants = 1 << 16
+)
 
 // lending answers other regions' borrow requests. Requests are repeated until the rights arrive, so each is reduced
-// by the grants that are still on their way to its sender.
+// by the grants that its sender has not seen. A request whose unseen grants are not all known gets nothing: its sender
+// could not apply a new grant before those anyway.
 type lending struct {
 	*shardLeader
-	// recent is in order of proposal, and recentByAccount indexes it.
-	recent          []*grant
-	recentByAccount map[ledger.AccountKey][]*grant
+	// unseen is indexed by peer.
+	unseen []unseenGrants
+}
+
+// unseenGrants holds every grant to one peer with a timestamp above floor.
+type unseenGrants struct {
+	floor cut.Timestamp
+	// queue is in order of proposal, and byAccount indexes it.
+	queue     []*grant
+	byAccount map[ledger.AccountKey][]*grant
 }
 
 type grant struct {
@@ -27,37 +42,51 @@ type grant struct {
 	amounts rights.Amounts
 	// timestamp is 0 until the grant is applied.
 	timestamp cut.Timestamp
-	time      time.Duration
+	isRequested bool
 }
 
 func newLending(leader *shardLeader) lending {
-	return lending{shardLeader: leader, recentByAccount: map[ledger.AccountKey][]*grant{}}
+	unseen := make([]unseenGrants, leader.host.regionCount)
+	for peer := range unseen {
+		unseen[peer] = unseenGrants{floor: leader.ledger.GetLatest(leader.host.region), byAccount: map[ledger.AccountKey][]*grant{}}
+	}
+	return lending{shardLeader: leader, unseen: unseen}
 }
 
 // receiveRequest grants rights to peer, which has applied this region's postings up to seen.
 func (l *lending) receiveRequest(peer int, request *wire.BorrowRequest, seen cut.Timestamp) {
 	key, amount := ledger.AccountKey(request.Account), request.Amount
-	if !l.ledger.HasAccount(key) || amount <= 0 {
+	if !l.ledger.HasAccount(key) || amount <= 0 || seen < l.unseen[peer].floor {
 		return
 	}
-	for _, earlier := range l.recentByAccount[key] {
-		if earlier.timestamp == 0 || earlier.timestamp > seen {
-			amount = max(0, amount-earlier.amounts[peer])
+	for _, earlier := range l.unseen[peer].byAccount[key] {
+		switch {
+		case earlier.timestamp == 0 || earlier.amounts[peer] == 0:
+		case earlier.timestamp <= seen:
+			continue
+		case earlier.isRequested && earlier.timestamp+maxUnseenAge < l.ledger.GetClock():
+			return
 		}
+		amount = max(0, amount-earlier.amounts[peer])
 	}
 	reserve := l.borrowing.getReserveAgainst(key, peer, request.Priority)
 	if amount = min(amount, l.ledger.GetShare(key, l.host.region)-reserve); amount > 0 {
 		var amounts rights.Amounts
 		amounts[peer] = amount
-		l.proposeGrant(key, &amounts, reserve)
+		l.proposeGrant(key, &amounts, reserve).isRequested = true
 	}
 }
 
 // proposeGrant grants amounts, as far as the local share exceeds reserve when the command is applied.
-func (l *lending) proposeGrant(key ledger.AccountKey, amounts *rights.Amounts, reserve int64) {
-	proposed, open := &grant{account: key, amounts: *amounts, time: l.host.now}, l.proposer.getOpenProposal()
+func (l *lending) proposeGrant(key ledger.AccountKey, amounts *rights.Amounts, reserve int64) *grant {
+	proposed, open := &grant{account: key, amounts: *amounts}, l.proposer.getOpenProposal()
 	open.entry, open.grants = ledger.AppendGrant(open.entry, key, amounts[:], reserve), append(open.grants, proposed)
-	l.recent, l.recentByAccount[key] = append(l.recent, proposed), append(l.recentByAccount[key], proposed)
+	for peer := range l.unseen {
+		if unseen := &l.unseen[peer]; amounts[peer] > 0 {
+			unseen.queue, unseen.byAccount[key] = append(unseen.queue, proposed), append(unseen.byAccount[key], proposed)
+		}
+	}
+	return proposed
 }
 
 func (l *lending) finishGrant(applied *grant, result ledger.GrantResult) {
@@ -77,11 +106,26 @@ func (l *lending) finishGrant(applied *grant, result ledger.GrantResult) {
 }
 
 func (l *lending) handleTick() {
-	for len(l.recent) > 0 && l.host.now-l.recent[0].time > grantLifetime {
-		account := l.recent[0].account
-		l.recent[0], l.recent = nil, l.recent[1:]
-		if l.recentByAccount[account] = slices.Delete(l.recentByAccount[account], 0, 1); len(l.recentByAccount[account]) == 0 {
-			delete(l.recentByAccount, account)
+	for peer := range l.unseen {
+		l.unseen[peer].dropSeen(peer, l.ledger.GetMarker(peer).Vector[l.host.region])
+	}
+}
+
+// dropSeen forgets the grants that peer, which has applied this region's postings up to seen, accounts for.
+func (u *unseenGrants) dropSeen(peer int, seen cut.Timestamp) {
+	for len(u.queue) > 0 {
+		oldest := u.queue[0]
+		if oldest.amounts[peer] > 0 {
+			if oldest.timestamp == 0 || (oldest.timestamp+requestReorderMargin > seen && len(u.queue) <= maxUnseenGrants) {
+				return
+			}
+			u.floor = oldest.timestamp
+		}
+		u.queue[0], u.queue = nil, u.queue[1:]
+		if grants := u.byAccount[oldest.account]; len(grants) > 1 {
+			u.byAccount[oldest.account] = grants[1:]
+		} else {
+			delete(u.byAccount, oldest.account)
 		}
 	}
 }

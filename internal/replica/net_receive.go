@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
@@ -32,9 +33,8 @@ type incomingNet struct {
 	id        uint64
 	source    int
 	received  ledger.Net
-	hasGap    bool
 	startTime time.Duration
-	// batchTime is when the last batch arrived, or when the link to source was last down.
+	// batchTime is when source last sent a batch or announced the transfer, or when the link to it was last down.
 	batchTime time.Duration
 	// tail holds the batches that follow the range until the net change is staged, and tailEnd is the cursor after them.
 	tail    []stream.Batch
@@ -77,8 +77,7 @@ func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatc
 	net.batchTime = r.host.now
 	records, err := net.received.GetEnd().Accept(batch)
 	if errors.Is(err, stream.ErrGap) {
-		net.hasGap = true
-		return nil
+		return err
 	}
 	if err == nil {
 		err = net.received.Extend(records)
@@ -93,7 +92,7 @@ func (r *replication) receiveNetBatch(peer, origin int, encoded *wire.StreamBatc
 	}
 	if len(records) > 0 && net.received.IsComplete {
 		r.logNetPhase("received", peer, origin, &net.received)
-	} else if len(records) == len(net.received.Records) {
+	} else if len(records) > 0 && len(records) == len(net.received.Records) {
 		r.logNetPhase("receiving", peer, origin, &net.received)
 	}
 	return nil
@@ -148,13 +147,15 @@ func (r *replication) stageNet(origin int) (bool, error) {
 	}
 	if net.received.RangeEnd.Offset <= r.ledger.GetReceiveCursor(origin).Offset {
 		r.logNetPhase("staged", net.source, origin, &net.received)
-		for _, batch := range net.tail {
-			r.receiveLiveBatch(net.source, origin, batch)
-		}
 		incoming.net = nil
+		for _, batch := range net.tail {
+			if err := r.receiveLiveBatch(origin, batch); errors.Is(err, stream.ErrFork) {
+				return false, err
+			}
+		}
 		return false, nil
 	}
-	if !r.links.isDirect(net.source) {
+	if !r.links.isDirect(net.source) || slices.Contains(r.links.peers[net.source].status.GetOutgoingNetIds(), net.id) {
 		net.batchTime = r.host.now
 	} else if !net.received.IsComplete && r.host.now-net.batchTime >= transferTimeout {
 		incoming.net = nil

@@ -79,7 +79,7 @@ func TestLateBatchStartsNoCatchUp(t *testing.T) {
 	const origin = 1
 	r := &newTestLeader(t).replication
 	late := stream.Batch{Start: stream.Cursor{Offset: 100}, Records: stream.Cursor{}.AppendRecord(nil, []byte{3, 0})}
-	require.NoError(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 7}, late))
+	require.ErrorIs(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 7}, late), stream.ErrGap)
 	require.False(t, r.incoming[origin].net.hasRecords())
 
 	r.host.now += restageTimeout

@@ -18,8 +18,6 @@ const (
 	// A larger one floods a small receiver, whose Raft messages then wait long enough for an election.
 	minNetWindowSize  = 2 << 20
 	netRoundTripCount = 5
-	// minNetRate is the lowest rate, in bytes per second, at which a net change and its tail travel without a resend.
-	minNetRate = 2 << 20
 )
 
 // outgoingNet is the net change of one origin for one subscriber.
@@ -149,9 +147,7 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 	if status := r.getPeerCatchUp(peer, origin); status.GetNetId() == net.encoder.ID {
 		cursor = stream.DecodeCursor(status.NetCursor)
 	}
-	tailLimits := replicationLimits
-	tailLimits.ResendTimeout += time.Duration(net.encoder.EstimatedSize) * time.Second / minNetRate
-	limits := tailLimits
+	limits := replicationLimits
 	limits.BatchSize, limits.WindowSize = r.host.Tuning.NetBatchSize, max(minNetWindowSize, int(net.encoder.EstimatedSize/netRoundTripCount))
 	err := r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, limits, template)
 	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.Net) || r.host.now < net.tailTime {
@@ -159,7 +155,7 @@ func (r *replication) continueNet(peer, origin int, budget *int) error {
 	}
 	span := r.ledger.GetSpan(origin, net.encoder.RangeEnd.Offset)
 	net.tailTime = r.host.now + r.host.Tuning.CutInterval
-	return r.sendRecords(peer, &net.tail, &span, net.encoder.RangeEnd, tailLimits, batchTemplate{origin: origin})
+	return r.sendRecords(peer, &net.tail, &span, net.encoder.RangeEnd, replicationLimits, batchTemplate{origin: origin})
 }
 
 // recordPeerOffset keeps the replicated offset of a peer within the threshold of its status, so that a later leader can

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
@@ -23,6 +24,8 @@ type replication struct {
 	// incoming is indexed by origin, and outgoing by peer and origin.
 	incoming []incomingStream
 	outgoing [][]outgoingStream
+	// flows is indexed by peer.
+	flows []linkFlow
 	// turn is the origin whose net change or backfill was last proposed.
 	turn            int
 	appliedNetCount int
@@ -36,6 +39,22 @@ type replication struct {
 	markerTimestamp uint64
 }
 
+// linkFlow is the flow control of the link to one peer.
+type linkFlow struct {
+	// window bounds the backfill of all origins to the peer.
+	window stream.CongestionWindow
+	delay  stream.DelayMeter
+	// gaps goes into the next status.
+	gaps []*wire.StreamBatch
+}
+
+func (f *linkFlow) recordGap(batch *wire.StreamBatch) {
+	f.gaps = slices.DeleteFunc(f.gaps, func(gap *wire.StreamBatch) bool {
+		return gap.Origin == batch.Origin && gap.IsBackfill == batch.IsBackfill && gap.NetId == batch.NetId
+	})
+	f.gaps = append(f.gaps, &wire.StreamBatch{Origin: batch.Origin, IsBackfill: batch.IsBackfill, NetId: batch.NetId, Pass: batch.Pass})
+}
+
 type incomingStream struct {
 	// source is the region that this leader subscribes to.
 	source int
@@ -44,7 +63,6 @@ type incomingStream struct {
 	// proposed is the cursor after all proposed batches, and acknowledged the last offset reported to source.
 	proposed     stream.Cursor
 	acknowledged uint64
-	hasGap       bool
 
 	// committed is the offset of the ledger's receive cursor, and jumpTime when a net change last moved it.
 	committed uint64
@@ -66,7 +84,7 @@ func newReplication(leader *shardLeader) replication {
 	regionCount := leader.host.regionCount
 	r := replication{
 		shardLeader: leader, incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
-		appliedNetCount: leader.ledger.CountAppliedNets(),
+		flows: make([]linkFlow, regionCount), appliedNetCount: leader.ledger.CountAppliedNets(),
 	}
 	for region := range regionCount {
 		cursor := leader.ledger.GetReceiveCursor(region)
@@ -137,18 +155,23 @@ func (r *replication) isSubscribed(peer, origin int) bool {
 
 // fillStatus adds this shard's cursors and subscriptions to a status for peer.
 func (r *replication) fillStatus(peer int, status *wire.LinkStatus) {
+	flow := &r.flows[peer]
+	status.SendTimeMs, status.Gaps, flow.gaps = uint64(r.host.now.Milliseconds()), flow.gaps, nil
+	if delay, found := flow.delay.TakeQueueDelay(); found {
+		status.QueueDelayMs = new(uint32(delay.Milliseconds()))
+	}
 	for origin := range r.incoming {
 		incoming := &r.incoming[origin]
 		status.Cursors = append(status.Cursors, r.ledger.GetStreamEnd(origin).Encode())
+		if encoder := r.outgoing[peer][origin].net.encoder; encoder != nil && r.isSubscribed(peer, origin) {
+			status.OutgoingNetIds = append(status.OutgoingNetIds, encoder.ID)
+		}
 		if origin == r.host.region {
 			continue
 		}
 		if incoming.source = r.chooseSource(origin); incoming.source == peer {
 			status.SubscriptionMask |= 1 << origin
-			if incoming.hasGap {
-				status.GapMask |= 1 << origin
-			}
-			incoming.acknowledged, incoming.hasGap = incoming.committed, false
+			incoming.acknowledged = incoming.committed
 		}
 		if catchUp := r.getCatchUpStatus(peer, origin); catchUp != nil {
 			status.CatchUps = append(status.CatchUps, catchUp)
@@ -169,30 +192,32 @@ func (r *replication) getCatchUpStatus(peer, origin int) *wire.CatchUpStatus {
 	}
 	if missing.Size > 0 {
 		status.MissingStart, status.MissingEnd = missing.Start.Encode(), missing.End.Encode()
-		if status.SubscribesBackfill = r.chooseBackfillSource(origin, missing.Start.Offset) == peer; status.SubscribesBackfill {
-			status.HasBackfillGap, incoming.backfill.hasGap = incoming.backfill.hasGap, false
-		}
+		status.SubscribesBackfill = r.chooseBackfillSource(origin, missing.Start.Offset) == peer
 	}
 	if net := incoming.net; net != nil && net.source == peer {
-		status.NetId, status.NetCursor, status.HasNetGap, net.hasGap = net.id, net.received.GetEnd().Encode(), net.hasGap, false
+		status.NetId, status.NetCursor = net.id, net.received.GetEnd().Encode()
 	}
 	return status
 }
 
 // receiveStatus reacts to a new status from peer. isNewLink means that what was in flight to it is probably lost.
 func (r *replication) receiveStatus(peer int, previous *wire.LinkStatus, isNewLink bool) {
-	status := r.links.peers[peer].status
+	status, flow := r.links.peers[peer].status, &r.flows[peer]
+	if isNewLink {
+		*flow = linkFlow{}
+	}
+	flow.delay.ObserveHeartbeat(time.Duration(status.SendTimeMs)*time.Millisecond, r.host.now)
+	for _, gap := range status.Gaps {
+		if int(gap.Origin) < len(r.incoming) {
+			r.outgoing[peer][gap.Origin].reportGap(gap)
+		}
+	}
 	for origin := range r.incoming {
 		outgoing := &r.outgoing[peer][origin]
 		isDiscarded := r.getPeerCursor(peer, origin).Offset < outgoing.live.GetAcknowledged()
-		switch {
-		case isNewLink || isDiscarded || !hasRegion(previous.GetSubscriptionMask(), origin):
+		if isNewLink || isDiscarded || !hasRegion(previous.GetSubscriptionMask(), origin) {
 			outgoing.live, outgoing.net.sender, outgoing.net.tail = stream.Sender{}, stream.Sender{}, stream.Sender{}
 			outgoing.isFlowing = false
-		case hasRegion(status.GapMask, origin):
-			outgoing.live.ReportGap(replicationLimits, r.host.now)
-		case r.getPeerCatchUp(peer, origin).GetHasNetGap():
-			outgoing.net.sender.ReportGap(replicationLimits, r.host.now)
 		}
 		if origin != r.host.region && !hasRegion(status.SubscriptionMask, origin) {
 			outgoing.net = outgoingNet{}
@@ -202,10 +227,19 @@ func (r *replication) receiveStatus(peer int, previous *wire.LinkStatus, isNewLi
 		}
 	}
 	r.sendBatchesTo(peer, false)
-	for origin := range r.incoming {
-		r.handleStreamError(peer, origin, r.sendBackfill(peer, origin))
-	}
+	r.sendBackfills(peer, status)
 	r.recordPeerOffset(peer, status)
+}
+
+func (o *outgoingStream) reportGap(gap *wire.StreamBatch) {
+	switch {
+	case gap.IsBackfill:
+		o.backfill.ReportGap(gap.Pass)
+	case gap.NetId == 0:
+		o.live.ReportGap(gap.Pass)
+	case o.net.encoder != nil && o.net.encoder.ID == gap.NetId:
+		o.net.sender.ReportGap(gap.Pass)
+	}
 }
 
 // sendBatches sends what is new to every subscriber. It is called when the shard has added a marker, since no
@@ -250,15 +284,18 @@ func (r *replication) sendRecords(
 		return err
 	}
 	for {
-		batch, err := sender.NextBatch(source, limits, r.host.now)
-		if len(batch.Records) == 0 {
+		batch, isDue, err := sender.NextBatch(source, limits, r.host.now)
+		if !isDue {
 			return err
 		}
 		message := r.links.newMessage(peer)
 		message.Batches = []*wire.StreamBatch{{
 			Origin: uint32(template.origin), Start: batch.Start.Encode(), Records: batch.Records,
-			IsBackfill: template.isBackfill, NetId: template.netID,
+			IsBackfill: template.isBackfill, NetId: template.netID, Pass: sender.GetPass(),
 		}}
+		if template.isBackfill {
+			message.Batches[0].SendTimeMs = uint64(r.host.now.Milliseconds())
+		}
 		r.links.sendDirect(peer, message, true)
 		if template.origin != r.host.region {
 			r.host.counters["stream_batches_relayed"]++
@@ -287,17 +324,25 @@ func (r *replication) receiveBatch(peer int, encoded *wire.StreamBatch) {
 	if origin >= len(r.incoming) || origin == r.host.region {
 		return
 	}
+	var err error
 	switch batch := (stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records}); {
 	case encoded.NetId != 0:
-		r.handleStreamError(peer, origin, r.receiveNetBatch(peer, origin, encoded, batch))
+		err = r.receiveNetBatch(peer, origin, encoded, batch)
 	case encoded.IsBackfill:
-		r.handleStreamError(peer, origin, r.receiveBackfillBatch(origin, batch))
+		r.flows[peer].delay.ObserveBatch(time.Duration(encoded.SendTimeMs)*time.Millisecond, r.host.now)
+		err = r.receiveBackfillBatch(origin, batch)
 	case !r.incoming[origin].net.holdTail(batch):
-		r.receiveLiveBatch(peer, origin, batch)
+		err = r.receiveLiveBatch(origin, batch)
+	}
+	if errors.Is(err, stream.ErrGap) {
+		r.host.counters["stream_gaps"]++
+		r.flows[peer].recordGap(encoded)
+	} else {
+		r.handleStreamError(peer, origin, err)
 	}
 }
 
-func (r *replication) receiveLiveBatch(peer, origin int, batch stream.Batch) {
+func (r *replication) receiveLiveBatch(origin int, batch stream.Batch) error {
 	incoming := &r.incoming[origin]
 	records, err := incoming.proposed.Accept(batch)
 	if err == nil {
@@ -305,15 +350,15 @@ func (r *replication) receiveLiveBatch(peer, origin int, batch stream.Batch) {
 	}
 	switch {
 	case errors.Is(err, stream.ErrGap):
-		r.host.counters["stream_gaps"]++
-		incoming.hasGap = true
+		return err
 	case err != nil:
-		r.raiseForkAlarm(peer, origin)
+		return stream.ErrFork
 	case len(records) > 0:
 		r.proposer.remoteBatches = append(r.proposer.remoteBatches,
 			remoteBatch{origin, stream.Batch{Start: incoming.proposed, Records: records}})
 		incoming.proposed = incoming.proposed.Advance(records)
 	}
+	return nil
 }
 
 func (r *replication) handleApplied() {

@@ -18,6 +18,7 @@ var faultKinds = []faultKind{
 	{"reordering", 4, func(i *injector) { i.degradeLinks(func(l *link) *int { return &l.reordering }) }},
 	{"replay", 4, func(i *injector) { i.s.network.replayMessages(200, time.Second) }},
 	{"partition", 12, (*injector).partitionNetwork},
+	{"slow_link", 4, (*injector).slowDownLinks},
 	{"flapping", 4, (*injector).flapLinks},
 	{"long_partition", 1, (*injector).partitionForMinutes},
 	{"catch_up", 8, (*injector).interruptCatchUp},

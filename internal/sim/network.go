@@ -29,6 +29,8 @@ type link struct {
 	lastArrivals [2]time.Duration
 	// probability is that of each of loss, duplication and reordering, while such a fault is active.
 	probability float64
+	// bottleneck is nil unless the bandwidth is limited.
+	bottleneck *bottleneck
 }
 
 type message struct {
@@ -61,6 +63,13 @@ func (n *network) sendMessage(sent message, bulk bool) {
 	if n.observe != nil {
 		n.observe(sent)
 	}
+	if path.bottleneck == nil || !path.bottleneck.enqueueMessage(sent, bulk) {
+		n.transmitMessage(sent, bulk)
+	}
+}
+
+func (n *network) transmitMessage(sent message, bulk bool) {
+	s, path := n.s, &n.links[sent.from.index][sent.to.index]
 	if path.blocked > 0 || path.lossy > 0 && s.random.drawChance(path.probability) {
 		return
 	}

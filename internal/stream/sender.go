@@ -6,17 +6,26 @@ import "time"
 type Limits struct {
 	// BatchSize and WindowSize bound the bytes in one batch, and in flight.
 	BatchSize, WindowSize int
-	// ResendTimeout is how long batches may stay in flight without any acknowledged progress.
+	// ResendTimeout is how long batches may stay in flight without any acknowledged progress before the sender probes.
 	ResendTimeout time.Duration
 }
 
+// probeSize bounds the records that a timeout repeats.
+const probeSize = 256
+
 // Sender decides which records to send to one receiver: a window of batches, resent from the receiver's cursor.
 // Its state is volatile; a new leader starts from a cursor that the receiver is known to have committed.
+//
+// Silence is no evidence of loss, since batches may only be queued on a slow link. A timeout therefore sends two small
+// probes: the first unacknowledged records, and an empty batch after the last one sent. Only a receiver that has lost
+// something finds a gap before a batch, and only that starts a new pass over the window.
 type Sender struct {
 	acknowledged uint64
 	next         uint64
 	progressTime time.Duration
-	rewindTime   time.Duration
+	rewindCount  uint32
+	// isProbing means that the second probe is due.
+	isProbing bool
 }
 
 // NewSender returns a Sender for a receiver that has committed everything before offset.
@@ -45,35 +54,50 @@ func (s *Sender) Acknowledge(source Source, cursor Cursor, now time.Duration) er
 	return nil
 }
 
-// Rewind treats all batches in flight as lost.
-func (s *Sender) Rewind(now time.Duration) { s.next, s.rewindTime = s.acknowledged, now }
+// CountBytesInFlight returns the size of the records that are sent and not acknowledged.
+func (s *Sender) CountBytesInFlight() int { return int(s.next - s.acknowledged) }
 
-// ReportGap rewinds, unless the gap may predate the last rewind.
-func (s *Sender) ReportGap(limits Limits, now time.Duration) {
-	if now-s.rewindTime >= limits.ResendTimeout/3 {
-		s.Rewind(now)
+// GetPass returns the positive number that each batch carries, and that the receiver repeats to report a gap before it.
+func (s *Sender) GetPass() uint32 { return s.rewindCount + 1 }
+
+// Rewind treats all batches in flight as lost.
+func (s *Sender) Rewind() {
+	s.next, s.rewindCount, s.isProbing = s.acknowledged, s.rewindCount+1, false
+}
+
+// ReportGap rewinds, unless the gap belongs to an earlier pass.
+func (s *Sender) ReportGap(pass uint32) {
+	if pass == s.GetPass() {
+		s.Rewind()
 	}
 }
 
-// NextBatch returns the next batch to send. It has no records if nothing is due.
-func (s *Sender) NextBatch(source Source, limits Limits, now time.Duration) (Batch, error) {
-	if s.next > s.acknowledged && now-s.progressTime >= limits.ResendTimeout {
-		s.Rewind(now)
+// NextBatch returns the next batch to send, or false if none is due.
+func (s *Sender) NextBatch(source Source, limits Limits, now time.Duration) (batch Batch, isDue bool, err error) {
+	switch {
+	case s.isProbing:
+		s.isProbing = false
+		batch.Start, err = ReadCursor(source, min(s.next, source.GetEnd().Offset))
+	case s.acknowledged >= source.GetEnd().Offset:
+		return Batch{}, false, nil
+	case s.next > s.acknowledged && now-s.progressTime >= limits.ResendTimeout:
+		batch, err = readBatch(source, s.acknowledged, min(probeSize, limits.BatchSize))
+		end := s.acknowledged + uint64(len(batch.Records))
+		s.progressTime, s.isProbing, s.next = now, end < s.next, max(s.next, end)
+	case s.HasSentAll(source) || s.CountBytesInFlight() >= limits.WindowSize:
+		return Batch{}, false, nil
+	default:
+		if batch, err = readBatch(source, s.next, limits.BatchSize); s.next == s.acknowledged {
+			s.progressTime = now
+		}
+		s.next += uint64(len(batch.Records))
 	}
-	if s.next >= source.GetEnd().Offset || s.next-s.acknowledged >= uint64(limits.WindowSize) {
-		return Batch{}, nil
+	return batch, err == nil, err
+}
+
+func readBatch(source Source, offset uint64, sizeLimit int) (batch Batch, err error) {
+	if batch.Start, err = ReadCursor(source, offset); err == nil {
+		batch.Records, err = ReadRecords(source, offset, sizeLimit)
 	}
-	start, err := ReadCursor(source, s.next)
-	if err != nil {
-		return Batch{}, err
-	}
-	records, err := ReadRecords(source, s.next, limits.BatchSize)
-	if err != nil {
-		return Batch{}, err
-	}
-	if s.next == s.acknowledged {
-		s.progressTime = now
-	}
-	s.next += uint64(len(records))
-	return Batch{start, records}, nil
+	return batch, err
 }

@@ -27,10 +27,12 @@ func TestDeliveryIsExactlyOnceOverAFaultyLink(t *testing.T) {
 		var acknowledgements []Cursor
 		var now time.Duration
 		send := func() {
-			batch, err := sender.NextBatch(source, testLimits, now)
+			batch, isDue, err := sender.NextBatch(source, testLimits, now)
 			require.NoError(t, err)
 			if len(batch.Records) > 0 {
 				require.Less(t, batch.Start.Offset, sender.GetAcknowledged()+uint64(testLimits.WindowSize))
+			}
+			if isDue {
 				batches = append(batches, batch)
 			}
 		}
@@ -51,7 +53,7 @@ func TestDeliveryIsExactlyOnceOverAFaultyLink(t *testing.T) {
 			"acknowledge": func(t *rapid.T) {
 				require.NoError(t, sender.Acknowledge(source, rapid.SampledFrom(acknowledgements).Draw(t, "cursor"), now))
 			},
-			"report a gap": func(*rapid.T) { sender.ReportGap(testLimits, now) },
+			"report a gap": func(*rapid.T) { sender.ReportGap(sender.GetPass()) },
 			"advance time": func(*rapid.T) { now += testLimits.ResendTimeout / 2 },
 			"new leader":   func(*rapid.T) { sender = Sender{} },
 			"":             func(t *rapid.T) { require.True(t, bytes.HasPrefix(source.Records, received.Records)) },
@@ -88,10 +90,32 @@ func TestResendWaitsForTheTimeout(t *testing.T) {
 		now   time.Duration
 		isDue bool
 	}{{0, true}, {testLimits.ResendTimeout - 1, false}, {testLimits.ResendTimeout, true}} {
-		batch, err := sender.NextBatch(source, testLimits, step.now)
+		batch, _, err := sender.NextBatch(source, testLimits, step.now)
 		require.NoError(t, err)
 		require.Equal(t, step.isDue, len(batch.Records) > 0, "at %v", step.now)
 	}
+}
+
+func TestOnlyAGapResendsTheWindow(t *testing.T) {
+	record := string(make([]byte, testLimits.BatchSize-1-HashSize))
+	source, sender := newBacklog(record, record, record), Sender{}
+	listDueSizes := func(now time.Duration) (sizes []int) {
+		for {
+			batch, isDue, err := sender.NextBatch(source, testLimits, now)
+			require.NoError(t, err)
+			if !isDue {
+				return sizes
+			}
+			sizes = append(sizes, len(batch.Records))
+		}
+	}
+	require.Equal(t, []int{32, 32, 32}, listDueSizes(0))
+	require.Equal(t, []int{32, 0}, listDueSizes(time.Second))
+	firstPass := sender.GetPass()
+	sender.ReportGap(firstPass)
+	require.Equal(t, []int{32, 32, 32}, listDueSizes(time.Second))
+	sender.ReportGap(firstPass)
+	require.Empty(t, listDueSizes(time.Second))
 }
 
 func FuzzRecords(f *testing.F) {

@@ -904,6 +904,7 @@ type CreditBatch struct {
 	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
 	Start         *Cursor                `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	Records       []byte                 `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
+	Pass          uint32                 `protobuf:"varint,5,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,12 +967,21 @@ func (x *CreditBatch) GetRecords() []byte {
 	return nil
 }
 
+func (x *CreditBatch) GetPass() uint32 {
+	if x != nil {
+		return x.Pass
+	}
+	return 0
+}
+
 // CreditAck reports the committed cursor of the credit stream from from_shard to to_shard.
 type CreditAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromShard     uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
-	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
-	Cursor        *Cursor                `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FromShard uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	ToShard   uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	Cursor    *Cursor                `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Nonzero: a batch of this pass started past the cursor.
+	GapPass       uint32 `protobuf:"varint,4,opt,name=gap_pass,json=gapPass,proto3" json:"gap_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,6 +1035,13 @@ func (x *CreditAck) GetCursor() *Cursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *CreditAck) GetGapPass() uint32 {
+	if x != nil {
+		return x.GapPass
+	}
+	return 0
 }
 
 // ShardReport tells the coordinator about a shard's committed state.
@@ -1427,14 +1444,20 @@ type LinkStatus struct {
 	DirectMask uint32 `protobuf:"varint,5,opt,name=direct_mask,json=directMask,proto3" json:"direct_mask,omitempty"`
 	// Origins whose stream the sender subscribes to at the receiver.
 	SubscriptionMask uint32 `protobuf:"varint,6,opt,name=subscription_mask,json=subscriptionMask,proto3" json:"subscription_mask,omitempty"`
-	// Origins whose stream arrived with a gap.
-	GapMask uint32 `protobuf:"varint,7,opt,name=gap_mask,json=gapMask,proto3" json:"gap_mask,omitempty"`
+	// For each stream with a gap, the newest batch that started past the cursor, without its start and records.
+	Gaps []*StreamBatch `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Committed cursors, by origin.
 	Cursors []*Cursor `protobuf:"bytes,8,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	// Only for the origins that the sender is catching up with.
-	CatchUps      []*CatchUpStatus `protobuf:"bytes,9,rep,name=catch_ups,json=catchUps,proto3" json:"catch_ups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatchUps []*CatchUpStatus `protobuf:"bytes,9,rep,name=catch_ups,json=catchUps,proto3" json:"catch_ups,omitempty"`
+	// The sender's monotonic time.
+	SendTimeMs uint64 `protobuf:"varint,10,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
+	// The least time that a batch from the receiver has queued since the last status. Absent if none has arrived.
+	QueueDelayMs *uint32 `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3,oneof" json:"queue_delay_ms,omitempty"`
+	// The net changes that the sender is sending to the receiver.
+	OutgoingNetIds []uint64 `protobuf:"fixed64,12,rep,packed,name=outgoing_net_ids,json=outgoingNetIds,proto3" json:"outgoing_net_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -1509,11 +1532,11 @@ func (x *LinkStatus) GetSubscriptionMask() uint32 {
 	return 0
 }
 
-func (x *LinkStatus) GetGapMask() uint32 {
+func (x *LinkStatus) GetGaps() []*StreamBatch {
 	if x != nil {
-		return x.GapMask
+		return x.Gaps
 	}
-	return 0
+	return nil
 }
 
 func (x *LinkStatus) GetCursors() []*Cursor {
@@ -1530,6 +1553,27 @@ func (x *LinkStatus) GetCatchUps() []*CatchUpStatus {
 	return nil
 }
 
+func (x *LinkStatus) GetSendTimeMs() uint64 {
+	if x != nil {
+		return x.SendTimeMs
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetQueueDelayMs() uint32 {
+	if x != nil && x.QueueDelayMs != nil {
+		return *x.QueueDelayMs
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetOutgoingNetIds() []uint64 {
+	if x != nil {
+		return x.OutgoingNetIds
+	}
+	return nil
+}
+
 type CatchUpStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Origin uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -1539,11 +1583,9 @@ type CatchUpStatus struct {
 	MissingStart       *Cursor `protobuf:"bytes,3,opt,name=missing_start,json=missingStart,proto3" json:"missing_start,omitempty"`
 	MissingEnd         *Cursor `protobuf:"bytes,4,opt,name=missing_end,json=missingEnd,proto3" json:"missing_end,omitempty"`
 	SubscribesBackfill bool    `protobuf:"varint,5,opt,name=subscribes_backfill,json=subscribesBackfill,proto3" json:"subscribes_backfill,omitempty"`
-	HasBackfillGap     bool    `protobuf:"varint,6,opt,name=has_backfill_gap,json=hasBackfillGap,proto3" json:"has_backfill_gap,omitempty"`
 	// The net change that is being received.
 	NetId         uint64  `protobuf:"fixed64,7,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
 	NetCursor     *Cursor `protobuf:"bytes,8,opt,name=net_cursor,json=netCursor,proto3" json:"net_cursor,omitempty"`
-	HasNetGap     bool    `protobuf:"varint,9,opt,name=has_net_gap,json=hasNetGap,proto3" json:"has_net_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1613,13 +1655,6 @@ func (x *CatchUpStatus) GetSubscribesBackfill() bool {
 	return false
 }
 
-func (x *CatchUpStatus) GetHasBackfillGap() bool {
-	if x != nil {
-		return x.HasBackfillGap
-	}
-	return false
-}
-
 func (x *CatchUpStatus) GetNetId() uint64 {
 	if x != nil {
 		return x.NetId
@@ -1634,13 +1669,6 @@ func (x *CatchUpStatus) GetNetCursor() *Cursor {
 	return nil
 }
 
-func (x *CatchUpStatus) GetHasNetGap() bool {
-	if x != nil {
-		return x.HasNetGap
-	}
-	return false
-}
-
 type StreamBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Origin     uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -1648,7 +1676,10 @@ type StreamBatch struct {
 	Records    []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	IsBackfill bool                   `protobuf:"varint,4,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
 	// Nonzero: the batch is part of that net change, not of the stream.
-	NetId         uint64 `protobuf:"fixed64,5,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
+	NetId uint64 `protobuf:"fixed64,5,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
+	Pass  uint32 `protobuf:"varint,6,opt,name=pass,proto3" json:"pass,omitempty"`
+	// The sender's monotonic time, in backfill only.
+	SendTimeMs    uint64 `protobuf:"varint,7,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1714,6 +1745,20 @@ func (x *StreamBatch) GetIsBackfill() bool {
 func (x *StreamBatch) GetNetId() uint64 {
 	if x != nil {
 		return x.NetId
+	}
+	return 0
+}
+
+func (x *StreamBatch) GetPass() uint32 {
+	if x != nil {
+		return x.Pass
+	}
+	return 0
+}
+
+func (x *StreamBatch) GetSendTimeMs() uint64 {
+	if x != nil {
+		return x.SendTimeMs
 	}
 	return 0
 }
@@ -2029,18 +2074,20 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x02 \x01(\v2\x17.escrowdb.wire.ResponseR\bresponse\"8\n" +
 	"\fLeaderNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8e\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa2\x01\n" +
 	"\vCreditBatch\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12+\n" +
 	"\x05start\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12\x18\n" +
-	"\arecords\x18\x04 \x01(\fR\arecords\"t\n" +
+	"\arecords\x18\x04 \x01(\fR\arecords\x12\x12\n" +
+	"\x04pass\x18\x05 \x01(\rR\x04pass\"\x8f\x01\n" +
 	"\tCreditAck\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12-\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\x06cursor\"\xfd\x02\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\x06cursor\x12\x19\n" +
+	"\bgap_pass\x18\x04 \x01(\rR\agapPass\"\xfd\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x06R\x06closed\x12\x14\n" +
@@ -2076,7 +2123,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12&\n" +
 	"\x0fis_follower_ack\x18\x0e \x01(\bR\risFollowerAck\x12)\n" +
 	"\x05hints\x18\x0f \x03(\v2\x13.escrowdb.wire.HintR\x05hints\x12'\n" +
-	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersion\"\xc8\x02\n" +
+	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersion\"\xe7\x03\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -2086,29 +2133,36 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"heard_mask\x18\x04 \x01(\rR\theardMask\x12\x1f\n" +
 	"\vdirect_mask\x18\x05 \x01(\rR\n" +
 	"directMask\x12+\n" +
-	"\x11subscription_mask\x18\x06 \x01(\rR\x10subscriptionMask\x12\x19\n" +
-	"\bgap_mask\x18\a \x01(\rR\agapMask\x12/\n" +
+	"\x11subscription_mask\x18\x06 \x01(\rR\x10subscriptionMask\x12.\n" +
+	"\x04gaps\x18\a \x03(\v2\x1a.escrowdb.wire.StreamBatchR\x04gaps\x12/\n" +
 	"\acursors\x18\b \x03(\v2\x15.escrowdb.wire.CursorR\acursors\x129\n" +
-	"\tcatch_ups\x18\t \x03(\v2\x1c.escrowdb.wire.CatchUpStatusR\bcatchUps\"\x8e\x03\n" +
+	"\tcatch_ups\x18\t \x03(\v2\x1c.escrowdb.wire.CatchUpStatusR\bcatchUps\x12 \n" +
+	"\fsend_time_ms\x18\n" +
+	" \x01(\x04R\n" +
+	"sendTimeMs\x12)\n" +
+	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x12(\n" +
+	"\x10outgoing_net_ids\x18\f \x03(\x06R\x0eoutgoingNetIdsB\x11\n" +
+	"\x0f_queue_delay_ms\"\xc4\x02\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
 	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +
 	"\rmissing_start\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\fmissingStart\x126\n" +
 	"\vmissing_end\x18\x04 \x01(\v2\x15.escrowdb.wire.CursorR\n" +
 	"missingEnd\x12/\n" +
-	"\x13subscribes_backfill\x18\x05 \x01(\bR\x12subscribesBackfill\x12(\n" +
-	"\x10has_backfill_gap\x18\x06 \x01(\bR\x0ehasBackfillGap\x12\x15\n" +
+	"\x13subscribes_backfill\x18\x05 \x01(\bR\x12subscribesBackfill\x12\x15\n" +
 	"\x06net_id\x18\a \x01(\x06R\x05netId\x124\n" +
 	"\n" +
-	"net_cursor\x18\b \x01(\v2\x15.escrowdb.wire.CursorR\tnetCursor\x12\x1e\n" +
-	"\vhas_net_gap\x18\t \x01(\bR\thasNetGap\"\xa4\x01\n" +
+	"net_cursor\x18\b \x01(\v2\x15.escrowdb.wire.CursorR\tnetCursor\"\xda\x01\n" +
 	"\vStreamBatch\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x1f\n" +
 	"\vis_backfill\x18\x04 \x01(\bR\n" +
 	"isBackfill\x12\x15\n" +
-	"\x06net_id\x18\x05 \x01(\x06R\x05netId\"C\n" +
+	"\x06net_id\x18\x05 \x01(\x06R\x05netId\x12\x12\n" +
+	"\x04pass\x18\x06 \x01(\rR\x04pass\x12 \n" +
+	"\fsend_time_ms\x18\a \x01(\x04R\n" +
+	"sendTimeMs\"C\n" +
 	"\rBarrierAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"]\n" +
@@ -2206,19 +2260,20 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 33: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
 	7,  // 34: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
 	30, // 35: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	28, // 36: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	16, // 37: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	28, // 38: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	28, // 39: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	28, // 40: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	28, // 41: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	28, // 42: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	22, // 43: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	17, // 36: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	28, // 37: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	16, // 38: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	28, // 39: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	28, // 40: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	28, // 41: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	28, // 42: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	28, // 43: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	22, // 44: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -2228,6 +2283,7 @@ func file_internal_wire_peer_proto_init() {
 	}
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
+	file_internal_wire_peer_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
