@@ -149,9 +149,7 @@ func TestFailedTurnStoresAndSendsNothing(t *testing.T) {
 	require.NoError(t, cluster.scheduler.RunAll())
 	host := cluster.hosts[0]
 	expected := readAllFiles(t, host.FS)
-	host.replicas, cluster.messages = []groupReplica{failingReplica{host.replicas[0], host}}, nil
-	host.replicas[0].getGroup().Process()
-	host.outbox.takeLocal()
+	host.replicas, cluster.messages = []groupReplica{&failingReplica{groupReplica: host.replicas[0], host: host}}, nil
 	host.disk.storeNodeRecord()
 	host.getEnvelope(1, true)
 	require.ErrorIs(t, host.Flush(), ledger.ErrInvariant)
@@ -161,9 +159,15 @@ func TestFailedTurnStoresAndSendsNothing(t *testing.T) {
 	require.False(t, host.shards[0].CanApply())
 }
 
+// failingReplica fails in the second pass of Host.Flush, which is the last one of an idle turn.
 type failingReplica struct {
 	groupReplica
-	host *Host
+	host       *Host
+	flushCount int
 }
 
-func (r failingReplica) flush() { r.host.recordFailure(ledger.ErrInvariant) }
+func (r *failingReplica) flush() {
+	if r.flushCount++; r.flushCount == 2 {
+		r.host.recordFailure(ledger.ErrInvariant)
+	}
+}

@@ -25,9 +25,9 @@ const (
 	// Negotiated is the first version that supports rolling upgrades.
 	Negotiated Number = 3
 
-	// Oldest and Latest bound the versions at which this binary runs. A release that raises Latest must still support
-	// the previous release's Latest.
+	// Oldest is the lowest version at which this binary runs. It must not exceed the previous release's Latest.
 	Oldest = Negotiated
+	// Latest is the highest version at which this binary runs. docs/testing.md says when to raise it.
 	Latest = Negotiated
 )
 

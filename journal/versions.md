@@ -1,0 +1,53 @@
+# Versions and upgrades
+
+## The problem
+
+The first release could not tell a different release from a broken disk.
+
+- One comparison covered a block's checksum and its format version. An intact file of another version was corruption, and every
+  node that a new binary started would have quarantined its disk.
+- In the write-ahead log it was worse: a last frame of another version counted as torn, and recovery erased it without an error.
+- The node record's version was checked only after that recovery, which also deletes unlisted `wal.*` files.
+- Every error without a class was a disk error. An unknown command or a broken invariant logged `storage failed` every second, forever.
+- A turn that failed in its last pass still synced and sent, and nothing kept a replica from applying the entries after a failed one.
+
+## Which failures stop a node
+
+Listing the fatal errors would have missed those without a sentinel, such as a checkpoint that does not decode. So the default is to exit.
+Only operating system errors reopen the disk, and only damage repairs or quarantines it. The exit status is 3, on which the systemd unit does
+not restart; otherwise the reopen loop would only have moved to systemd.
+
+The checksum is verified before the version, and covers it. A flipped bit in the version field is therefore still corruption.
+
+## One number
+
+Wire, disk, backup and cluster versions are one sequence. The first three were all 2 already, and separate ranges would have needed
+a table of valid combinations. These were design choices; only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How nodes agree on a wire version | One ALPN identifier per version. The first release rejects them in the handshake. | A hello frame: one more round trip after a heal |
+| Where the cluster version lives | `cluster.json`, merged as a maximum | A Raft command: no group spans regions, and streams do |
+| How a node learns it in time | Every envelope also carries it, for 3 bytes. The node record precedes the envelope's entries in the log. | The configuration alone: a follower could store a new command on a disk that still claims the old format |
+| A peer with an unsupported version | Its messages are dropped, with an alarm | Exiting: one edited file would stop every older node |
+| When a disk migrates | When the cluster version rises | At a new binary's first start: no way back during a rolling upgrade |
+| What a migration writes | One node record. Readers keep the old formats, and checkpoints change when next stored. | Converting files: streams must keep their bytes in all regions |
+
+The block version stays 1. The first release would quarantine anything else, but exits on a node record of version 3.
+
+An unknown command is found when it is applied, not by a scan at start-up, which would need a second parser of every command. The format
+version makes that case a defect rather than a downgrade. The node has stored its start and applied the earlier entries by then.
+
+## Trials
+
+Three regions of three nodes and a witness on loopback, each process with its own `cluster.json`. The first release's `bench` ran `card` at
+500 payments/s on 2,000 accounts for 35 s, while one region after the other was restarted with the new binary. The machine was busy.
+
+| New binary | From SIGTERM to a ready region | Violations | Unknown outcomes | False refusals | Digests |
+| --- | --- | --- | --- | --- | --- |
+| `1c155b3` | 3.5, 3.7, 2.7 s | 0 | 0 | 108 | equal |
+| `1215d5b` | 2.5, 3.3, 2.8 s | 0 | 0 | 73 | equal |
+
+Both times the old binary then exited on a migrated disk with `it has format version 3`, and every file kept its SHA-256.
+
+No later release exists, so `TestRollingUpgrade` builds one that differs only in its version number. It tests the procedure, not a real change of format.
