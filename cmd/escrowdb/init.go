@@ -81,15 +81,21 @@ func readHosts(path string, hostFlags []string) ([]provision.Host, error) {
 	return hosts, nil
 }
 
+const endpointsFileName = "endpoints.json"
+
 func writeClusterFiles(directory string, cluster *config.Cluster) error {
-	endpointsPath := filepath.Join(directory, "endpoints.json")
-	if err := provision.CheckAbsent(provision.GetConfigPath(directory), endpointsPath); err != nil {
+	if err := provision.CheckAbsent(provision.GetConfigPath(directory), filepath.Join(directory, endpointsFileName)); err != nil {
 		return fmt.Errorf("%w; use another --output-dir", err)
 	}
 	token, err := provision.Write(directory, cluster)
 	if err != nil {
 		return err
 	}
+	return writeEndpointsFile(directory, cluster, token)
+}
+
+// writeEndpointsFile reads the authority from the credentials in directory.
+func writeEndpointsFile(directory string, cluster *config.Cluster, token string) error {
 	certificate, err := credentials.ReadCACertificate(credentials.GetDirectory(provision.GetConfigPath(directory)))
 	if err != nil {
 		return err
@@ -104,7 +110,7 @@ func writeClusterFiles(directory string, cluster *config.Cluster) error {
 		}
 		endpoints.Regions[region.Name] = client.RegionEndpoints{Nodes: nodes}
 	}
-	return endpoints.Save(endpointsPath)
+	return endpoints.Save(filepath.Join(directory, endpointsFileName))
 }
 
 func printInitSummary(output io.Writer, directory string, cluster *config.Cluster) error {

@@ -15,7 +15,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/admin"
 	"woodhaven.example/escrowdb/internal/backup"
-	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/devcluster"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/provision"
@@ -24,9 +23,10 @@ import (
 type restoreCommand struct {
 	apiFlags
 	admin.Restore
-	configPath     string
-	sourcePaths    []string
-	acceptDataLoss bool
+	configPath      string
+	sourcePaths     []string
+	acceptDataLoss  bool
+	keepCredentials bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -37,7 +37,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Fences the old disks of each REGION for good, and writes new data directories from the longest surviving copy of
 the history: in the other regions, which must all be up, in backups, and in disks read by "escrowdb salvage".
 Writes that are in none of them are lost. Stop the regions' nodes first. A node that lost only its own disk needs
-no restore. Naming every region returns the whole cluster to a backup.
+no restore. Naming every region returns the whole cluster to a backup, with new tokens and certificates.
 
 On a dev cluster it also stops the nodes, salvages their disks, installs the new ones and starts the nodes.`,
 		Args: requireArguments(func(count int) bool { return count > 0 }),
@@ -56,6 +56,8 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`archive` from backup or salvage; may be repeated")
 	flags.StringVar(&r.OutputDirectory, "output", "", "new `directory` for the data directories, cluster.json and report.json")
 	flags.BoolVar(&r.acceptDataLoss, "accept-data-loss", false, "confirm that writes which survive nowhere are lost")
+	flags.BoolVar(&r.keepCredentials, "keep-credentials", false,
+		"when every region is restored, keep the tokens and certificates of --config, even those that were revoked since")
 	return command
 }
 
@@ -80,7 +82,13 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 			return err
 		}
 	}
+	if err := r.applyRevocations(); err != nil {
+		return err
+	}
 	report, err := r.Run(ctx)
+	if err == nil {
+		err = r.writeNewCredentials()
+	}
 	if err != nil {
 		return err
 	}
@@ -97,7 +105,7 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 func (r *restoreCommand) connectToPeers(ctx context.Context, regionNames []string) (err error) {
 	regionNames = slices.Compact(slices.Sorted(slices.Values(regionNames)))
 	if r.configPath != "" {
-		if r.Cluster, err = config.Load(r.configPath); err != nil {
+		if r.Cluster, err = r.loadConfiguration(); err != nil {
 			return err
 		}
 	}
@@ -187,12 +195,10 @@ func (r *restoreCommand) salvageDevNodes(ctx context.Context) error {
 }
 
 func (r *restoreCommand) installDevNodes(ctx context.Context) error {
-	if r.Peers == nil {
-		if err := r.Cluster.Save(r.configPath); err != nil {
+	for _, name := range r.listNodeNames() {
+		if err := devcluster.SaveNodeConfiguration(r.dataDirectory, name, r.Cluster); err != nil {
 			return err
 		}
-	}
-	for _, name := range r.listNodeNames() {
 		path, restoredPath := filepath.Join(r.dataDirectory, name), filepath.Join(r.OutputDirectory, name)
 		if err := os.Rename(path, restoredPath+".fenced"); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -97,6 +97,15 @@ func (c *Cluster) GetNode(id NodeID) *Node {
 	return &c.Regions[id.Region()].Nodes[id.Index()]
 }
 
+// GetNodeOrTombstone is GetNode for an ID from an earlier configuration. A restore discards the nodes that its region
+// added unknown to the others.
+func (c *Cluster) GetNodeOrTombstone(id NodeID) *Node {
+	if node := c.GetNode(id); node != nil {
+		return node
+	}
+	return &Node{Name: "discarded", State: NodeRemoved}
+}
+
 // FindRegion returns the index of the region with the given name.
 func (c *Cluster) FindRegion(name string) (index int, found bool) {
 	for index := range c.Regions {
@@ -107,11 +116,13 @@ func (c *Cluster) FindRegion(name string) (index int, found bool) {
 	return 0, false
 }
 
-// CountNodesNamed returns more than 1 only if two regions have concurrently added a node with the given name.
+// CountNodesNamed includes removed nodes. It exceeds 1 only if two regions have concurrently added the name.
 func (c *Cluster) CountNodesNamed(name string) (count int) {
-	for _, node := range c.IterateNodes() {
-		if node.Name == name {
-			count++
+	for _, region := range c.Regions {
+		for _, node := range region.Nodes {
+			if node.Name == name {
+				count++
+			}
 		}
 	}
 	return count

@@ -25,11 +25,7 @@ func (c *Cluster) Merge(other *Cluster) *Cluster {
 
 // mergeRegions is Merge, except that it keeps c's membership of the regions for which isAccepted is false.
 func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool) *Cluster {
-	merged, other := c.Clone(), source.Clone()
-	merged.Tokens = mergeTokens(merged, other)
-	merged.IssuedTokens = append(merged.IssuedTokens, other.IssuedTokens...)
-	merged.RevokedCertificates = append(merged.RevokedCertificates, other.RevokedCertificates...)
-	merged.Version, merged.MigratedVersion = max(c.Version, other.Version), max(c.MigratedVersion, other.MigratedVersion)
+	merged, other := c.MergeCredentials(source), source.Clone()
 	merged.ClusterVersion = max(c.ClusterVersion, other.ClusterVersion)
 	if other.RightsPolicyStamp.isAfter(merged.RightsPolicyStamp) {
 		merged.RightsPolicy, merged.RightsPolicyStamp = other.RightsPolicy, other.RightsPolicyStamp
@@ -47,6 +43,18 @@ func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool
 	case source.ComputeDigest():
 		return source
 	}
+	return merged
+}
+
+// MergeCredentials returns a copy of c with the tokens and revocations of other merged in.
+func (c *Cluster) MergeCredentials(other *Cluster) *Cluster {
+	merged, stamped := c.Clone(), *other
+	stamped.Regions = nil
+	other = stamped.Clone()
+	merged.Tokens = mergeTokens(merged, other)
+	merged.IssuedTokens = append(merged.IssuedTokens, other.IssuedTokens...)
+	merged.RevokedCertificates = append(merged.RevokedCertificates, other.RevokedCertificates...)
+	merged.Version, merged.MigratedVersion = max(c.Version, other.Version), max(c.MigratedVersion, other.MigratedVersion)
 	return merged
 }
 

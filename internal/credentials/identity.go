@@ -28,7 +28,13 @@ func Load(directory string, cluster *config.Cluster, node config.NodeID) (*Ident
 	if !roots.AppendCertsFromPEM(authorityPEM) {
 		return nil, fmt.Errorf("%s in %s contains no PEM certificate", caCertificateFile, directory)
 	}
+	if err := checkAuthority(cluster.Regions[node.Region()].Restore, authorityPEM, directory); err != nil {
+		return nil, err
+	}
 	name := cluster.GetNode(node).Name
+	if err := checkUniqueName(cluster, name); err != nil {
+		return nil, err
+	}
 	path := getNodePath(directory, name)
 	certificate, err := loadNodeCertificate(directory, name)
 	if err != nil {
@@ -69,7 +75,7 @@ func (i *Identity) NewPeerServerConfig() *tls.Config {
 // NewPeerClientConfig returns the configuration for dialing peer. It accepts only that node's certificate.
 func (i *Identity) NewPeerClientConfig(peer config.NodeID) *tls.Config {
 	result := i.newPeerConfig()
-	result.RootCAs, result.ServerName = i.roots, getPeerServerName(i.cluster.Load().GetNode(peer).Name)
+	result.RootCAs, result.ServerName = i.roots, getPeerServerName(i.cluster.Load().GetNodeOrTombstone(peer).Name)
 	return result
 }
 
@@ -83,7 +89,18 @@ func (i *Identity) IdentifyPeer(state tls.ConnectionState) (config.NodeID, error
 	if !found {
 		return 0, fmt.Errorf("the peer's certificate names node %q, which is not in the cluster configuration", name)
 	}
+	if err := checkUniqueName(i.cluster.Load(), name); err != nil {
+		return 0, err
+	}
 	return peer, checkRevocation(i.cluster.Load(), state.VerifiedChains[0][0])
+}
+
+// checkUniqueName returns an error if a certificate for name could belong to either of two nodes.
+func checkUniqueName(cluster *config.Cluster, name string) error {
+	if cluster.CountNodesNamed(name) > 1 {
+		return fmt.Errorf("several regions have added a node named %q; replace each with `escrowdb cluster replace --region`", name)
+	}
+	return nil
 }
 
 // NewAPIConfig returns the configuration of the HTTP and gRPC listeners, or nil (plaintext) if both are on loopback.

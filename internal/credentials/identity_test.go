@@ -80,3 +80,19 @@ func TestLoadRejectsAnotherNodesCertificate(t *testing.T) {
 	_, err := Load(directory, cluster, 0)
 	require.ErrorContains(t, err, `not a valid certificate for node "us-1"`)
 }
+
+func TestNameThatTwoRegionsAddedIdentifiesNeitherNode(t *testing.T) {
+	first, directory := configtest.NewCluster(1, 3, 3, "us", "eu"), t.TempDir()
+	var sides []*config.Cluster
+	for region := range first.Regions {
+		next := first.NewRegionSuccessor(region)
+		next.Regions[region].Nodes = append(next.Regions[region].Nodes, config.Node{Name: "added", Witness: true, PeerAddress: "127.0.0.2:1"})
+		sides = append(sides, next)
+	}
+	require.NoError(t, Generate(directory, sides[1]))
+	merged := sides[0].Merge(sides[1])
+	require.NoError(t, merged.Clone().Validate())
+	server, client := loadIdentity(t, directory, merged, 0), loadIdentity(t, directory, sides[1], config.NewNodeID(1, 3))
+	_, err := runHandshake(t, client.NewPeerClientConfig(0), server.NewPeerServerConfig())
+	require.ErrorContains(t, err, `several regions have added a node named "added"`)
+}

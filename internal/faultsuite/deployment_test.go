@@ -19,7 +19,7 @@ import (
 	"woodhaven.example/escrowdb/internal/porttest"
 )
 
-// deployment is a cluster from `escrowdb init`. Unlike in a dev cluster, each node has its own configuration file.
+// deployment is a cluster from `escrowdb init`.
 type deployment struct {
 	t         *testing.T
 	directory string
@@ -106,8 +106,11 @@ func TestDeployedClusterIsChangedAndRestored(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(home, "data")))
 		require.NoError(t, os.Rename(filepath.Join(d.directory, "restored", node.Name), filepath.Join(home, "data")))
 		require.NoError(t, restored.Save(filepath.Join(home, "cluster.json")))
+		require.NoError(t, os.RemoveAll(filepath.Join(home, "credentials")))
+		require.NoError(t, os.CopyFS(filepath.Join(home, "credentials"), os.DirFS(filepath.Join(d.directory, "restored", "credentials"))))
 		d.startNode(node.Name)
 	}
+	require.NoError(t, os.Rename(filepath.Join(d.directory, "restored", "endpoints.json"), filepath.Join(d.directory, "cluster", "endpoints.json")))
 	require.Regexp(t, `"balance": ?"70"`, d.run("account get us.alice --json"))
 
 	// A restored region can replace a disk like any other.

@@ -46,6 +46,25 @@ func Write(directory string, cluster *config.Cluster) (adminToken string, err er
 	return ReadToken(directory, config.ScopeAdmin)
 }
 
+// ReplaceCredentials is Write for a cluster of which every region has just been restored. It adds new tokens to cluster,
+// and makes it require the new certificate authority.
+func ReplaceCredentials(directory string, cluster *config.Cluster) (adminToken string, err error) {
+	if err := writeFiles(directory, cluster); err != nil {
+		return "", err
+	}
+	authorityPEM, err := credentials.ReadCACertificate(credentials.GetDirectory(GetConfigPath(directory)))
+	if err != nil {
+		return "", err
+	}
+	for index := range cluster.Regions {
+		cluster.Regions[index].Restore.AuthoritySHA256 = credentials.HashAuthority(authorityPEM)
+	}
+	if err := cluster.Save(GetConfigPath(directory)); err != nil {
+		return "", err
+	}
+	return ReadToken(directory, config.ScopeAdmin)
+}
+
 // writeFiles writes cluster.json last, so its presence implies complete credentials.
 func writeFiles(directory string, cluster *config.Cluster) error {
 	configPath := GetConfigPath(directory)

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/devcluster"
+	"woodhaven.example/escrowdb/internal/provision"
+)
+
+func (r *restoreCommand) loadConfiguration() (*config.Cluster, error) {
+	if r.dataDirectory != "" {
+		return devcluster.LoadConfiguration(r.dataDirectory)
+	}
+	return config.Load(r.configPath)
+}
+
+// replacesCredentials reports whether nothing is left that knows the latest revocations. A dev cluster has every
+// node's configuration file.
+func (r *restoreCommand) replacesCredentials() bool {
+	return r.Peers == nil && r.dataDirectory == "" && !r.keepCredentials
+}
+
+// applyRevocations adds the revocations of --config and the backups to r.Cluster, since a region may have made them
+// while it was cut off. If the credentials are replaced, it revokes every token.
+func (r *restoreCommand) applyRevocations() error {
+	mergeCredentials := func(stored *config.Cluster, err error) error {
+		if err == nil {
+			err = r.Cluster.CheckSameCluster(stored)
+		}
+		if err == nil {
+			r.Cluster = r.Cluster.MergeCredentials(stored)
+		}
+		return err
+	}
+	if r.configPath != "" {
+		if err := mergeCredentials(r.loadConfiguration()); err != nil {
+			return fmt.Errorf("--config: %w", err)
+		}
+	}
+	for _, source := range r.Sources {
+		// A salvaged archive has no configuration.
+		if err := mergeCredentials(config.Load(source.GetConfigPath())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("archive %s: %w", source.Directory, err)
+		}
+	}
+	if r.replacesCredentials() {
+		r.Cluster = r.Cluster.Clone()
+		r.Cluster.Tokens = nil
+	}
+	return nil
+}
+
+// writeNewCredentials completes the output directory, if the credentials are replaced.
+func (r *restoreCommand) writeNewCredentials() error {
+	if !r.replacesCredentials() {
+		return nil
+	}
+	adminToken, err := provision.ReplaceCredentials(r.OutputDirectory, r.Cluster)
+	if err != nil {
+		return err
+	}
+	r.Logger.Printf("Every old token and certificate is invalid, since it may have been revoked after the backup. "+
+		"%s has new credentials/ for the nodes, and a new endpoints.json for the clients.", r.OutputDirectory)
+	return writeEndpointsFile(r.OutputDirectory, r.Cluster, adminToken)
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/backup"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/provision"
+)
+
+// restoreFromBackup restores the only region from an empty backup that holds cluster, and returns the new configuration.
+func restoreFromBackup(t *testing.T, cluster *config.Cluster, flags string) *config.Cluster {
+	archive, err := backup.Open("archive", cluster, true)
+	require.NoError(t, err)
+	require.NoError(t, cluster.Save(archive.GetConfigPath()))
+	require.NoError(t, archive.Close())
+	_, err = runCommandLine(t, "restore us --from archive --output restored --accept-data-loss "+flags)
+	require.NoError(t, err)
+	restored, err := config.Load("restored/cluster.json")
+	require.NoError(t, err)
+	return restored
+}
+
+func acceptsInitialToken(t *testing.T, cluster *config.Cluster, scope config.Scope) bool {
+	secret, err := provision.ReadToken("cluster", scope)
+	require.NoError(t, err)
+	_, isAccepted := cluster.Authenticate(secret)
+	return isAccepted
+}
+
+// Any credential in a backup may have been revoked later.
+func TestRestoreOfEveryRegionAcceptsNoOldCredential(t *testing.T) {
+	t.Chdir(t.TempDir())
+	original := initializeCluster(t)
+	restored := restoreFromBackup(t, original, "--config archive/cluster.json")
+	for scope := config.ScopeRead; scope <= config.ScopeAdmin; scope++ {
+		assert.False(t, acceptsInitialToken(t, restored, scope), "the old %s token", scope)
+		assert.False(t, acceptsInitialToken(t, restored.Merge(original), scope))
+	}
+	_, err := credentials.Load("cluster/credentials", restored, 0)
+	require.ErrorContains(t, err, "a restore has replaced")
+
+	for id := range restored.IterateNodes() {
+		_, err = credentials.Load("restored/credentials", restored, id)
+		require.NoError(t, err)
+	}
+	endpoints, err := client.LoadEndpoints("restored/endpoints.json")
+	require.NoError(t, err)
+	scope, _ := restored.Authenticate(endpoints.Token)
+	require.Equal(t, config.ScopeAdmin, scope)
+}
+
+func TestRestoreWithKeptCredentialsAppliesTheRevocationsOfItsBackups(t *testing.T) {
+	t.Chdir(t.TempDir())
+	next := initializeCluster(t).NewSuccessor()
+	next.Tokens = next.Tokens[1:]
+	restored := restoreFromBackup(t, next, "--config cluster/cluster.json --keep-credentials")
+	require.False(t, acceptsInitialToken(t, restored, config.ScopeRead))
+	require.True(t, acceptsInitialToken(t, restored, config.ScopeAdmin))
+	_, err := credentials.Load("cluster/credentials", restored, 0)
+	require.NoError(t, err)
+}
