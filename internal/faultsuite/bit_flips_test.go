@@ -34,7 +34,8 @@ func (c *testCluster) flipBit(name, fileName string, offset int64) (isRestored f
 	return func() bool { return readByte() == original }
 }
 
-func (c *testCluster) getCounter(region, name, counter string) uint64 {
+func (c *testCluster) getCounter(name, counter string) uint64 {
+	region, _, _ := strings.Cut(name, "-")
 	for _, status := range c.getStatuses(region) {
 		if status.Name == name {
 			return status.Counters[counter]
@@ -78,9 +79,9 @@ func TestFlippedBitsOnTwoNodes(t *testing.T) {
 	}
 	damaged := []string{"us-1", "us-2"}
 	for _, name := range damaged {
-		c.waitUntil(name+" has a checkpoint of both shards", func() bool { return c.getCounter("us", name, "checkpoints") >= 2 })
-		syncCount := c.getCounter("us", name, "syncs")
-		c.waitUntil(name+" has synced them", func() bool { return c.getCounter("us", name, "syncs") >= syncCount+2 })
+		c.waitUntil(name+" has a checkpoint of both shards", func() bool { return c.getCounter(name, "checkpoints") >= 2 })
+		syncCount := c.getCounter(name, "syncs")
+		c.waitUntil(name+" has synced them", func() bool { return c.getCounter(name, "syncs") >= syncCount+2 })
 	}
 
 	// us-3 stays down, so each damaged node needs the other for the blocks and for the majority.
@@ -94,6 +95,7 @@ func TestFlippedBitsOnTwoNodes(t *testing.T) {
 		segments, err := filepath.Glob(filepath.Join(c.getDiskPath(name), "wal.0*"))
 		require.NoError(t, err)
 		for _, path := range segments {
+			// The kill may have interrupted the creation of a segment.
 			if info, err := os.Stat(path); err == nil && info.Size() > 0 {
 				c.flipBit(name, filepath.Base(path), 100)
 			}
@@ -115,8 +117,8 @@ func TestFlippedBitsOnTwoNodes(t *testing.T) {
 		c.waitUntil("the flipped bit is restored", isRestored)
 	}
 	for _, name := range damaged {
-		c.waitUntil(name+" counts its repairs", func() bool { return c.getCounter("us", name, "history_repairs") >= 2 })
-		require.Positive(t, c.getCounter("us", name, "wal_repairs"))
+		c.waitUntil(name+" counts its repairs", func() bool { return c.getCounter(name, "history_repairs") >= 2 })
+		require.Positive(t, c.getCounter(name, "wal_repairs"))
 		require.Contains(t, c.readLog(name), "repaired history from a peer")
 		require.NotContains(t, c.readLog(name), "quarantine_directory")
 	}

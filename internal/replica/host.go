@@ -255,10 +255,7 @@ func (h *Host) Tick() {
 	if !h.startup.running {
 		return
 	}
-	if !slices.ContainsFunc(h.repair.suspended, func(suspended *suspendedReplica) bool { return suspended != nil }) {
-		h.reconcileReplicas()
-	}
-	if h.err != nil {
+	if h.reconcileReplicas(); h.err != nil {
 		return
 	}
 	for _, replica := range h.replicas {

@@ -143,9 +143,10 @@ func (h *Host) createReplica(group int) error {
 // deleteReplica stops a replica, and removes its files once the node record without it is durable.
 func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
 	state, record, group := &h.membership, h.disk.record, int(hosted.Group)
-	running := h.findGroup(hosted.Group)
-	running.Stop()
-	h.replicas = slices.DeleteFunc(h.replicas, func(replica groupReplica) bool { return replica.getGroup() == running })
+	if running := h.findGroup(hosted.Group); running != nil { // It may be suspended.
+		running.Stop()
+		h.replicas = slices.DeleteFunc(h.replicas, func(replica groupReplica) bool { return replica.getGroup() == running })
+	}
 	record.Replicas = slices.DeleteFunc(record.Replicas, func(other *wire.HostedReplica) bool { return other == hosted })
 	h.disk.append(hosted.Group, true, nil)
 	h.counters["replicas_deleted"]++
@@ -156,6 +157,7 @@ func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
 		return
 	}
 	h.shards[group] = nil
+	h.cancelRepair(group)
 	state.deletionCount++
 	state.scopes[group].Stop(func() {
 		h.disk.wal.AfterSync(func() {

@@ -35,6 +35,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 		ClusterVersion: h.disk.getClusterVersion(),
 	}
 	status.Counters["replica_mismatches"] = h.countMismatches()
+	status.Counters["pending_repairs"] = uint64(h.repair.fetcher.CountPending())
 	status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
 	for group, placement := range h.placement[h.region] {
 		status.Ready = status.Ready && h.router.hasLeader(group)
