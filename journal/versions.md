@@ -30,6 +30,7 @@ a table of valid combinations. These were design choices; only the chosen ones w
 | Where the cluster version lives | `cluster.json`, merged as a maximum | A Raft command: no group spans regions, and streams do |
 | How a node learns it in time | Every envelope also carries it, for 3 bytes. The node record precedes the envelope's entries in the log. | The configuration alone: a follower could store a new command on a disk that still claims the old format |
 | A peer with an unsupported version | Its messages are dropped, with an alarm | Exiting: one edited file would stop every older node |
+| An unknown posting kind in a peer's stream | It is not proposed, and an alarm names it. It used to be reported as a fork, whose remedy is a restore. | Exiting: the resend would stop each next leader |
 | When a disk migrates | When the cluster version rises | At a new binary's first start: no way back during a rolling upgrade |
 | What a migration writes | One node record. Readers keep the old formats, and checkpoints change when next stored. | Converting files: streams must keep their bytes in all regions |
 

@@ -99,9 +99,10 @@ func (r *replication) receiveBackfillBatch(origin int, batch stream.Batch) error
 	if errors.Is(err, stream.ErrGap) {
 		return err
 	}
-	if err != nil || ledger.ValidateRecords(records, r.host.regionCount) != nil {
+	if err != nil {
 		return stream.ErrFork
 	}
+	records = dropUndecodable(records, r.host.regionCount, r.host.raiseAlarm)
 	next := backfill.received.Advance(records)
 	if next.Offset >= missing.End.Offset && next != missing.End {
 		return stream.ErrFork

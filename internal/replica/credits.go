@@ -160,9 +160,7 @@ func (e *creditExchange) receiveBatch(encoded *wire.CreditBatch) {
 	shard := int(encoded.FromShard)
 	peer := &e.peers[shard]
 	records, err := peer.proposed.Accept(stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records})
-	if err == nil {
-		err = ledger.ValidateRecords(records, e.host.regionCount)
-	}
+	records = dropUndecodable(records, e.host.regionCount, e.host.raiseAlarm)
 	if err != nil && !errors.Is(err, stream.ErrGap) {
 		e.raiseForkAlarm(shard, e.shard)
 		return

@@ -171,3 +171,17 @@ func (r *failingReplica) flush() {
 		r.host.recordFailure(ledger.ErrInvariant)
 	}
 }
+
+func TestPeersUnknownKindIsNotReportedAsFork(t *testing.T) {
+	cluster := newFuzzCluster()
+	cluster.startHosts(t)
+	host := cluster.hosts[0]
+	replication := &host.findShardLeader(0).replication
+	start := replication.incoming[1].proposed
+	records := start.AppendRecord(nil, (&ledger.Posting{Kind: math.MaxUint8}).AppendTo(nil))
+	replication.receiveBatch(1, &wire.StreamBatch{Origin: 1, Start: start.Encode(), Records: records})
+	require.NoError(t, host.Flush())
+	require.Equal(t, start, replication.incoming[1].proposed)
+	require.Regexp(t, "posting kind 255 is not supported", host.getStatus().GetAlarms())
+	require.Zero(t, host.counters["stream_forks"])
+}

@@ -345,9 +345,7 @@ func (r *replication) receiveBatch(peer int, encoded *wire.StreamBatch) {
 func (r *replication) receiveLiveBatch(origin int, batch stream.Batch) error {
 	incoming := &r.incoming[origin]
 	records, err := incoming.proposed.Accept(batch)
-	if err == nil {
-		err = ledger.ValidateRecords(records, r.host.regionCount)
-	}
+	records = dropUndecodable(records, r.host.regionCount, r.host.raiseAlarm)
 	switch {
 	case errors.Is(err, stream.ErrGap):
 		return err
