@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +17,9 @@ import (
 const (
 	// MaxStreamOperations is the limit on a stream's operations whose results have not been sent.
 	MaxStreamOperations = 4 * MaxBatchOperations
-	// maxResultsPerMessage keeps a message of the largest results below gRPC's default receive limit of 4 MiB.
-	maxResultsPerMessage = 512
+	// These keep a message of results below gRPC's default receive limit of 4 MiB. Only a payment can exceed 3 KiB.
+	maxResultsPerMessage      = 512
+	maxPaymentBytesPerMessage = 2 << 20
 )
 
 // completion is a finished operation. Either err is set, or request and response are.
@@ -208,10 +208,20 @@ func (e *executeStream) sendResults() error {
 				return err
 			}
 		}
-		for chunk := range slices.Chunk(completions, maxResultsPerMessage) {
-			if err := e.stream.Send(renderer.renderResults(chunk)); err != nil {
+		for unsent := completions; len(unsent) > 0; {
+			count := countMessageResults(unsent)
+			if err := e.stream.Send(renderer.renderResults(unsent[:count])); err != nil {
 				return err
 			}
+			unsent = unsent[count:]
 		}
 	}
+}
+
+// countMessageResults returns how many leading completions fit in one message.
+func countMessageResults(completions []completion) (count int) {
+	for byteCount := 0; count < min(len(completions), maxResultsPerMessage) && byteCount < maxPaymentBytesPerMessage; count++ {
+		byteCount += completions[count].response.GetPayment().SizeVT()
+	}
+	return count
 }
