@@ -36,8 +36,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Rebuild regions that lost two or more disks of a group, from the other regions and from archives",
 		Long: `Fences the old disks of each REGION for good, and writes new data directories from the longest surviving copy of
 the history: in the other regions, which must all be up, in backups, and in disks read by "escrowdb salvage".
-Writes that are in none of them are lost. Stop the regions' nodes first. A node that lost only its own disk needs
-no restore. Naming every region returns the whole cluster to a backup, with new tokens and certificates.
+Writes that are in none of them are lost. Stop the regions' nodes first: a healthy region is refused. A node that
+lost only its own disk needs no restore. Naming every region returns the whole cluster to a backup, with new tokens and certificates.
 
 On a dev cluster it also stops the nodes, salvages their disks, installs the new ones and starts the nodes.`,
 		Args: requireArguments(func(count int) bool { return count > 0 }),
@@ -78,6 +78,9 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 		return err
 	}
 	if isDev {
+		if err := r.CheckPreconditions(ctx); err != nil {
+			return err
+		}
 		if err := r.salvageDevNodes(ctx); err != nil {
 			return err
 		}
@@ -109,12 +112,14 @@ func (r *restoreCommand) connectToPeers(ctx context.Context, regionNames []strin
 			return err
 		}
 	}
-	if r.Cluster == nil || len(regionNames) < len(r.Cluster.Regions) {
-		endpoints, err := r.loadEndpoints()
-		if err != nil {
+	hasPeers := r.Cluster == nil || len(regionNames) < len(r.Cluster.Regions)
+	if hasPeers || r.dataDirectory != "" || r.getEndpointsPath() != "" {
+		if r.Endpoints, err = r.loadEndpoints(); err != nil {
 			return err
 		}
-		if r.Peers, err = admin.ConnectToPeers(ctx, endpoints, regionNames, r.Logger); err != nil {
+	}
+	if hasPeers {
+		if r.Peers, err = admin.ConnectToPeers(ctx, r.Endpoints, regionNames, r.Logger); err != nil {
 			return err
 		}
 		r.Cluster = r.Peers.Cluster
@@ -155,6 +160,10 @@ func (r *restoreCommand) printReport(report *admin.RestoreReport) {
 		r.Logger.Printf("  Settled once the lost writes are repeated: %d openings, %d holds, %d advances",
 			counts[ledger.RepairOpening], counts[ledger.RepairHold], counts[ledger.RepairAdvance])
 		r.Logger.Printf("  To reconcile: %d voided holds, %d released amounts", counts[ledger.RepairVoid], counts[ledger.RepairRelease])
+		for _, period := range region.SummarizedPeriods {
+			r.Logger.Printf("  Shard %d has only summaries of the writes from %s to %s. Those are applied: do not repeat them.",
+				period.Shard, period.After.Format(time.RFC3339Nano), period.Until.Format(time.RFC3339Nano))
+		}
 	}
 	r.Logger.Printf("The details are in %s.", filepath.Join(r.OutputDirectory, "report.json"))
 }

@@ -88,9 +88,9 @@ func (c *testCluster) describeAccounts(accountIDs ...string) (states []string) {
 	return states
 }
 
-func newSplitTransfer(name string, nearAmount, farAmount int64) Write {
+func newSplitTransfer(nearAmount, farAmount int64) Write {
 	payees := []*pb.Payee{{To: nearPayee, Amount: nearAmount}, {To: farPayee, Amount: farAmount}}
-	return newWrite(KindDebit, payer, name, nearAmount+farAmount, AppendPayeeList(nil, payees))
+	return newWrite(KindDebit, payer, "split", nearAmount+farAmount, AppendPayeeList(nil, payees))
 }
 
 func listRepeatedWrites() map[string][]Write {
@@ -100,7 +100,7 @@ func listRepeatedWrites() map[string][]Write {
 		"transfer":        {newTransfer(payer, "a", farPayee, 30)},
 		"local_only":      {localTransfer},
 		"funding":         {newWrite(KindDeposit, payer, "deposit", 5000, nil), newTransfer(payer, "b", farPayee, 4000)},
-		"several payees":  {newSplitTransfer("split", 7, 11)},
+		"several payees":  {newSplitTransfer(7, 11)},
 		"far payee first": {newWrite(KindDebit, payer, "reversed", 18, AppendPayeeList(nil, []*pb.Payee{{To: farPayee, Amount: 11}, {To: nearPayee}}))},
 		"whole capture":   {newHold(payer, "h1", farPayee, 50), newCapture(payer, "c1", "h1", 50, false)},
 		"final capture":   {newHold(payer, "h2", farPayee, 50), newCapture(payer, "c2", "h2", 5, true), newCapture(payer, "c3", "h2", 20, false)},
@@ -199,16 +199,16 @@ func TestLostRefundLeavesTheRestRefundable(t *testing.T) {
 }
 
 func TestRepeatThatContradictsTheSurvivingPartIsAConflict(t *testing.T) {
-	c := loseShardDuring(t, newSplitTransfer("split", 7, 11), newHold(payer, "hold", farPayee, 50), newCapture(payer, "c", "hold", 30, true))
+	c := loseShardDuring(t, newSplitTransfer(7, 11), newHold(payer, "hold", farPayee, 50), newCapture(payer, "c", "hold", 30, true))
 	requireConflicts := func(writes ...Write) {
 		for index, result := range c.applyWrites(us, writes...) {
 			require.Equal(t, Conflict, result.Outcome, "write %d", index)
 		}
 	}
-	requireConflicts(newSplitTransfer("split", 7, 12), newTransfer(payer, "split", nearPayee, 7), newHold(payer, "hold", farPayee, 29),
+	requireConflicts(newSplitTransfer(7, 12), newTransfer(payer, "split", nearPayee, 7), newHold(payer, "hold", farPayee, 29),
 		newHold(payer, "hold", nearPayee, 50), newCapture(payer, "c", "hold", 31, true), newTransfer(payer, "c", farPayee, 30))
-	c.requireConfirmed(us, newSplitTransfer("split", 7, 11), newHold(payer, "hold", farPayee, 50))
-	requireConflicts(newSplitTransfer("split", 8, 11), newHold(payer, "hold", farPayee, 51))
+	c.requireConfirmed(us, newSplitTransfer(7, 11), newHold(payer, "hold", farPayee, 50))
+	requireConflicts(newSplitTransfer(8, 11), newHold(payer, "hold", farPayee, 51))
 }
 
 func TestRestoreAdoptsTheLostCutThatOpenedAPayee(t *testing.T) {

@@ -74,6 +74,12 @@ var plantedBugs = []plantedBug{
 	{"ignore_consistency_token", "", []substitution{
 		{"replica/query.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},
 	}},
+	{"repeat_pays_twice", "restore", []substitution{
+		{"ledger/write.go", "return l.completeWrite(*write, first)", "if found = write.Kind == KindOpening; found {\nreturn l.completeWrite(*write, first)\n}"},
+	}},
+	{"repeat_of_summary_pays_twice", "restore", []substitution{
+		{"ledger/write.go", "if l.MayBeSummarized(l.options.Region, &write.PaymentName) {", "if false {"},
+	}},
 	{"lose_grant", "", []substitution{
 		{"ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
 	}},

@@ -249,6 +249,10 @@ func (r *replication) requestsDiscard(origin int, staged *ledger.StagedNet) bool
 	if r.host.now-incoming.jumpTime < discardDelay {
 		return false
 	}
+	// A restore cannot use a net change that the other shards may lack, and waits until it is discarded.
+	if !r.links.isDirect(staged.Source) && r.host.Cluster.Regions[origin].Restore.IsBeforeRestore(staged.Floor) {
+		return true
+	}
 	if net := incoming.net; net != nil && net.received.IsComplete && net.received.RangeEnd.Offset > incoming.committed {
 		// During an election at the origin, a relay or the new leader may send a second net change. That leader sends the
 		// tail once it hears of the staged one.

@@ -34,6 +34,7 @@ var faultKinds = []faultKind{
 	{"empty_disk", 5, (*injector).emptyDisk},
 	{"corrupt_disk", 4, (*injector).corruptDisk},
 	{"rollback", 2, (*injector).rollBackDisk},
+	{"restore", 3, func(i *injector) { i.losesRegion = true }},
 }
 
 // ListFaults returns the names of all kinds of fault.
@@ -54,6 +55,8 @@ type injector struct {
 	loadEnd time.Duration
 
 	hadLongPartition bool
+	// losesRegion means that the run ends with a regionLoss.
+	losesRegion bool
 }
 
 type activeFault struct{ undo func() }

@@ -163,6 +163,9 @@ func (s *simulation) runPhases() {
 	injector.healAll()
 	s.client.isLoading = false
 	s.verifyCluster()
+	if injector.losesRegion && !s.options.ChangeMembership {
+		s.loseAndRestoreRegion()
+	}
 	for _, node := range s.nodes {
 		node.collectCounters()
 	}

@@ -1,0 +1,106 @@
+//go:build faultsuite
+
+package faultsuite
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+)
+
+func TestRestoreRefusesAHealthyRegion(t *testing.T) {
+	c := startCluster(t, 2)
+	requireRefusal := func(expected string, arguments ...string) {
+		output, err := exec.CommandContext(t.Context(), executable, append([]string{"restore", "us", "--accept-data-loss"}, arguments...)...).
+			CombinedOutput()
+		require.Error(t, err, "%s", output)
+		require.Contains(t, string(output), expected)
+	}
+	requireRefusal("region us is healthy", "--data-dir", c.directory)
+	require.Len(t, c.getStatuses("us"), 3)
+
+	c.applyToNodes("kill", "us-1", "us-2")
+	requireRefusal("node us-3 is running",
+		"--endpoints", filepath.Join(c.directory, "endpoints.json"), "--output", filepath.Join(t.TempDir(), "restored"))
+	c.applyToNodes("start", "us-1", "us-2")
+	c.requireAvailable("us", "eu")
+}
+
+func TestTokensOfLostWritesFailAfterARestore(t *testing.T) {
+	c, ctx := startCluster(t, 2), t.Context()
+	us := c.clients["us"]
+	_, err := c.clients["eu"].CreateAccount(ctx, "us.shop", "USD", 1)
+	require.NoError(t, err)
+	// A partition would only delay the records, since the dev cluster's links deliver them at the heal.
+	c.applyToNodes("kill", listProcesses("eu")...)
+	_, err = us.Deposit(ctx, "us.shop", 7)
+	require.NoError(t, err)
+	page, err := us.ListEntries(ctx, &pb.ListEntriesRequest{AccountId: "us.shop", PageSize: 1})
+	require.NoError(t, err)
+	c.destroyDisks(listProcesses("us")...)
+	c.applyToNodes("start", listProcesses("eu")...)
+	c.runCommand("restore us --accept-data-loss")
+
+	_, err = us.GetAccount(ctx, "us.shop")
+	require.ErrorIs(t, err, client.ErrRestored)
+	account, err := us.GetAccount(ctx, "us.shop")
+	require.NoError(t, err)
+	require.Equal(t, "1", account.GetBalance())
+	_, err = us.ListEntries(ctx, &pb.ListEntriesRequest{AccountId: "us.shop", PageToken: page.GetNextPageToken()})
+	require.ErrorIs(t, err, client.ErrRestored)
+}
+
+func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
+	const workerCount, depositCount = 200, 30_000
+	c, ctx := startCluster(t, len(restoreRegions)), t.Context()
+	us, eu := c.clients["us"], c.clients["eu"]
+	_, err := eu.CreateAccount(ctx, "eu.shop", "USD", 0)
+	require.NoError(t, err)
+	c.waitForEqualAudits()
+
+	c.applyFaults("isolate us")
+	first, err := us.Deposit(ctx, "eu.shop", 7)
+	require.NoError(t, err)
+	// The backlog must be 3 s old to be sent as a net change. With 1 KB of metadata per deposit, its backfill takes seconds.
+	backlogAge, metadata := time.After(4*time.Second), client.WithMetadata(map[string]string{"note": strings.Repeat("x", 1000)})
+	var workers errgroup.Group
+	for range workerCount {
+		workers.Go(func() (err error) {
+			for count := 0; count < depositCount/workerCount && err == nil; count++ {
+				_, err = us.Deposit(ctx, "eu.shop", 1, metadata)
+			}
+			return err
+		})
+	}
+	require.NoError(t, workers.Wait())
+	<-backlogAge
+	c.applyFaults("heal")
+	c.waitUntil("eu backfills", func() bool {
+		return slices.ContainsFunc(c.getStatuses("eu"), func(status *pb.NodeStatus) bool {
+			return slices.ContainsFunc(status.GetPeers(), func(peer *pb.PeerRegionStatus) bool { return peer.GetHistoryBacklogBytes() > 0 })
+		})
+	})
+	c.applyFaults("isolate us")
+	c.destroyDisks(listProcesses("us")...)
+	c.applyFaults("heal")
+	require.Contains(t, c.runCommand("restore us --accept-data-loss"), "do not repeat them")
+
+	_, err = us.Deposit(ctx, "eu.shop", 7, client.WithID(first.GetId()))
+	require.ErrorIs(t, err, client.ErrRestored, "the first deposit is in a summary")
+	require.Equal(t, fmt.Sprint(7+depositCount), c.waitForEqualAudits().GetTotals()[0].GetBalanceSum())
+	statement, err := eu.GetStatement(ctx, &pb.GetStatementRequest{AccountId: "eu.shop"})
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprint(7+depositCount), statement.GetClosingBalance())
+	c.runCommand("backup --region eu " + t.TempDir())
+	c.spendBalances([]string{"eu.shop"})
+}
