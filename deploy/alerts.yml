@@ -72,7 +72,7 @@ groups:
         annotations:
           summary: "Region {{ $labels.region }} is more than 5 s behind region {{ $labels.peer_region }}."
       - alert: EscrowDBConfigurationSkew
-        expr: max(escrowdb_configuration_version) != min(escrowdb_configuration_version)
+        expr: max(escrowdb_configuration_digest) != min(escrowdb_configuration_digest)
         for: 5m
         labels: {severity: ticket}
         annotations:

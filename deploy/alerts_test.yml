@@ -32,8 +32,8 @@ tests:
       - {series: 'escrowdb_peer_lag_seconds{region="bad", peer_region="a"}', values: 0+60x90}
       - {series: 'escrowdb_peer_lag_seconds{region="good", peer_region="b"}', values: 1x90}
       - {series: 'escrowdb_peer_lag_seconds{region="bad", peer_region="b"}', values: 9x90}
-      - {series: 'escrowdb_configuration_version{region="good"}', values: 4x90}
-      - {series: 'escrowdb_configuration_version{region="bad"}', values: 3x90}
+      - {series: 'escrowdb_configuration_digest{region="good"}', values: 4x90}
+      - {series: 'escrowdb_configuration_digest{region="bad"}', values: 3x90}
       - {series: 'escrowdb_request_duration_seconds_count{region="good", operation="transfer", outcome="ok", cross_region="false"}', values: 0+1000x90}
       - {series: 'escrowdb_request_duration_seconds_count{region="bad", operation="transfer", outcome="ok", cross_region="false"}', values: 0+1000x90}
       - {series: 'escrowdb_request_duration_seconds_count{region="good", operation="transfer", outcome="ok", cross_region="true"}', values: 0+10x90}

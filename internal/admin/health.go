@@ -34,7 +34,7 @@ func (c *HealthCheck) FindObstacle(statuses map[string]*pb.NodeStatus) string {
 				return fmt.Sprintf("%s does not answer: %v", node.Name, err)
 			}
 			return node.Name + " does not answer"
-		case status.GetCounters()["membership_version"] < region.Version || !status.GetReady():
+		case status.GetMembershipVersion() < region.Version || !status.GetReady():
 			return fmt.Sprintf("%s is not ready with membership version %d; alarms: %q", node.Name, region.Version, status.GetAlarms())
 		}
 	}

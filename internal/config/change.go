@@ -1,9 +1,9 @@
 package config
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -13,12 +13,26 @@ var ErrConcurrentChange = errors.New("the configuration was changed concurrently
 // Clone returns a deep copy, with its edits stamped. A Cluster that a node uses is never modified, so a change starts
 // from a copy.
 func (c *Cluster) Clone() *Cluster {
-	clone := new(Cluster)
-	if err := json.Unmarshal(encodeJSON(c), clone); err != nil {
-		panic(fmt.Sprintf("decode an encoded cluster configuration: %v", err))
+	clone := new(*c)
+	clone.Regions, clone.Tokens, clone.IssuedTokens = slices.Clone(c.Regions), slices.Clone(c.Tokens), slices.Clone(c.IssuedTokens)
+	clone.RevokedCertificates = slices.Clone(c.RevokedCertificates)
+	for index := range clone.Regions {
+		clone.Regions[index] = cloneRegion(c.Regions[index])
 	}
 	clone.recordEdits()
 	return clone
+}
+
+func cloneRegion(region Region) Region {
+	region.Nodes, region.Groups = slices.Clone(region.Nodes), slices.Clone(region.Groups)
+	region.Restore.LostPeriods = slices.Clone(region.Restore.LostPeriods)
+	for index := range region.Nodes {
+		region.Nodes[index].PeerAddressFrom = maps.Clone(region.Nodes[index].PeerAddressFrom)
+	}
+	for index, group := range region.Groups {
+		region.Groups[index] = Group{slices.Clone(group.Replicas), slices.Clone(group.Departing)}
+	}
+	return region
 }
 
 // NewSuccessor returns a copy with the next Cluster.Version, for a change of credentials, addresses or the policy.

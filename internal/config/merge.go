@@ -84,8 +84,10 @@ func (c *Cluster) hasRevoked(token Token, source *Cluster) bool {
 
 // compareMemberships is a total order. The digest decides only between files that were edited or migrated.
 func compareMemberships(a, b *Region) int {
-	return cmp.Or(compareRestores(a.Restore, b.Restore), cmp.Compare(a.Version, b.Version),
-		cmp.Compare(a.hashMembership(), b.hashMembership()))
+	if order := cmp.Or(compareRestores(a.Restore, b.Restore), cmp.Compare(a.Version, b.Version)); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.hashMembership(), b.hashMembership())
 }
 
 func (r *Region) hashMembership() uint64 {

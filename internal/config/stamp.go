@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -47,8 +49,11 @@ func (s *Stamp) recordValue(digest, clusterVersion uint64) {
 func hashValues(values ...any) uint64 { return xxhash.Sum64(encodeJSON(values)) }
 
 func (n *Node) hashAddresses() uint64 {
-	// Sprint sorts the keys, and does not distinguish a nil map from an empty one.
-	return hashValues(n.Name, n.PeerAddress, fmt.Sprint(n.PeerAddressFrom), n.HTTPAddress, n.GRPCAddress, n.APITLS)
+	fields := []string{n.Name, n.PeerAddress, n.HTTPAddress, n.GRPCAddress, strconv.FormatBool(n.APITLS)}
+	if len(n.PeerAddressFrom) > 0 {
+		fields = append(fields, string(encodeJSON(n.PeerAddressFrom)))
+	}
+	return xxhash.Sum64String(strings.Join(fields, " "))
 }
 
 // isEdited reports whether the node is new, or its name or addresses have changed, since it was last encoded.

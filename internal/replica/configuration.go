@@ -18,6 +18,7 @@ const configurationSendInterval = 500 * time.Millisecond
 // their configurations, so a change that one node accepts reaches all. A region's membership enters this exchange only
 // once its coordinator has committed it, which takes no other region.
 type configurationExchange struct {
+	// encoded is nil until the configuration is first sent.
 	encoded []byte
 	digest  uint64
 	// receivedDigest is that of the last configuration from a peer, which other peers are likely to send too.
@@ -28,7 +29,7 @@ type configurationExchange struct {
 }
 
 func (e *configurationExchange) setCluster(cluster *config.Cluster) {
-	e.encoded, e.digest = cluster.Encode(), cluster.ComputeDigest()
+	e.encoded, e.digest = nil, cluster.ComputeDigest()
 }
 
 // SetCluster merges a configuration into the running one. Its memberships must be committed; see ProposeMembership.
@@ -154,6 +155,9 @@ func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope
 		state.sendTimes[from] = h.now + configurationSendInterval
 		// An empty envelope makes a peer with a higher version send first, which usually ends the difference.
 		if reply := h.getEnvelope(from, false); envelope.ConfigurationVersion <= h.Cluster.Version {
+			if state.encoded == nil {
+				state.encoded = h.Cluster.Encode()
+			}
 			reply.Configuration = state.encoded
 		}
 	}

@@ -41,7 +41,7 @@ type grant struct {
 	account ledger.AccountKey
 	amounts rights.Amounts
 	// timestamp is 0 until the grant is applied.
-	timestamp cut.Timestamp
+	timestamp   cut.Timestamp
 	isRequested bool
 }
 

@@ -38,7 +38,6 @@ type membership struct {
 func (h *Host) adoptCluster() error {
 	cluster := h.Cluster
 	h.membership.setCluster(cluster)
-	h.counters["membership_version"] = h.getMembershipVersion()
 	h.placement = placeAllGroups(cluster)
 	h.membership.groups, h.membership.isReconciled = cluster.GetGroups(h.region), false
 	h.fitUntil = append(h.fitUntil, make([]time.Duration, len(cluster.Regions[h.region].Nodes)-len(h.fitUntil))...)

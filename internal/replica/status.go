@@ -28,7 +28,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.region].Name,
 		Ready:    h.startup.running && h.err == nil && !h.disk.stalled && !h.stopping,
 		Counters: h.GetCounters(), ShardCount: uint32(len(h.shards)),
-		ConfigurationVersion: h.Cluster.Version, Nodes: h.listServingNodes(),
+		ConfigurationVersion: h.Cluster.Version, MembershipVersion: h.getMembershipVersion(), Nodes: h.listServingNodes(),
 	}
 	status.Version = &pb.NodeVersion{
 		Release: version.GetRelease(), MinVersion: h.supportedVersions.Min, MaxVersion: h.supportedVersions.Max,
@@ -36,6 +36,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 	}
 	status.Counters["replica_mismatches"] = h.countMismatches()
 	status.Counters["pending_repairs"] = uint64(h.repair.fetcher.CountPending())
+	status.Counters["configuration_digest"] = h.membership.digest >> 32 // A metric is a float64.
 	status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
 	for group, placement := range h.placement[h.region] {
 		status.Ready = status.Ready && h.router.hasLeader(group)

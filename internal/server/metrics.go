@@ -22,11 +22,12 @@ const (
 
 // gaugeHelpTexts lists the entries of NodeStatus.counters that are not totals.
 var gaugeHelpTexts = map[string]string{
-	"pending_repairs":     "Number of damaged ranges of history that no other replica has supplied yet.",
-	"heap_bytes":          "Size of the objects on the heap.",
-	"resident_bytes":      "Resident memory of the process.",
-	"conservation_failed": "1 if this node's last audit found balances that differ from the net inflow.",
-	"replica_mismatches":  "Number of comparisons with other replicas whose last result was a difference.",
+	"configuration_digest": "Hash of the running configuration.",
+	"pending_repairs":      "Number of damaged ranges of history that no other replica has supplied yet.",
+	"heap_bytes":           "Size of the objects on the heap.",
+	"resident_bytes":       "Resident memory of the process.",
+	"conservation_failed":  "1 if this node's last audit found balances that differ from the net inflow.",
+	"replica_mismatches":   "Number of comparisons with other replicas whose last result was a difference.",
 }
 
 // probeStatus returns the node's status for the probes and metrics.

@@ -97,7 +97,7 @@ func (l *link) startHandshake() (finish func()) {
 
 func (l *link) getDialAddress() string {
 	cluster := l.transport.getCluster()
-	return cluster.GetNode(l.peer).GetDialAddress(cluster.Regions[l.transport.options.Node.Region()].Name)
+	return cluster.GetNodeOrTombstone(l.peer).GetDialAddress(cluster.Regions[l.transport.options.Node.Region()].Name)
 }
 
 func (l *link) dialPeer(ctx context.Context, isStandby bool) error {

@@ -235,6 +235,6 @@ func (l *link) handleFailureLocked(cause error) {
 
 func (l *link) logEvent(level slog.Level, message string, attributes ...any) {
 	options := &l.transport.options
-	attributes = append(attributes, "peer", l.transport.getCluster().GetNode(l.peer).Name, "class", l.class.name)
+	attributes = append(attributes, "peer", l.transport.getCluster().GetNodeOrTombstone(l.peer).Name, "class", l.class.name)
 	options.Logger.Log(l.transport.context, level, message, attributes...)
 }

@@ -3400,7 +3400,7 @@ type ReadStreamResponse struct {
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// How much of the stream the shard has accepted, committed or not.
 	EndOffset uint64 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	// That of the shard's leader.
+	// The configuration version of the origin's last restore that the shard's leader knows.
 	ConfigurationVersion uint64 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// The region has the records at offset only as a net change.
 	IsNetted bool `protobuf:"varint,4,opt,name=is_netted,json=isNetted,proto3" json:"is_netted,omitempty"`
@@ -3623,6 +3623,8 @@ type NodeStatus struct {
 	Regions              []string `protobuf:"bytes,8,rep,name=regions,proto3" json:"regions,omitempty"`
 	ShardCount           uint32   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	ConfigurationVersion uint64   `protobuf:"varint,14,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	// The version of this region's nodes and placement.
+	MembershipVersion uint64 `protobuf:"varint,40,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// The nodes of this region that serve the API.
 	Nodes []*NodeAddress `protobuf:"bytes,15,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// For each shard of the region, the name of its leader, or empty if this node knows none.
@@ -3730,6 +3732,13 @@ func (x *NodeStatus) GetShardCount() uint32 {
 func (x *NodeStatus) GetConfigurationVersion() uint64 {
 	if x != nil {
 		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
 	}
 	return 0
 }
@@ -4644,7 +4653,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
 	"\x18WitnessWireVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x88\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb7\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -4657,7 +4666,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\aregions\x18\b \x03(\tR\aregions\x12\x1f\n" +
 	"\vshard_count\x18\t \x01(\rR\n" +
 	"shardCount\x123\n" +
-	"\x15configuration_version\x18\x0e \x01(\x04R\x14configurationVersion\x12.\n" +
+	"\x15configuration_version\x18\x0e \x01(\x04R\x14configurationVersion\x12-\n" +
+	"\x12membership_version\x18( \x01(\x04R\x11membershipVersion\x12.\n" +
 	"\x05nodes\x18\x0f \x03(\v2\x18.escrowdb.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\n" +
 	" \x03(\tR\fshardLeaders\x12:\n" +

@@ -99,7 +99,7 @@ type LedgerClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// Returns the configuration that the answering node runs. Needs the admin scope.
 	GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error)
-	// Stores the next version of the configuration on the answering node, which spreads it. Needs the admin scope.
+	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*ApplyConfigurationResponse, error)
 	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
 	ReadStream(ctx context.Context, in *ReadStreamRequest, opts ...grpc.CallOption) (*ReadStreamResponse, error)
@@ -421,7 +421,7 @@ type LedgerServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error)
 	// Returns the configuration that the answering node runs. Needs the admin scope.
 	GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error)
-	// Stores the next version of the configuration on the answering node, which spreads it. Needs the admin scope.
+	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error)
 	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
 	ReadStream(context.Context, *ReadStreamRequest) (*ReadStreamResponse, error)
