@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
 )
 
 const (
@@ -37,17 +38,20 @@ var electionPhase = protocolPhase{
 	(*injector).deposeLeader,
 }
 
+// protocolPhases repeats a phase by its weight.
 var protocolPhases = []protocolPhase{
+	electionPhase,
 	electionPhase,
 	electionPhase,
 	electionPhase,
 	{[]protocolEvent{syncPending, newCounterEvent("checkpoint", "checkpoints")}, func(*injector, *region) {}},
 	{
-		[]protocolEvent{
-			newCounterEvent("snapshot_sent", "snapshots_sent"), newCounterEvent("snapshot_installed", "snapshots_installed"),
-			newCounterEvent("membership_change", "membership_changes"),
-		},
+		[]protocolEvent{newCounterEvent("snapshot_sent", "snapshots_sent"), newCounterEvent("snapshot_installed", "snapshots_installed")},
 		(*injector).forceSnapshot,
+	},
+	{
+		[]protocolEvent{newCounterEvent("replica_created", "replicas_created"), newCounterEvent("membership_change", "membership_changes")},
+		(*injector).forceMembershipChange,
 	},
 	{
 		[]protocolEvent{newCounterEvent("net_staged", "nets_staged"), newCounterEvent("net_applied", "nets_applied")},
@@ -145,6 +149,18 @@ func (i *injector) forceSnapshot(home *region) {
 		i.raiseCounts(i.s.listOutgoingLinks(sender, []*node{target}), duration, getBlockedCount)
 	}
 	i.s.runFor(duration + phaseDuration)
+}
+
+// forceMembershipChange empties a disk of home unless it has had a damaged one, and blocks until the node has had time to rejoin.
+func (i *injector) forceMembershipChange(home *region) {
+	if home.damagedNode != nil {
+		return
+	}
+	i.restartQuickly(drawElement(i.s.random, home.servers...), func(target *node) {
+		target.killProcess()
+		target.replaceDisk(memfs.New())
+	})
+	i.s.runFor(2 * phaseDuration)
 }
 
 // forceNetChange isolates home, and blocks until it has had time to catch up.
