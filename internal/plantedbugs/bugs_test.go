@@ -19,6 +19,9 @@ var plantedBugs = []plantedBug{
 	{"confirm_before_sync", "power_loss,slow_disk", []substitution{
 		{"raftgroup/group.go", "g.sendAfterSync(message.Responses)", "g.sendMessages(message.Responses)"},
 	}},
+	{"vote_before_sync", "triggered", []substitution{
+		{"raftgroup/group.go", "case raftpb.MsgPreVote,", "case raftpb.MsgVote, raftpb.MsgPreVote,"},
+	}},
 	{"apply_grant_twice", "", []substitution{
 		{"ledger/posting.go", "visitShareList(p.Detail, addShare)", "visitShareList(p.Detail, addShare)\nvisitShareList(p.Detail, addShare)"},
 	}},

@@ -35,6 +35,8 @@ var faultKinds = []faultKind{
 	{"corrupt_disk", 4, (*injector).corruptDisk},
 	{"rollback", 2, (*injector).rollBackDisk},
 	{"restore", 3, func(i *injector) { i.losesRegion = true }},
+	{"slow_syncs", 4, (*injector).overlapSlowSyncs},
+	{"triggered", 14, (*injector).armTriggers},
 }
 
 // ListFaults returns the names of all kinds of fault.
@@ -247,15 +249,18 @@ func (i *injector) flapLinks() {
 // stopNodes stops nodes with stop, and starts each again after a duration of its own.
 func (i *injector) stopNodes(nodes []*node, stop func(*node)) {
 	for _, target := range nodes {
-		duration := i.drawDuration()
-		i.s.logger.Info("stop", "node", target.name, "duration", duration)
-		target.stopCount++
-		stop(target)
-		i.undoAfter(duration, func() {
-			target.stopCount--
-			target.startProcess()
-		})
+		i.stopNode(target, i.drawDuration(), stop)
 	}
+}
+
+func (i *injector) stopNode(target *node, duration time.Duration, stop func(*node)) {
+	i.s.logger.Info("stop", "node", target.name, "duration", duration)
+	target.stopCount++
+	stop(target)
+	i.undoAfter(duration, func() {
+		target.stopCount--
+		target.startProcess()
+	})
 }
 
 func (i *injector) stopNodeGracefully() {

@@ -202,13 +202,3 @@ func (i *injector) stallPeer(target *node) {
 func (i *injector) blockOutgoingLinks(target *node) {
 	i.raiseCounts(i.s.listOutgoingLinks(target, i.s.regions[target.id.Region()].nodes), i.drawDuration(), getBlockedCount)
 }
-
-func (i *injector) stopNode(target *node, duration time.Duration, stop func(*node)) {
-	i.s.logger.Info("stop", "node", target.name, "duration", duration)
-	target.stopCount++
-	stop(target)
-	i.undoAfter(duration, func() {
-		target.stopCount--
-		target.startProcess()
-	})
-}
