@@ -12,7 +12,7 @@ import (
 )
 
 func Example() {
-	endpoints, err := client.LoadEndpoints("data/endpoints.json")
+	endpoints, err := client.LoadEndpoints("data/application-endpoints.json")
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -37,7 +37,7 @@ func Example() {
 }
 
 func ExampleClient_Submit() {
-	endpoints, err := client.LoadEndpoints("data/endpoints.json")
+	endpoints, err := client.LoadEndpoints("data/application-endpoints.json")
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -45,6 +45,7 @@ func TestAddNodeUpdatesLocalFiles(t *testing.T) {
 	for range 2 {
 		require.NoError(t, original.Save("cluster/cluster.json"))
 		require.NoError(t, endpoints.Save("endpoints.json"))
+		require.NoError(t, (&client.Endpoints{Token: "write", Regions: endpoints.Regions}).Save("application-endpoints.json"))
 		_, err := runCommandLine(t, line)
 		require.NoError(t, err)
 		saved, err := os.ReadFile("cluster/cluster.json")
@@ -55,6 +56,9 @@ func TestAddNodeUpdatesLocalFiles(t *testing.T) {
 		require.Equal(t, []client.NodeEndpoint{
 			listed[0], listed[1], listed[2], {Name: "us-4", HTTP: "https://127.0.0.4:7100", GRPC: listed[3].GRPC},
 		}, updated.Regions["us"].Nodes)
+		application, err := client.LoadEndpoints("application-endpoints.json")
+		require.NoError(t, err)
+		require.Equal(t, &client.Endpoints{Token: "write", Regions: updated.Regions}, application)
 	}
 
 	_, err := runCommandLine(t, strings.Replace(line, ":7000", ":7002", 1))

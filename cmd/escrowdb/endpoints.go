@@ -1,10 +1,15 @@
 package main
 
 import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/provision"
 )
 
 func newNodeEndpoint(node *config.Node) client.NodeEndpoint {
@@ -15,13 +20,22 @@ func newNodeEndpoint(node *config.Node) client.NodeEndpoint {
 	return client.NodeEndpoint{Name: node.Name, HTTP: scheme + node.HTTPAddress, GRPC: node.GRPCAddress}
 }
 
-// updateEndpointsFile makes the session's endpoints file list the region's current nodes. A failure is only logged,
-// since the cluster has changed already. A dev cluster maintains its own file.
+// updateEndpointsFile makes the session's endpoints file, and the applications' file beside it, list the region's
+// current nodes. A dev cluster maintains its own files.
 func (s *adminSession) updateEndpointsFile(regionIndex int) {
 	if s.dataDirectory != "" {
 		return
 	}
 	path, region := s.getEndpointsPath(), &s.Cluster.Regions[regionIndex]
+	s.updateListedNodes(path, region)
+	applicationPath := provision.GetApplicationEndpointsPath(filepath.Dir(path))
+	if _, err := os.Stat(applicationPath); !errors.Is(err, fs.ErrNotExist) {
+		s.updateListedNodes(applicationPath, region)
+	}
+}
+
+// updateListedNodes only logs a failure, since the cluster has changed already.
+func (s *adminSession) updateListedNodes(path string, region *config.Region) {
 	endpoints, err := client.LoadEndpoints(path)
 	if err == nil {
 		listed := endpoints.Regions[region.Name].Nodes

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"text/tabwriter"
 
@@ -25,7 +24,8 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init (--hosts FILE | --host REGION,ADDRESS...) [--output-dir D]",
 		Short: "Write the configuration and credentials of a new cluster",
-		Long: fmt.Sprintf(`Write cluster.json, credentials/ and endpoints.json for a list of hosts.
+		Long: fmt.Sprintf(`Write cluster.json, credentials/ and two endpoints files for a list of hosts.
+endpoints.json has the admin token, for operators. application-endpoints.json has the write token, for applications.
 
 A host is "REGION ADDRESS [OPTION...]", separated by spaces or commas. The options are zone=NAME (default: the
 address), name=NAME, peer_port=%d, http_port=%d, grpc_port=%d, tls and witness. A region needs three hosts in
@@ -81,21 +81,20 @@ func readHosts(path string, hostFlags []string) ([]provision.Host, error) {
 	return hosts, nil
 }
 
-const endpointsFileName = "endpoints.json"
-
 func writeClusterFiles(directory string, cluster *config.Cluster) error {
-	if err := provision.CheckAbsent(provision.GetConfigPath(directory), filepath.Join(directory, endpointsFileName)); err != nil {
+	if err := provision.CheckAbsent(provision.GetConfigPath(directory), provision.GetEndpointsPath(directory),
+		provision.GetApplicationEndpointsPath(directory)); err != nil {
 		return fmt.Errorf("%w; use another --output-dir", err)
 	}
 	token, err := provision.Write(directory, cluster)
 	if err != nil {
 		return err
 	}
-	return writeEndpointsFile(directory, cluster, token)
+	return writeEndpointsFiles(directory, cluster, token)
 }
 
-// writeEndpointsFile reads the authority from the credentials in directory.
-func writeEndpointsFile(directory string, cluster *config.Cluster, token string) error {
+// writeEndpointsFiles reads the authority from the credentials in directory.
+func writeEndpointsFiles(directory string, cluster *config.Cluster, token string) error {
 	certificate, err := credentials.ReadCACertificate(credentials.GetDirectory(provision.GetConfigPath(directory)))
 	if err != nil {
 		return err
@@ -110,12 +109,13 @@ func writeEndpointsFile(directory string, cluster *config.Cluster, token string)
 		}
 		endpoints.Regions[region.Name] = client.RegionEndpoints{Nodes: nodes}
 	}
-	return endpoints.Save(filepath.Join(directory, endpointsFileName))
+	return provision.WriteEndpoints(directory, &endpoints)
 }
 
 func printInitSummary(output io.Writer, directory string, cluster *config.Cluster) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Wrote cluster.json, credentials/ and endpoints.json to %s (%d shards).\n\n", directory, cluster.ShardCount)
+	fmt.Fprintf(table, "Wrote cluster.json, credentials/, endpoints.json and application-endpoints.json to %s (%d shards).\n"+
+		"Give applications only application-endpoints.json, since endpoints.json has the admin token.\n\n", directory, cluster.ShardCount)
 	fmt.Fprintln(table, "NODE\tZONE\tPEER ADDRESS")
 	for _, node := range cluster.IterateNodes() {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", node.Name, node.Zone, node.PeerAddress)

@@ -63,6 +63,7 @@ func (r *restoreCommand) writeNewCredentials() error {
 		return err
 	}
 	r.Logger.Printf("Every old token and certificate is invalid, since it may have been revoked after the backup. "+
-		"%s has new credentials/ for the nodes, and a new endpoints.json for the clients.", r.OutputDirectory)
-	return writeEndpointsFile(r.OutputDirectory, r.Cluster, adminToken)
+		"%s has new credentials/ for the nodes, endpoints.json for operators, and application-endpoints.json for applications.",
+		r.OutputDirectory)
+	return writeEndpointsFiles(r.OutputDirectory, r.Cluster, adminToken)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"woodhaven.example/escrowdb/internal/jsonerror"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
@@ -89,11 +90,7 @@ func DecodeJSON(content []byte, target any) error {
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
-		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
-			line := 1 + bytes.Count(content[:min(int(syntaxError.Offset), len(content))], []byte("\n"))
-			return fmt.Errorf("line %d: %w", line, err)
-		}
-		return fmt.Errorf("decode JSON: %w", err)
+		return fmt.Errorf("decode JSON: %w", jsonerror.Explain(content, err))
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return errors.New("unexpected data after the JSON object")

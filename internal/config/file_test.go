@@ -45,6 +45,7 @@ func TestLoadNamesTheInvalidField(t *testing.T) {
 		{`"stamp": "0:`, `"stamp": "x:`, `stamp is "x:`},
 		{`"shard_count": 4`, `"shards": 4`, `unknown field "shards"`},
 		{`"shard_count": 4`, `"shard_count": 0`, "shard_count is 0"},
+		{`"shard_count": 4`, `"shard_count": "4"`, " shard_count is a JSON string, expected an integer"},
 		{`"shard_count": 4`, `"shard_count" 4`, "line 5"},
 		{"\n}\n", "\n}{}", "after the JSON object"},
 		{`"test-cluster"`, `""`, `id is ""`},

@@ -271,7 +271,8 @@ func (c *Cluster) Stop() error {
 
 func (c *Cluster) removeRuntimeFiles() error {
 	for _, path := range []string{
-		GetEndpointsPath(c.directory), filepath.Join(c.directory, controlFileName), filepath.Join(c.directory, consoleFileName),
+		GetEndpointsPath(c.directory), provision.GetApplicationEndpointsPath(c.directory),
+		filepath.Join(c.directory, controlFileName), filepath.Join(c.directory, consoleFileName),
 	} {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

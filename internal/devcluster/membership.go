@@ -110,5 +110,5 @@ func (c *Cluster) reloadConfiguration([]string) error {
 	if err != nil {
 		return err
 	}
-	return endpoints.Save(GetEndpointsPath(c.directory))
+	return provision.WriteEndpoints(c.directory, endpoints)
 }

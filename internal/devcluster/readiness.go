@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -26,7 +25,7 @@ const (
 var errStopped = errors.New("the cluster has stopped")
 
 // GetEndpointsPath returns the path of the endpoints file, which exists while the cluster in directory is usable.
-func GetEndpointsPath(directory string) string { return filepath.Join(directory, "endpoints.json") }
+func GetEndpointsPath(directory string) string { return provision.GetEndpointsPath(directory) }
 
 // WaitUntilReady waits until every shard has a leader, then writes and returns the endpoints.
 // It fails if so many nodes exit that a region has no majority.
@@ -93,7 +92,7 @@ func (c *Cluster) publishEndpoints(endpoints *client.Endpoints) error {
 	if c.isStopped {
 		return errStopped
 	}
-	return endpoints.Save(GetEndpointsPath(c.directory))
+	return provision.WriteEndpoints(c.directory, endpoints)
 }
 
 // findLostMajority returns the down nodes of a region in which at least half of the nodes are down, or nil.

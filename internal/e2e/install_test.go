@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/devcluster"
+	"woodhaven.example/escrowdb/internal/provision"
 )
 
 // TestInstallFromGitURL runs the commands of docs/deployment.md and docs/sdk.md on the last commit. It needs git.
@@ -24,7 +24,7 @@ func TestInstallFromGitURL(t *testing.T) {
 		command.Dir = directory
 		command.Env = append(os.Environ(), "GOWORK=off", "GOBIN="+filepath.Join(directory, "bin"), "URL=file://"+repository,
 			"PROGRAM="+filepath.Join(repository, "internal/e2e/testdata/application.go"),
-			"ENDPOINTS="+devcluster.GetEndpointsPath(cluster.directory))
+			"ENDPOINTS="+provision.GetApplicationEndpointsPath(cluster.directory))
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		return string(output)

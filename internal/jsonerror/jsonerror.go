@@ -9,10 +9,14 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"regexp"
 	"strings"
 )
 
 const maxExcerptSize = 32
+
+// embeddedTypePattern matches the name of an embedded struct, which encoding/json puts in the path of a field.
+var embeddedTypePattern = regexp.MustCompile(`\b[A-Z]\w*\.`)
 
 // Explain returns an error that names the position and the expected form, if err is from decoding content. Any other
 // error, and nil, is returned unchanged.
@@ -32,7 +36,7 @@ func Explain(content []byte, err error) error {
 			return fmt.Errorf("the text is a JSON %s, expected a JSON object", typeError.Value)
 		}
 		return fmt.Errorf("%s: %s is a JSON %s, expected %s", formatPosition(content[:min(len(content), int(typeError.Offset))]),
-			typeError.Field, typeError.Value, describeType(typeError.Type))
+			embeddedTypePattern.ReplaceAllString(typeError.Field, ""), typeError.Value, describeType(typeError.Type))
 	}
 	// This error has no type of its own.
 	if name, found := strings.CutPrefix(err.Error(), "json: unknown field "); found {
