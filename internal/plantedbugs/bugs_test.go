@@ -22,6 +22,19 @@ var plantedBugs = []plantedBug{
 	{"vote_before_sync", "triggered", []substitution{
 		{"raftgroup/group.go", "case raftpb.MsgPreVote,", "case raftpb.MsgVote, raftpb.MsgPreVote,"},
 	}},
+	{"discard_disk_for_damaged_block", "bit_flips", []substitution{
+		{"replica/repair.go", "ledger.ParseFileName(damage.Name); isShardFile {", "ledger.ParseFileName(damage.Name); isShardFile && false {"},
+	}},
+	{"suspend_without_entries", "bit_flips", []substitution{
+		{"raftgroup/suspend.go", "entries: record.Entries, ", ""},
+	}},
+	{"rebuild_index_from_covered_limit", "bit_flips", []substitution{
+		{"storage/index.go", "state = indexState{nextRunID: state.nextRunID}", "state.runs = nil"},
+	}},
+	{"answer_after_failed_read", "bit_flips", []substitution{
+		{"replica/repair.go", "h.err, h.outbox.local = nil, nil", "h.err = nil"},
+		{"replica/repair.go", "lane.envelope = wire.Envelope{}", "_ = lane"},
+	}},
 	{"apply_grant_twice", "", []substitution{
 		{"ledger/posting.go", "visitShareList(p.Detail, addShare)", "visitShareList(p.Detail, addShare)\nvisitShareList(p.Detail, addShare)"},
 	}},

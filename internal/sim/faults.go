@@ -33,6 +33,7 @@ var faultKinds = []faultKind{
 	{"disk_error", 3, (*injector).failDisk},
 	{"empty_disk", 5, (*injector).emptyDisk},
 	{"corrupt_disk", 4, (*injector).corruptDisk},
+	{"bit_flips", 5, (*injector).flipBits},
 	{"rollback", 2, (*injector).rollBackDisk},
 	{"restore", 3, func(i *injector) { i.losesRegion = true }},
 	{"slow_syncs", 4, (*injector).overlapSlowSyncs},
@@ -57,6 +58,7 @@ type injector struct {
 	loadEnd time.Duration
 
 	hadLongPartition bool
+	flips            []flippedBit
 	// losesRegion means that the run ends with a regionLoss.
 	losesRegion bool
 }

@@ -163,6 +163,7 @@ func (s *simulation) runPhases() {
 	injector.healAll()
 	s.client.isLoading = false
 	s.verifyCluster()
+	injector.verifyRepairs()
 	if injector.losesRegion && !s.options.ChangeMembership {
 		s.loseAndRestoreRegion()
 	}
