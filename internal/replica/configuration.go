@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -21,8 +22,9 @@ type configurationExchange struct {
 	// encoded is nil until the configuration is first sent.
 	encoded []byte
 	digest  uint64
-	// receivedDigest is that of the last configuration from a peer, which other peers are likely to send too.
-	receivedDigest uint64
+	// lastReceived is the last configuration from a peer, which other peers are likely to send too. The envelope's digest
+	// does not identify it, since the sender's configuration can change while the envelope waits.
+	lastReceived []byte
 	// lastOffered and lastCommitted are the inputs that were merged last. Both are polled at every tick.
 	lastOffered   *config.Cluster
 	lastCommitted *wire.Membership
@@ -141,11 +143,11 @@ func (h *Host) stampVersions(envelope *wire.Envelope) {
 // exchangeConfiguration reports whether the rest of the envelope may be processed.
 func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope) bool {
 	state := &h.membership
-	if digest := envelope.ConfigurationDigest; len(envelope.Configuration) > 0 && digest != state.digest && digest != state.receivedDigest {
+	if len(envelope.Configuration) > 0 && envelope.ConfigurationDigest != state.digest && !bytes.Equal(envelope.Configuration, state.lastReceived) {
 		if cluster, err := config.Parse(envelope.Configuration); err != nil {
 			h.raiseAlarm(fmt.Sprintf("the configuration from node %s is rejected: %v", h.Cluster.GetNode(from).Name, err))
 		} else if h.mergeCluster(cluster) {
-			state.receivedDigest = digest
+			state.lastReceived = bytes.Clone(envelope.Configuration)
 		}
 	}
 	if sender := h.Cluster.GetNode(from); h.err != nil || sender == nil || sender.State == config.NodeRemoved {
