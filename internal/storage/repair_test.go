@@ -3,6 +3,7 @@ package storage_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +48,18 @@ func TestFaultInMappedFilterIsAnError(t *testing.T) {
 	truncateFile(t, fs, listFiles(t, fs)[0], 0)
 	_, err = index.Find(storage.IndexKey{Hash: 1 << 60}, nil)
 	require.ErrorIs(t, err, storage.ErrCorrupt)
+}
+
+func TestInterruptedFormatIsNoDamage(t *testing.T) {
+	for operationCount := 0; ; operationCount++ {
+		fs := memfs.New()
+		fs.FailAfter(operationCount)
+		if storage.FormatWAL(fs, smallWALOptions) == nil {
+			return
+		}
+		fs.FailAfter(-1)
+		if _, _, err := storage.OpenWAL(fs, &memfs.Scheduler{}, smallWALOptions); err != nil {
+			require.ErrorIs(t, err, os.ErrNotExist)
+		}
+	}
 }

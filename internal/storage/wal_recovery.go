@@ -26,7 +26,7 @@ func FormatWAL(fs FS, o WALOptions) error {
 }
 
 // OpenWAL recovers a WAL and returns, per key, its last base record and the records after it, all of them durable. A
-// torn last frame is erased. The error wraps os.ErrNotExist if fs has no WAL file, and ErrCorrupt if a segment or a
+// torn last frame is erased. The error wraps os.ErrNotExist if fs has no WAL, and ErrCorrupt if a segment or a
 // needed frame is damaged or missing.
 func OpenWAL(fs FS, s Scheduler, o WALOptions) (*WAL, map[uint32][][]byte, error) {
 	w := &WAL{fs: fs, scheduler: s, segmentSize: o.getSegmentSize(), bases: map[uint32]baseRecord{}}
@@ -93,7 +93,7 @@ func readManifest(fs FS) ([]manifestEntry, error) {
 		if listErr != nil {
 			return nil, listErr
 		}
-		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, walPrefix) }) {
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, walPrefix) && !isLeftByFormat(fs, name) }) {
 			return nil, newCorruptError("file %s is missing", walManifestName)
 		}
 	}
@@ -101,6 +101,15 @@ func readManifest(fs FS) ([]manifestEntry, error) {
 		return nil, err
 	}
 	return decodeManifest(data)
+}
+
+// isLeftByFormat reports whether an interrupted FormatWAL can have left the file name. Such a file has no frame.
+func isLeftByFormat(fs FS, name string) bool {
+	if name != (manifestEntry{id: 1}).getName() {
+		return name == walManifestName+".tmp"
+	}
+	content, err := readContent(fs, name)
+	return err == nil && !slices.ContainsFunc(content, func(value byte) bool { return value != 0 })
 }
 
 // loadSegment adds a segment to w.live and its complete frames to frames, and returns its content.
