@@ -35,6 +35,12 @@ var plantedBugs = []plantedBug{
 		{"replica/repair.go", "h.err, h.outbox.local = nil, nil", "h.err = nil"},
 		{"replica/repair.go", "lane.envelope = wire.Envelope{}", "_ = lane"},
 	}},
+	{"merge_revives_token", "split_configuration", []substitution{
+		{"config/merge.go", "return wasIssued && c.indexToken(token.SHA256) < 0", "return wasIssued && c.Version > source.Version && c.indexToken(token.SHA256) < 0"},
+	}},
+	{"commit_membership_twice", "split_configuration", []substitution{
+		{"cut/membership.go", "proposal.GetVersion() > l.state", "proposal.GetVersion() >= l.state"},
+	}},
 	{"apply_grant_twice", "", []substitution{
 		{"ledger/posting.go", "visitShareList(p.Detail, addShare)", "visitShareList(p.Detail, addShare)\nvisitShareList(p.Detail, addShare)"},
 	}},

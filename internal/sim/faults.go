@@ -21,6 +21,7 @@ var faultKinds = []faultKind{
 	{"slow_link", 4, (*injector).slowDownLinks},
 	{"flapping", 4, (*injector).flapLinks},
 	{"long_partition", 1, (*injector).partitionForMinutes},
+	{"split_configuration", 3, (*injector).splitConfiguration},
 	{"catch_up", 8, (*injector).interruptCatchUp},
 	{"kill", 6, func(i *injector) { i.stopNodes(i.drawVictims(), (*node).killProcess) }},
 	{"power_loss", 10, func(i *injector) { i.stopNodes(i.drawVictims(), (*node).cutPower) }},
