@@ -181,6 +181,7 @@ func TestMissingShardFilesAreRestored(t *testing.T) {
 
 func TestSnapshotIsCopiedFromDamagedReplicas(t *testing.T) {
 	r := startRepairRun(t)
+	intact := r.servers[2].disk.Clone()
 	r.restartServers(func() {
 		r.flipBit(0, "shard-*.stream-0", 100)
 		r.flipBit(1, "shard-*.stream-0", 5000)
@@ -189,6 +190,11 @@ func TestSnapshotIsCopiedFromDamagedReplicas(t *testing.T) {
 		}
 	})
 	r.waitUntilRecovered()
+	for _, name := range r.listFiles(2, "shard-*.stream-0") {
+		require.True(t, bytes.HasPrefix(r.servers[2].disk.GetContent(name), intact.GetContent(name)), name)
+	}
+	// The copy reads only the leader's blocks. The follower's damage is left to the scrub.
+	r.runUntil(time.Minute, r.hasEqualHistory)
 	require.True(t, r.hasEqualHistory())
 	r.requireIntactLedger()
 }
