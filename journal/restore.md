@@ -27,6 +27,8 @@ account whose opening is lost gets a suspense account. In 10 simulated losses of
 80 ms apart, the repairs were 184 credits, 104 debits and 1 funding deposit. One on real processes needed 6 credits and
 2 debits.
 
+Suspense accounts and funding deposits made repeated writes pay twice, and were [replaced](restore-repeats.md).
+
 When every region is lost no peer holds an offset, so the streams are trimmed to the backup's cut, and need no repair.
 Records before the first uncovered one keep their offsets, since holds refer to them.
 

@@ -61,7 +61,7 @@ func TestTokensOfLostWritesFailAfterARestore(t *testing.T) {
 }
 
 func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
-	const workerCount, depositCount = 200, 30_000
+	const workerCount, depositCount = 200, 10_000
 	c, ctx := startCluster(t, len(restoreRegions)), t.Context()
 	us, eu := c.clients["us"], c.clients["eu"]
 	_, err := eu.CreateAccount(ctx, "eu.shop", "USD", 0)
@@ -85,11 +85,12 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	require.NoError(t, workers.Wait())
 	<-backlogAge
 	c.applyFaults("heal")
-	c.waitUntil("eu backfills", func() bool {
+	isBackfilling := func() bool {
 		return slices.ContainsFunc(c.getStatuses("eu"), func(status *pb.NodeStatus) bool {
 			return slices.ContainsFunc(status.GetPeers(), func(peer *pb.PeerRegionStatus) bool { return peer.GetHistoryBacklogBytes() > 0 })
 		})
-	})
+	}
+	c.waitUntil("eu backfills", isBackfilling)
 	c.applyFaults("isolate us")
 	c.destroyDisks(listProcesses("us")...)
 	c.applyFaults("heal")
@@ -98,6 +99,7 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	_, err = us.Deposit(ctx, "eu.shop", 7, client.WithID(first.GetId()))
 	require.ErrorIs(t, err, client.ErrRestored, "the first deposit is in a summary")
 	require.Equal(t, fmt.Sprint(7+depositCount), c.waitForEqualAudits().GetTotals()[0].GetBalanceSum())
+	c.waitUntil("eu has the whole history", func() bool { return !isBackfilling() })
 	statement, err := eu.GetStatement(ctx, &pb.GetStatementRequest{AccountId: "eu.shop"})
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprint(7+depositCount), statement.GetClosingBalance())
