@@ -20,7 +20,8 @@ const (
 	reloadInterval = 250 * time.Millisecond
 	// proposalInterval is how often a change of the membership is sent to the coordinator, for up to proposalTimeout.
 	proposalInterval = 50 * time.Millisecond
-	proposalTimeout  = 10 * time.Second
+	// proposalTimeout is below the call timeout of `escrowdb cluster`, which prints the cause and repeats the call.
+	proposalTimeout = time.Second
 )
 
 // reloader holds the running configuration, which the file, the API or a peer may change. It merges every
