@@ -299,8 +299,8 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 	return nil
 }
 
-// deriveIdempotentState updates the open holds. Replaying the history from any earlier point
-// leaves them the same, so it does not matter which postings an image includes.
+// deriveIdempotentState updates the open holds. Replaying the history from any earlier point leaves them the same, so it
+// does not matter which postings an image includes.
 func (l *Ledger) deriveIdempotentState(record *Record, account row) {
 	switch {
 	case record.origin != l.options.Region:

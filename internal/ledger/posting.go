@@ -88,7 +88,7 @@ type Posting struct {
 	// Annotation is opaque client data that is part of the payment's body.
 	Annotation []byte
 	// Derived is what the ledger worked out, and is not part of the body: the Progress of a hold, capture, void, expiry
-	// or refund, and the source of a credit that no transfer made (see GetSource).
+	// or refund, the source of a credit that no transfer made (see GetSource), and the freezes that are lifted (see Freeze).
 	Derived []byte
 }
 
