@@ -18,6 +18,7 @@ import (
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/transport"
+	"woodhaven.example/escrowdb/internal/turn"
 )
 
 // The limits on the consecutive phases of a shutdown.
@@ -177,9 +178,9 @@ func newEventLoop(ctx context.Context, options Options, id config.NodeID, direct
 	network *transport.Transport, reloader *reloader,
 ) *eventLoop {
 	ballast, clock := configureGC(ctx), systemClock{startTime: time.Now()}
-	var tuning replica.Tuning
+	var tuning turn.Tuning
 	if runtime.NumCPU() == 1 {
-		tuning = replica.NewSingleCoreTuning()
+		tuning = turn.NewSingleCoreTuning()
 	}
 	return &eventLoop{
 		directory: directory,
@@ -202,7 +203,7 @@ func newEventLoop(ctx context.Context, options Options, id config.NodeID, direct
 		},
 		chooseRecovery: chooseRecovery,
 		flushNetwork:   network.Flush,
-		tickInterval:   replica.TickInterval,
+		tickInterval:   turn.TickInterval,
 		reopenDelay:    defaultReopenDelay,
 		handedOver:     make(chan struct{}),
 	}

@@ -23,7 +23,7 @@ var plantedBugs = []plantedBug{
 		{"raftgroup/group.go", "case raftpb.MsgPreVote,", "case raftpb.MsgVote, raftpb.MsgPreVote,"},
 	}},
 	{"discard_disk_for_damaged_block", "bit_flips", []substitution{
-		{"replica/repair.go", "ledger.ParseFileName(damage.Name); isShardFile {", "ledger.ParseFileName(damage.Name); isShardFile && false {"},
+		{"turn/failure.go", "ledger.ParseFileName(damage.Name); isShardFile {", "ledger.ParseFileName(damage.Name); isShardFile && false {"},
 	}},
 	{"suspend_without_entries", "bit_flips", []substitution{
 		{"raftgroup/suspend.go", "entries: record.Entries, ", ""},
@@ -32,8 +32,7 @@ var plantedBugs = []plantedBug{
 		{"storage/index.go", "state = indexState{nextRunID: state.nextRunID}", "state.runs = nil"},
 	}},
 	{"answer_after_failed_read", "bit_flips", []substitution{
-		{"replica/repair.go", "h.err, h.outbox.local = nil, nil", "h.err = nil"},
-		{"replica/repair.go", "lane.envelope = wire.Envelope{}", "_ = lane"},
+		{"replica/repair.go", "	h.outbox.DiscardAll()\n", ""},
 	}},
 	{"merge_revives_token", "split_configuration", []substitution{
 		{"config/merge.go", "return wasIssued && c.indexToken(token.SHA256) < 0", "return wasIssued && c.Version > source.Version && c.indexToken(token.SHA256) < 0"},
@@ -85,16 +84,16 @@ var plantedBugs = []plantedBug{
 	}},
 	{"rolled_back_replica_votes", "rollback,kill,partition", []substitution{ignoreStaleDisk}},
 	{"confirm_before_credit", "loss,reordering", []substitution{
-		{"replica/credits.go", "e.peers[payee.Shard].waiters = append(e.peers[payee.Shard].waiters, operation)", "operation.uncommittedCredits--"},
+		{"shard/credit/exchange.go", "e.peers[payee.Shard].waiters = append(e.peers[payee.Shard].waiters, operation)", "operation.UncommittedCredits--"},
 	}},
 	{"cut_splits_transfer", "", []substitution{
-		{"replica/credits.go", "closed = min(closed, e.getCommittedThrough(shard))", "_ = shard"},
+		{"shard/credit/exchange.go", "closed = min(closed, e.getCommittedThrough(shard))", "_ = shard"},
 	}},
 	{"refuse_without_barrier", "", []substitution{
-		{"replica/barrier.go", "b.peers[peer].coveredNonce >= ticket.nonce", "ticket.nonce != 0"},
+		{"shard/barrier/barrier.go", "b.peers[peer].coveredNonce >= ticket.nonce", "ticket.nonce != 0"},
 	}},
 	{"ignore_consistency_token", "", []substitution{
-		{"replica/query.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},
+		{"shard/read.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},
 	}},
 	{"repeat_pays_twice", "restore", []substitution{
 		{"ledger/write.go", "return l.completeWrite(*write, first)", "if found = write.Kind == KindOpening; found {\nreturn l.completeWrite(*write, first)\n}"},

@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config/configtest"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -61,7 +62,7 @@ func startLockstepRegion(t *testing.T) *lockstepRegion {
 }
 
 func (r *lockstepRegion) runFor(duration time.Duration) {
-	for end := r.now + duration; r.now < end; r.now += replica.TickInterval {
+	for end := r.now + duration; r.now < end; r.now += turn.TickInterval {
 		deliveries := r.inFlight
 		r.inFlight = nil
 		for _, deliver := range deliveries {

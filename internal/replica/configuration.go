@@ -44,17 +44,17 @@ func (h *Host) SetCluster(cluster *config.Cluster) {
 
 // mergeCluster reports whether it accepted all of other.
 func (h *Host) mergeCluster(other *config.Cluster) bool {
-	if h.err != nil {
+	if h.Err != nil {
 		return false
 	}
 	if err := h.Cluster.CheckSameCluster(other); err != nil {
-		h.raiseAlarm(fmt.Sprintf("configuration version %d is rejected: %v", other.Version, err))
+		h.RaiseAlarm(fmt.Sprintf("configuration version %d is rejected: %v", other.Version, err))
 		return false
 	}
-	merged, conflict := h.Cluster.MergeAtNode(other, h.region)
+	merged, conflict := h.Cluster.MergeAtNode(other, h.Region)
 	if conflict != nil {
-		h.raiseAlarm(fmt.Sprintf("configuration version %d is rejected: %v", other.Version, conflict))
-		h.supersedeMembership(other.Regions[h.region].Version)
+		h.RaiseAlarm(fmt.Sprintf("configuration version %d is rejected: %v", other.Version, conflict))
+		h.supersedeMembership(other.Regions[h.Region].Version)
 	}
 	if merged != h.Cluster {
 		h.switchCluster(merged)
@@ -64,14 +64,14 @@ func (h *Host) mergeCluster(other *config.Cluster) bool {
 
 func (h *Host) switchCluster(merged *config.Cluster) {
 	if merged.GetNode(h.Node) == nil {
-		h.recordFailure(fmt.Errorf("%w: it is fenced, since configuration version %d restored the region without this node",
-			ErrWrongDisk, merged.Regions[h.region].Restore.Version))
+		h.RecordFailure(fmt.Errorf("%w: it is fenced, since configuration version %d restored the region without this node",
+			ErrWrongDisk, merged.Regions[h.Region].Restore.Version))
 		return
 	}
-	if h.Cluster = merged; h.OnCluster != nil {
-		h.OnCluster(merged)
+	if h.AdoptCluster(merged); h.options.OnCluster != nil {
+		h.options.OnCluster(merged)
 	}
-	h.recordFailure(h.adoptCluster())
+	h.RecordFailure(h.adoptCluster())
 	h.startup.check.SetWitnesses(h.startup.witnesses, h.listHostedPlacements())
 	for group := range h.membership.groups {
 		if running := h.findGroup(uint32(group)); running != nil {
@@ -85,9 +85,9 @@ func (h *Host) switchCluster(merged *config.Cluster) {
 // membership version. Of several proposals for one version, one is committed.
 func (h *Host) ProposeMembership(next *config.Cluster) {
 	if h.isCoordinatorLeader() {
-		h.receiveMembershipProposal(encodeMembership(next, h.region))
-	} else if envelope := h.getLeaderEnvelope(h.getCoordinatorGroup()); envelope != nil {
-		envelope.MembershipProposal = encodeMembership(next, h.region)
+		h.receiveMembershipProposal(encodeMembership(next, h.Region))
+	} else if envelope := h.outbox.GetLeaderEnvelope(h.GetCoordinatorGroup()); envelope != nil {
+		envelope.MembershipProposal = encodeMembership(next, h.Region)
 	}
 }
 
@@ -96,22 +96,22 @@ func encodeMembership(cluster *config.Cluster, region int) *wire.Membership {
 	return &wire.Membership{Version: stamped.Version, ConfigurationVersion: cluster.Version, Region: stamped.Encode()}
 }
 
-func (h *Host) isCoordinatorLeader() bool { return h.coordinator != nil && h.coordinator.leader != nil }
+func (h *Host) isCoordinatorLeader() bool { return h.coordinator != nil && h.coordinator.IsLeader() }
 
 func (h *Host) receiveMembershipProposal(proposal *wire.Membership) {
-	if h.err == nil && h.isCoordinatorLeader() && proposal.Version == h.getMembershipVersion()+1 {
-		h.coordinator.group.Propose(cut.EncodeMembershipEntry(proposal))
+	if h.Err == nil && h.isCoordinatorLeader() && proposal.Version == h.getMembershipVersion()+1 {
+		h.coordinator.GetGroup().Propose(cut.EncodeMembershipEntry(proposal))
 	}
 }
 
 // supersedeMembership commits the running membership again, above a version that this region never committed. Only a
 // file that was edited, or migrated from the other side of a partition, has such a version.
 func (h *Host) supersedeMembership(foreignVersion uint64) {
-	h.counters["membership_conflicts"]++
+	h.Counters["membership_conflicts"]++
 	if h.isCoordinatorLeader() {
-		next := h.Cluster.NewRegionSuccessor(h.region)
-		next.Version, next.Regions[h.region].Version = max(next.Version, foreignVersion+1), foreignVersion+1
-		h.coordinator.group.Propose(cut.EncodeMembershipEntry(encodeMembership(next, h.region)))
+		next := h.Cluster.NewRegionSuccessor(h.Region)
+		next.Version, next.Regions[h.Region].Version = max(next.Version, foreignVersion+1), foreignVersion+1
+		h.coordinator.GetGroup().Propose(cut.EncodeMembershipEntry(encodeMembership(next, h.Region)))
 	}
 }
 
@@ -121,8 +121,8 @@ func (h *Host) adoptCommittedMembership(committed *wire.Membership) {
 		return
 	}
 	h.membership.lastCommitted = committed
-	if next, err := h.Cluster.ReplaceRegion(h.region, committed.Region, committed.ConfigurationVersion); err != nil {
-		h.raiseAlarm(fmt.Sprintf("configuration version %d is rejected: %v", committed.ConfigurationVersion, err))
+	if next, err := h.Cluster.ReplaceRegion(h.Region, committed.Region, committed.ConfigurationVersion); err != nil {
+		h.RaiseAlarm(fmt.Sprintf("configuration version %d is rejected: %v", committed.ConfigurationVersion, err))
 	} else {
 		h.mergeCluster(next)
 	}
@@ -130,11 +130,11 @@ func (h *Host) adoptCommittedMembership(committed *wire.Membership) {
 
 // stampVersions marks an outgoing envelope, and the region messages in it that this node does not merely relay.
 func (h *Host) stampVersions(envelope *wire.Envelope) {
-	region := &h.Cluster.Regions[h.region]
+	region := &h.Cluster.Regions[h.Region]
 	envelope.ConfigurationVersion, envelope.ConfigurationDigest = h.Cluster.Version, h.membership.digest
 	envelope.MembershipVersion, envelope.RestoreVersion = region.Version, region.Restore.Version
 	for _, message := range envelope.RegionMessages {
-		if int(message.FromRegion) == h.region {
+		if int(message.FromRegion) == h.Region {
 			message.RestoreVersion = h.disk.record.RestoreVersion
 		}
 	}
@@ -145,18 +145,18 @@ func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope
 	state := &h.membership
 	if len(envelope.Configuration) > 0 && envelope.ConfigurationDigest != state.digest && !bytes.Equal(envelope.Configuration, state.lastReceived) {
 		if cluster, err := config.Parse(envelope.Configuration); err != nil {
-			h.raiseAlarm(fmt.Sprintf("the configuration from node %s is rejected: %v", h.Cluster.GetNode(from).Name, err))
+			h.RaiseAlarm(fmt.Sprintf("the configuration from node %s is rejected: %v", h.Cluster.GetNode(from).Name, err))
 		} else if h.mergeCluster(cluster) {
 			state.lastReceived = bytes.Clone(envelope.Configuration)
 		}
 	}
-	if sender := h.Cluster.GetNode(from); h.err != nil || sender == nil || sender.State == config.NodeRemoved {
+	if sender := h.Cluster.GetNode(from); h.Err != nil || sender == nil || sender.State == config.NodeRemoved {
 		return false
 	}
-	if envelope.ConfigurationDigest != state.digest && h.now >= state.sendTimes[from] {
-		state.sendTimes[from] = h.now + configurationSendInterval
+	if envelope.ConfigurationDigest != state.digest && h.Now >= state.sendTimes[from] {
+		state.sendTimes[from] = h.Now + configurationSendInterval
 		// An empty envelope makes a peer with a higher version send first, which usually ends the difference.
-		if reply := h.getEnvelope(from, false); envelope.ConfigurationVersion <= h.Cluster.Version {
+		if reply := h.outbox.GetEnvelope(from, false); envelope.ConfigurationVersion <= h.Cluster.Version {
 			if state.encoded == nil {
 				state.encoded = h.Cluster.Encode()
 			}
@@ -166,7 +166,7 @@ func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope
 	if envelope.RestoreVersion < h.Cluster.Regions[from.Region()].Restore.Version {
 		return false
 	}
-	if from.Region() == h.region {
+	if from.Region() == h.Region {
 		state.newestVersion = max(state.newestVersion, envelope.MembershipVersion)
 		if envelope.MembershipProposal != nil {
 			h.receiveMembershipProposal(envelope.MembershipProposal)

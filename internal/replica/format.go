@@ -58,7 +58,7 @@ func FormatWithCheckpoints(fs storage.FS, cluster *config.Cluster, node config.N
 	}
 
 	// Only the disks that are formatted along with this one are known to be at their initial position.
-	table, assignment := new(wire.WitnessTable), witness.NewAssignment(cluster, placeAllGroups(cluster))
+	table, assignment := new(wire.WitnessTable), witness.NewAssignment(cluster, cluster.PlaceAllGroups())
 	for region := range cluster.Regions {
 		other := &cluster.Regions[region]
 		for index := range other.Nodes {

@@ -13,6 +13,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config/configtest"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -49,7 +50,7 @@ func newFuzzCluster() *fuzzCluster {
 func (c *fuzzCluster) openHost(node config.NodeID, fs storage.FS) (*Host, error) {
 	return NewHost(Options{
 		Cluster: c.configuration, Node: node, FS: fs, Scheduler: &c.scheduler, Network: fuzzNetwork{c, node}, Clock: c,
-		Random: rand.New(rand.NewPCG(1, uint64(node))), Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{SegmentSize: 64 << 10},
+		Random: rand.New(rand.NewPCG(1, uint64(node))), Logger: slog.New(slog.DiscardHandler), Tuning: turn.Tuning{SegmentSize: 64 << 10},
 	})
 }
 
@@ -68,7 +69,7 @@ func (c *fuzzCluster) startHosts(t testing.TB) {
 
 func (c *fuzzCluster) runTurns(t testing.TB, count int, observe func(fuzzMessage)) {
 	for range count {
-		c.now += 4 * TickInterval
+		c.now += 4 * turn.TickInterval
 		require.NoError(t, c.scheduler.RunAll())
 		messages := c.messages
 		c.messages = nil

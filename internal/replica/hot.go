@@ -5,24 +5,20 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/rights"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // listHotAccounts returns up to limit accounts of each shard that this node leads.
 func (h *Host) listHotAccounts(limit int) (accounts []*pb.HotAccount) {
 	for shard := range h.shards {
 		if leader := h.findShardLeader(uint32(shard)); leader != nil && limit > 0 {
-			for _, hot := range rights.ListHotAccounts(leader.placer.policy, limit) {
-				accounts = append(accounts, &pb.HotAccount{
-					Id: string(leader.ledger.GetAccountID(hot.Account)), DebitsPerSecond: hot.DebitRates[:h.regionCount],
-				})
-			}
+			accounts = append(accounts, leader.ListHotAccounts(limit)...)
 		}
 	}
 	return limitHotAccounts(accounts)
 }
 
-// limitHotAccounts sorts accounts by descending rate, and returns those that fit in maxPageBytes.
+// limitHotAccounts sorts accounts by descending rate, and returns those that fit in wire.MaxPageBytes.
 func limitHotAccounts(accounts []*pb.HotAccount) []*pb.HotAccount {
 	sumRates := func(account *pb.HotAccount) (sum float64) {
 		for _, rate := range account.DebitsPerSecond {
@@ -33,7 +29,7 @@ func limitHotAccounts(accounts []*pb.HotAccount) []*pb.HotAccount {
 	slices.SortStableFunc(accounts, func(a, b *pb.HotAccount) int { return cmp.Compare(sumRates(b), sumRates(a)) })
 	byteCount := 0
 	for index, account := range accounts {
-		if byteCount += account.SizeVT(); byteCount > maxPageBytes {
+		if byteCount += account.SizeVT(); byteCount > wire.MaxPageBytes {
 			return accounts[:index]
 		}
 	}

@@ -3,13 +3,13 @@ package replica
 import "iter"
 
 // GetCounter returns one of the counts of GetCounters, without copying the others.
-func (h *Host) GetCounter(name string) uint64 { return h.counters[name] }
+func (h *Host) GetCounter(name string) uint64 { return h.Counters[name] }
 
 // IterateLedTerms yields each group whose election this node has won, with the term.
 func (h *Host) IterateLedTerms() iter.Seq2[uint32, uint64] {
 	return func(yield func(group uint32, term uint64) bool) {
 		for _, replica := range h.replicas {
-			if group := replica.getGroup(); group != nil && group.IsRaftLeader() && !yield(group.Group, group.GetTerm()) {
+			if group := replica.GetGroup(); group != nil && group.IsRaftLeader() && !yield(group.Group, group.GetTerm()) {
 				return
 			}
 		}

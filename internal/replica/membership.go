@@ -38,10 +38,9 @@ type membership struct {
 func (h *Host) adoptCluster() error {
 	cluster := h.Cluster
 	h.membership.setCluster(cluster)
-	h.placement = placeAllGroups(cluster)
-	h.membership.groups, h.membership.isReconciled = cluster.GetGroups(h.region), false
-	h.fitUntil = append(h.fitUntil, make([]time.Duration, len(cluster.Regions[h.region].Nodes)-len(h.fitUntil))...)
-	assignment := witness.NewAssignment(cluster, h.placement)
+	h.membership.groups, h.membership.isReconciled = cluster.GetGroups(h.Region), false
+	h.leaderEligibleUntil = append(h.leaderEligibleUntil, make([]time.Duration, len(cluster.Regions[h.Region].Nodes)-len(h.leaderEligibleUntil))...)
+	assignment := witness.NewAssignment(cluster, h.Placement)
 	h.startup.witnesses, h.startup.sendTime = assignment.ListWitnesses(h.Node), 0
 	for node := range cluster.IterateNodes() {
 		if slices.Contains(assignment.ListWitnesses(node), h.Node) {
@@ -54,21 +53,14 @@ func (h *Host) adoptCluster() error {
 	return h.checkRestore()
 }
 
-func placeAllGroups(cluster *config.Cluster) (placements [][][]config.NodeID) {
-	for region := range cluster.Regions {
-		placements = append(placements, cluster.PlaceGroups(region))
-	}
-	return placements
-}
-
-func (h *Host) getMembershipVersion() uint64 { return h.Cluster.Regions[h.region].Version }
+func (h *Host) getMembershipVersion() uint64 { return h.Cluster.Regions[h.Region].Version }
 
 func (n groupNode) IsPlacementCurrent() bool {
 	return n.getMembershipVersion() >= n.membership.newestVersion
 }
 
 func (h *Host) getTargetPlacement(group int) (nodes []config.NodeID, joinVersions []uint64) {
-	return h.placement[h.region][group][:config.ReplicaCount], listJoinVersions(h.membership.groups[group])
+	return h.Placement[h.Region][group][:config.ReplicaCount], listJoinVersions(h.membership.groups[group])
 }
 
 func listJoinVersions(group config.Group) (joinVersions []uint64) {
@@ -89,7 +81,7 @@ func (h *Host) findHosted(group int) *wire.HostedReplica {
 
 // listHostedPlacements returns the nodes of each group that the disk or the configuration puts on this node.
 func (h *Host) listHostedPlacements() (placements [][]config.NodeID) {
-	for group, nodes := range h.placement[h.region] {
+	for group, nodes := range h.Placement[h.Region] {
 		if slices.Contains(nodes, h.Node) {
 			placements = append(placements, nodes)
 		} else if h.findHosted(group) != nil {
@@ -107,7 +99,7 @@ func (h *Host) reconcileReplicas() {
 		return
 	}
 	if h.getMembershipVersion() < record.ConfigurationVersion {
-		h.raiseAlarm(fmt.Sprintf("the configuration has version %d, but this node has run version %d", h.getMembershipVersion(),
+		h.RaiseAlarm(fmt.Sprintf("the configuration has version %d, but this node has run version %d", h.getMembershipVersion(),
 			record.ConfigurationVersion))
 		return
 	}
@@ -125,7 +117,7 @@ func (h *Host) reconcileReplicas() {
 	record.Replicas, record.Quarantines = append(record.Replicas, created...), nil
 	h.disk.storeNodeRecord()
 	for _, hosted := range created {
-		h.recordFailure(h.createReplica(int(hosted.Group)))
+		h.RecordFailure(h.createReplica(int(hosted.Group)))
 	}
 }
 
@@ -135,8 +127,8 @@ func (h *Host) createReplica(group int) error {
 	if err := h.openStateMachine(group); err != nil {
 		return err
 	}
-	h.counters["replicas_created"]++
-	return h.replicas[len(h.replicas)-1].start()
+	h.Counters["replicas_created"]++
+	return h.replicas[len(h.replicas)-1].Start(h.startGroup)
 }
 
 // deleteReplica stops a replica, and removes its files once the node record without it is durable.
@@ -144,18 +136,18 @@ func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
 	state, record, group := &h.membership, h.disk.record, int(hosted.Group)
 	if running := h.findGroup(hosted.Group); running != nil { // It may be suspended.
 		running.Stop()
-		h.replicas = slices.DeleteFunc(h.replicas, func(replica groupReplica) bool { return replica.getGroup() == running })
+		h.replicas = slices.DeleteFunc(h.replicas, func(replica groupReplica) bool { return replica.GetGroup() == running })
 	}
 	record.Replicas = slices.DeleteFunc(record.Replicas, func(other *wire.HostedReplica) bool { return other == hosted })
 	h.disk.append(hosted.Group, true, nil)
-	h.counters["replicas_deleted"]++
+	h.Counters["replicas_deleted"]++
 	h.Logger.Info("deleting a replica", "group", h.Cluster.GetGroupName(group))
 	state.isReconciled = false
-	if group == h.getCoordinatorGroup() {
+	if group == h.GetCoordinatorGroup() {
 		h.coordinator = nil
 		return
 	}
-	h.shards[group] = nil
+	h.closeShard(group)
 	h.cancelRepair(group)
 	state.deletionCount++
 	state.scopes[group].Stop(func() {
@@ -167,23 +159,31 @@ func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
 	delete(state.scopes, group)
 }
 
+// closeShard forgets the replica of a shard, which may be suspended.
+func (h *Host) closeShard(index int) {
+	if h.shards[index] != nil {
+		h.shards[index].EndTerm()
+		h.shards[index] = nil
+	}
+}
+
 // removeShardFiles removes the files of the shards that isDeleted selects, in the background.
 func (h *Host) removeShardFiles(isDeleted func(shard int) bool) {
-	names, err := h.FS.List()
-	h.recordFailure(err)
+	names, err := h.options.FS.List()
+	h.RecordFailure(err)
 	for _, name := range names {
 		var shard int
 		number, isShardFile := strings.CutPrefix(name, ledger.FilePrefix)
 		if _, err := fmt.Sscanf(number, "%d.", &shard); isShardFile && err == nil && isDeleted(shard) {
 			h.membership.deletionCount++
-			discardFile := newDiscardTask(h.FS, h.disk.record, shard, name, names)
-			h.Scheduler.Schedule(storage.LaneBulk, discardFile, func() { h.membership.deletionCount-- })
+			discardFile := newDiscardTask(h.options.FS, h.disk.record, shard, name, names)
+			h.options.Scheduler.Schedule(storage.LaneBulk, discardFile, func() { h.membership.deletionCount-- })
 		}
 	}
 }
 
 func (h *Host) listServingNodes() (nodes []*pb.NodeAddress) {
-	for _, node := range h.Cluster.Regions[h.region].Nodes {
+	for _, node := range h.Cluster.Regions[h.Region].Nodes {
 		if node.IsServing() {
 			nodes = append(nodes, &pb.NodeAddress{Name: node.Name, GrpcAddress: node.GRPCAddress})
 		}

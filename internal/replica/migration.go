@@ -24,13 +24,15 @@ func newFormatCheck(latest version.Number) func(records map[uint32][][]byte) err
 	}
 }
 
-// getClusterVersion returns the newest version whose commands the node may propose.
-func (d *disk) getClusterVersion() version.Number { return d.record.FormatVersion }
-
 // migrateTo raises the disk's format version to clusterVersion, unless it is at least that.
 func (d *disk) migrateTo(clusterVersion version.Number) {
 	if clusterVersion > d.record.FormatVersion {
 		d.record.FormatVersion = clusterVersion
 		d.storeNodeRecord()
 	}
+}
+
+func (h *Host) raiseClusterVersion(clusterVersion version.Number) {
+	h.disk.migrateTo(clusterVersion)
+	h.ClusterVersion = h.disk.record.FormatVersion
 }

@@ -46,7 +46,7 @@ func formatAtVersion(t *testing.T, cluster *fuzzCluster, formatVersion version.N
 // checkStoredFormat returns the error of a release that supports up to latest, for a copy of the host's disk.
 func checkStoredFormat(host *Host, latest version.Number) error {
 	options := storage.WALOptions{CheckRecords: newFormatCheck(latest)}
-	_, _, err := storage.OpenWAL(host.FS.(*memfs.FS).Clone(), new(memfs.Scheduler), options)
+	_, _, err := storage.OpenWAL(host.options.FS.(*memfs.FS).Clone(), new(memfs.Scheduler), options)
 	return err
 }
 
@@ -100,34 +100,6 @@ func TestClusterVersionSpreadsAndMigratesDisks(t *testing.T) {
 	require.Regexp(t, "cluster version is .* not supported", outdated.getStatus().GetAlarms())
 }
 
-func TestClusterVersionGatesNewKindsAndCommands(t *testing.T) {
-	cluster := newFuzzCluster()
-	cluster.startHosts(t)
-	host := cluster.hosts[0]
-	leader := host.findShardLeader(0)
-	host.Cluster = host.Cluster.Clone()
-	host.Cluster.ClusterVersion = version.Latest - 1
-	for _, other := range cluster.hosts {
-		other.Cluster, other.disk.record.FormatVersion = host.Cluster, version.Latest-1
-	}
-	cluster.messages = nil
-
-	writeCount := leader.proposer.writeCount
-	leader.proposer.addWrite(&operation{Request: new(wire.Request)}, &ledger.Write{Posting: ledger.Posting{Kind: math.MaxUint8}})
-	require.Equal(t, writeCount, leader.proposer.writeCount)
-	require.Contains(t, host.outbox.takeLocal().Replies[0].Response.Message, "escrowdb cluster upgrade")
-
-	open := leader.proposer.getOpenProposal()
-	open.entry = append(open.entry, math.MaxUint8)
-	open = leader.proposer.getOpenProposal()
-	open.entry = ledger.AppendClock(open.entry, 0)
-	cluster.runTurns(t, 40, nil)
-	require.ErrorIs(t, host.Flush(), ledger.ErrInvariant)
-	for _, other := range cluster.hosts[1:] {
-		require.NoError(t, other.Flush(), "the command must not reach another replica")
-	}
-}
-
 func TestUnknownCommandStopsReplicasWithItsCause(t *testing.T) {
 	for expected, command := range map[string][]byte{
 		"command type 255": {math.MaxUint8},
@@ -148,14 +120,14 @@ func TestFailedTurnStoresAndSendsNothing(t *testing.T) {
 	cluster.startHosts(t)
 	require.NoError(t, cluster.scheduler.RunAll())
 	host := cluster.hosts[0]
-	expected := readAllFiles(t, host.FS)
+	expected := readAllFiles(t, host.options.FS)
 	host.replicas, cluster.messages = []groupReplica{&failingReplica{groupReplica: host.replicas[0], host: host}}, nil
 	host.disk.storeNodeRecord()
-	host.getEnvelope(1, true)
+	host.outbox.GetEnvelope(1, true)
 	require.ErrorIs(t, host.Flush(), ledger.ErrInvariant)
 	require.NoError(t, cluster.scheduler.RunAll())
 	require.Empty(t, cluster.messages)
-	require.Equal(t, expected, readAllFiles(t, host.FS))
+	require.Equal(t, expected, readAllFiles(t, host.options.FS))
 	require.False(t, host.shards[0].CanApply())
 }
 
@@ -166,22 +138,8 @@ type failingReplica struct {
 	flushCount int
 }
 
-func (r *failingReplica) flush() {
+func (r *failingReplica) Flush() {
 	if r.flushCount++; r.flushCount == 2 {
-		r.host.recordFailure(ledger.ErrInvariant)
+		r.host.RecordFailure(ledger.ErrInvariant)
 	}
-}
-
-func TestPeersUnknownKindIsNotReportedAsFork(t *testing.T) {
-	cluster := newFuzzCluster()
-	cluster.startHosts(t)
-	host := cluster.hosts[0]
-	replication := &host.findShardLeader(0).replication
-	start := replication.incoming[1].proposed
-	records := start.AppendRecord(nil, (&ledger.Posting{Kind: math.MaxUint8}).AppendTo(nil))
-	replication.receiveBatch(1, &wire.StreamBatch{Origin: 1, Start: start.Encode(), Records: records})
-	require.NoError(t, host.Flush())
-	require.Equal(t, start, replication.incoming[1].proposed)
-	require.Regexp(t, "posting kind 255 is not supported", host.getStatus().GetAlarms())
-	require.Zero(t, host.counters["stream_forks"])
 }

@@ -15,16 +15,16 @@ import (
 // The two peers that agree are the group's majority, so no rebuild discards a copy that the group needs.
 func (h *Host) rebuildOutvotedReplicas() {
 	for _, shard := range h.shards {
-		if shard != nil && shard.comparison.isOutvoted {
-			h.rebuildReplica(shard.shard, "both other replicas have outvoted it")
+		if shard != nil && shard.IsOutvoted() {
+			h.rebuildReplica(shard.GetShard(), "both other replicas have outvoted it")
 		}
 	}
 }
 
 // rebuildReplica must not be called from within a method of a replica.
 func (h *Host) rebuildReplica(shard int, cause string) {
-	h.raiseAlarm(fmt.Sprintf("shard %d: this replica is quarantined and rebuilt, since %s", shard, cause))
-	h.counters["replicas_rebuilt"]++
+	h.RaiseAlarm(fmt.Sprintf("shard %d: this replica is quarantined and rebuilt, since %s", shard, cause))
+	h.Counters["replicas_rebuilt"]++
 	record := h.disk.record
 	record.RebuildCount++
 	record.Quarantines = append(record.Quarantines, &wire.Quarantine{Shard: uint32(shard), Number: record.RebuildCount})

@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -34,8 +35,6 @@ const (
 type repairState struct {
 	scrubber *diskrepair.Scrubber
 	fetcher  *diskrepair.Fetcher
-	// reported is the damage that readers have found in this turn.
-	reported []*storage.DamageError
 	// suspended is indexed by shard.
 	suspended []*suspendedReplica
 }
@@ -51,29 +50,19 @@ type suspendedReplica struct {
 
 func (h *Host) newRepairState() repairState {
 	for _, name := range []string{"disk_damages", "history_repairs", "index_rebuilds", "image_rebuilds", "wal_repairs", "replicas_rebuilt"} {
-		h.counters[name] = 0 // A series that starts at 1 shows no increase.
+		h.Counters[name] = 0 // A series that starts at 1 shows no increase.
 	}
 	return repairState{
-		suspended: make([]*suspendedReplica, len(h.shards)),
+		suspended: make([]*suspendedReplica, h.ShardCount),
 		scrubber: diskrepair.NewScrubber(diskrepair.ScrubberOptions{
-			FS: h.FS, Scheduler: h.Scheduler, Counters: h.counters, StepInterval: h.Tuning.ScrubInterval,
-			Random:     rand.New(rand.NewPCG(uint64(h.Clock.WallTime()), uint64(h.Node))),
+			FS: h.options.FS, Scheduler: h.options.Scheduler, Counters: h.Counters, StepInterval: h.Tuning.ScrubInterval,
+			Random:     rand.New(rand.NewPCG(uint64(h.options.Clock.WallTime()), uint64(h.Node))),
 			ListRanges: h.listFileRanges, OnDamage: h.repairInPlace,
 		}),
 		fetcher: diskrepair.NewFetcher(diskrepair.FetcherOptions{
-			FS: h.FS, Scheduler: h.Scheduler, Logger: h.Logger, Counters: h.counters, SendRequest: h.sendBlockRequest,
+			FS: h.options.FS, Scheduler: h.options.Scheduler, Logger: h.Logger, Counters: h.Counters, SendRequest: h.sendBlockRequest,
 		}),
 	}
-}
-
-// findShardDamage returns the damage of a shard's file that err wraps, or nil.
-func findShardDamage(err error) *storage.DamageError {
-	if damage := storage.FindDamage(err); damage != nil {
-		if _, _, isShardFile := ledger.ParseFileName(damage.Name); isShardFile {
-			return damage
-		}
-	}
-	return nil
 }
 
 func (h *Host) listFileRanges() []storage.FileRange {
@@ -87,14 +76,14 @@ func (h *Host) listFileRanges() []storage.FileRange {
 }
 
 func (h *Host) logDamage(damage *storage.DamageError) {
-	h.counters["disk_damages"]++
+	h.Counters["disk_damages"]++
 	h.Logger.Error("found damaged data; repairing", "error", damage)
 }
 
 func (h *Host) logCorrectedBits() {
 	if count := uint64(h.disk.wal.CountCorrectedBits()); count > 0 {
-		h.counters["disk_damages"] += count
-		h.counters["wal_repairs"] += count
+		h.Counters["disk_damages"] += count
+		h.Counters["wal_repairs"] += count
 		h.Logger.Error("corrected flipped bits in the write-ahead log", "bit_count", count)
 	}
 }
@@ -103,17 +92,17 @@ func (h *Host) logCorrectedBits() {
 func (h *Host) repairInPlace(damage *storage.DamageError) {
 	switch shard, kind, _ := ledger.ParseFileName(damage.Name); {
 	case h.disk.wal.SupersedeFile(damage.Name):
-		h.counters["wal_repairs"]++
+		h.Counters["wal_repairs"]++
 	case kind == ledger.FileHistory:
-		if !h.repair.fetcher.AddDamage(shard, damage, h.now) {
+		if !h.repair.fetcher.AddDamage(shard, damage, h.Now) {
 			return
 		}
 	case kind == ledger.FileImage:
-		h.counters["image_rebuilds"]++
+		h.Counters["image_rebuilds"]++
 		h.shards[shard].DiscardImage()
-		h.shards[shard].group.StartCheckpoint()
+		h.shards[shard].GetGroup().StartCheckpoint()
 	default:
-		h.recordFailure(damage) // No entry can be applied without the whole index.
+		h.RecordFailure(damage) // No entry can be applied without the whole index.
 		return
 	}
 	h.logDamage(damage)
@@ -121,59 +110,58 @@ func (h *Host) repairInPlace(damage *storage.DamageError) {
 
 // recoverFromDamage suspends the replicas whose readers have failed, and reports whether the host can continue.
 func (h *Host) recoverFromDamage() bool {
-	if h.err == nil || findShardDamage(h.err) == nil {
-		return h.err == nil
+	if h.Err == nil || turn.FindShardDamage(h.Err) == nil {
+		return h.Err == nil
 	}
 	// A reader carries on after a failure, so what it has produced may be wrong. Every message tolerates loss.
-	h.err, h.outbox.local = nil, nil
-	for _, lane := range h.outbox.pending {
-		lane.envelope = wire.Envelope{}
-	}
-	for _, damage := range h.repair.reported {
+	h.Err = nil
+	h.outbox.DiscardAll()
+	for _, damage := range h.Damages {
 		h.suspendForRepair(damage)
 	}
-	h.repair.reported = nil
-	return h.err == nil
+	h.Damages = nil
+	return h.Err == nil
 }
 
 func (h *Host) suspendForRepair(damage *storage.DamageError) {
 	shard, kind, _ := ledger.ParseFileName(damage.Name)
 	if running := h.shards[shard]; running != nil {
 		stored := h.startup.stored[shard] // A merge of the index can fail before the replica starts.
-		if running.group != nil {
+		if running.GetGroup() != nil {
 			var err error
-			stored, err = running.group.Suspend()
-			h.recordFailure(err)
+			stored, err = running.GetGroup().Suspend()
+			h.RecordFailure(err)
 		}
-		h.shards[shard], h.replicas = nil, slices.DeleteFunc(h.replicas, func(replica groupReplica) bool { return replica == running })
+		h.closeShard(shard)
+		h.replicas = slices.DeleteFunc(h.replicas, func(replica groupReplica) bool { return replica == running })
 		h.closeSuspended(shard, &suspendedReplica{stored: stored})
 	}
 	h.logDamage(damage)
 	switch suspended := h.repair.suspended[shard]; {
 	case suspended == nil: // The replica has been deleted in this turn.
 	case kind == ledger.FileHistory:
-		h.repair.fetcher.AddDamage(shard, damage, h.now)
+		h.repair.fetcher.AddDamage(shard, damage, h.Now)
 	case kind == ledger.FileIndex && !suspended.damaged.Index:
-		h.counters["index_rebuilds"]++
+		h.Counters["index_rebuilds"]++
 		suspended.damaged.Index = true
 	case kind == ledger.FileImage:
-		h.counters["image_rebuilds"]++
+		h.Counters["image_rebuilds"]++
 		suspended.damaged.Image = true
 	}
 }
 
 // closeSuspended closes the files of a replica that has stopped, or has failed to open.
 func (h *Host) closeSuspended(shard int, suspended *suspendedReplica) {
-	h.counters["replica_suspensions"]++
-	h.repair.suspended[shard], suspended.suspendTime, suspended.isClosed = suspended, h.now, false
+	h.Counters["replica_suspensions"]++
+	h.repair.suspended[shard], suspended.suspendTime, suspended.isClosed = suspended, h.Now, false
 	// Opening removes the files that only an older checkpoint needs, so the newest must be durable first.
 	h.membership.scopes[shard].Stop(func() { h.disk.wal.AfterSync(func() { suspended.isClosed = true }) })
 }
 
 // openShard opens the ledger of a replica. If its files are damaged, it suspends the replica and returns nil.
 func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, error) {
-	scope := storage.NewScope(h.FS, h.Scheduler)
-	scope.OnDamage, h.membership.scopes[shard] = h.recordFailure, scope
+	scope := storage.NewScope(h.options.FS, h.options.Scheduler)
+	scope.OnDamage, h.membership.scopes[shard] = h.RecordFailure, scope
 	options, suspended := h.getLedgerOptions(shard), h.repair.suspended[shard]
 	options.FS, options.Scheduler, h.repair.suspended[shard] = scope, scope, nil
 	if suspended == nil {
@@ -184,7 +172,7 @@ func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, e
 	if err == nil && !h.startup.running && opened.CountUnreplayed() <= maxBlockingReplay {
 		err = opened.FinishReplay()
 	}
-	if damage := findShardDamage(err); damage != nil {
+	if damage := turn.FindShardDamage(err); damage != nil {
 		h.closeSuspended(shard, suspended)
 		h.suspendForRepair(damage)
 		return nil, nil
@@ -194,7 +182,7 @@ func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, e
 
 func (h *Host) getLedgerOptions(shard int) ledger.Options {
 	return ledger.Options{
-		Region: h.region, RegionCount: h.regionCount, Shard: shard, ShardCount: len(h.shards), FS: h.FS,
+		Region: h.Region, RegionCount: h.RegionCount, Shard: shard, ShardCount: h.ShardCount, FS: h.options.FS,
 		ImageArrivals: h.Tuning.ImageArrivals, Index: storage.IndexOptions{MemtableEntries: h.Tuning.MemtableEntries},
 	}
 }
@@ -206,24 +194,24 @@ func (h *Host) cancelRepair(shard int) {
 }
 
 func (h *Host) isSuspended(group uint32) bool {
-	return int(group) < len(h.shards) && h.repair.suspended[group] != nil
+	return int(group) < h.ShardCount && h.repair.suspended[group] != nil
 }
 
 func (h *Host) tickRepair() {
-	h.repair.scrubber.HandleTick(h.now)
+	h.repair.scrubber.HandleTick(h.Now)
 	for shard, suspended := range h.repair.suspended {
 		name, detectionTime, isPending := h.repair.fetcher.GetOldestDamage(shard)
-		if isPending && h.now-detectionTime > unrepairedAlarmDelay {
-			h.raiseAlarm(fmt.Sprintf("file %s is damaged, and its repair from another replica has not finished", name))
+		if isPending && h.Now-detectionTime > unrepairedAlarmDelay {
+			h.RaiseAlarm(fmt.Sprintf("file %s is damaged, and its repair from another replica has not finished", name))
 		}
 		if suspended == nil || !suspended.isClosed {
 			continue
 		}
-		if wait := min(max(suspended.suspendTime-detectionTime, minRepairWait), maxRepairWait); !isPending || h.now >= suspended.suspendTime+wait {
-			h.recordFailure(h.resumeReplica(shard, suspended.stored))
+		if wait := min(max(suspended.suspendTime-detectionTime, minRepairWait), maxRepairWait); !isPending || h.Now >= suspended.suspendTime+wait {
+			h.RecordFailure(h.resumeReplica(shard, suspended.stored))
 		}
 	}
-	h.repair.fetcher.HandleTick(h.now)
+	h.repair.fetcher.HandleTick(h.Now)
 }
 
 func (h *Host) resumeReplica(shard int, stored *raftgroup.Stored) error {
@@ -233,13 +221,13 @@ func (h *Host) resumeReplica(shard int, stored *raftgroup.Stored) error {
 		return err
 	}
 	h.Logger.Info("resumed a replica after damage", "group", h.Cluster.GetGroupName(shard))
-	return h.shards[shard].start()
+	return h.shards[shard].Start(h.startGroup)
 }
 
 func (h *Host) sendBlockRequest(request *wire.BlockRange) {
-	for _, node := range h.placement[h.region][request.Shard] {
+	for _, node := range h.Placement[h.Region][request.Shard] {
 		if node != h.Node {
-			envelope := h.getEnvelope(node, false)
+			envelope := h.outbox.GetEnvelope(node, false)
 			envelope.BlockRequests = append(envelope.BlockRequests, request)
 		}
 	}
@@ -249,12 +237,12 @@ func (h *Host) receiveBlockMessages(from config.NodeID, envelope *wire.Envelope)
 	for _, request := range envelope.BlockRequests {
 		blocks, err := h.copyBlocks(request)
 		if damage := storage.FindDamage(err); damage == nil {
-			h.recordFailure(err)
+			h.RecordFailure(err)
 		} else {
 			h.repairInPlace(damage)
 		}
 		if request.Blocks = blocks; len(blocks) > 0 {
-			reply := h.getEnvelope(from, true)
+			reply := h.outbox.GetEnvelope(from, true)
 			reply.BlockReplies = append(reply.BlockReplies, request)
 		}
 	}
@@ -265,7 +253,7 @@ func (h *Host) receiveBlockMessages(from config.NodeID, envelope *wire.Envelope)
 
 func (h *Host) copyBlocks(request *wire.BlockRange) ([]byte, error) {
 	switch shard, end := int(request.Shard), diskrepair.GetReplyEnd(request); {
-	case h.err != nil || shard >= len(h.shards):
+	case h.Err != nil || shard >= h.ShardCount:
 	case h.shards[shard] != nil:
 		return h.shards[shard].CopyBlocks(request.FileName, request.Start, end)
 	case h.isSuspended(request.Shard):

@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/coordinator"
 	"woodhaven.example/escrowdb/internal/raftgroup"
+	"woodhaven.example/escrowdb/internal/shard"
 	"woodhaven.example/escrowdb/internal/wire"
 	"woodhaven.example/escrowdb/internal/witness"
 )
@@ -49,19 +50,19 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 			return err
 		}
 	}
-	h.now = h.Clock.Elapsed()
+	h.Now = h.options.Clock.Elapsed()
 	h.logCorrectedBits()
-	h.startup.beginTime, h.startup.firstSequence = h.now, h.disk.wal.GetSequence()
+	h.startup.beginTime, h.startup.firstSequence = h.Now, h.disk.wal.GetSequence()
 	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts,
-		h.disk.wal.GetSequence(), h.Random, h.now)
+		h.disk.wal.GetSequence(), h.Random, h.Now)
 	return nil
 }
 
 // openStateMachine appends a replica that has not started to h.replicas, unless its files are damaged.
 func (h *Host) openStateMachine(group int) error {
-	if group == h.getCoordinatorGroup() {
-		h.coordinator = &coordinatorReplica{host: h, Log: new(cut.Log)}
-		h.replicas = append(h.replicas, h.coordinator)
+	if group == h.GetCoordinatorGroup() {
+		h.coordinator = coordinator.NewReplica(h.Context, h.outbox)
+		h.replicas = append(h.replicas, &coordinatorReplica{h.coordinator, h.adoptCommittedMembership})
 		state, _ := h.startup.stored[group].GetCheckpoint()
 		return h.coordinator.RestoreState(state)
 	}
@@ -72,35 +73,35 @@ func (h *Host) openStateMachine(group int) error {
 	if opened == nil {
 		return nil
 	}
-	h.shards[group] = &shardReplica{host: h, shard: group, Ledger: opened}
+	h.shards[group] = shard.NewReplica(shard.Services{Turn: h.Context, Outbox: h.outbox, Router: h.router, Directory: h.directory}, opened)
 	h.replicas = append(h.replicas, h.shards[group])
 	return nil
 }
 
 func (h *Host) tickStartup() {
 	startup := &h.startup
-	if !startup.vouched && (startup.check.IsVouched(h.now) || (h.SkipWitnessCheck && startup.check.HasIncarnation())) {
+	if !startup.vouched && (startup.check.IsVouched(h.Now) || (h.options.SkipWitnessCheck && startup.check.HasIncarnation())) {
 		startup.vouched = true
 		h.disk.record.Starts = startup.check.BeginStart()
 		h.disk.storeNodeRecord()
-		h.disk.wal.AfterSync(func() { h.recordFailure(h.startReplicas()) })
+		h.disk.wal.AfterSync(func() { h.RecordFailure(h.startReplicas()) })
 	}
-	if h.now < startup.sendTime {
+	if h.Now < startup.sendTime {
 		return
 	}
 	startup.check.VisitQueries(func(witness config.NodeID, query *wire.WitnessQuery) {
-		h.getEnvelope(witness, false).WitnessQuery = query
+		h.outbox.GetEnvelope(witness, false).WitnessQuery = query
 	})
 	if !startup.running {
-		startup.sendTime = h.now + queryInterval
-		if h.now-startup.beginTime > unvouchedAlarmDelay {
-			h.raiseAlarm("no witness has vouched for the disk")
+		startup.sendTime = h.Now + queryInterval
+		if h.Now-startup.beginTime > unvouchedAlarmDelay {
+			h.RaiseAlarm("no witness has vouched for the disk")
 		}
 		return
 	}
-	startup.sendTime = h.now + announceInterval
+	startup.sendTime = h.Now + announceInterval
 	for _, witness := range startup.witnesses {
-		h.getEnvelope(witness, false)
+		h.outbox.GetEnvelope(witness, false)
 	}
 }
 
@@ -109,7 +110,7 @@ func (h *Host) startReplicas() (err error) {
 	h.removeShardFiles(func(shard int) bool { return h.findHosted(shard) == nil })
 	for _, replica := range h.replicas {
 		if err == nil {
-			err = replica.start()
+			err = replica.Start(h.startGroup)
 		}
 	}
 	h.startup.running, h.startup.sendTime = err == nil, 0
@@ -118,14 +119,18 @@ func (h *Host) startReplicas() (err error) {
 	return err
 }
 
-func (h *Host) startGroup(group int, machine raftgroup.StateMachine, onLeadership func(leading bool)) (*raftgroup.Group, error) {
+func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(leading bool)) (*raftgroup.Group, error) {
+	group := h.GetCoordinatorGroup()
+	if hosted, isShard := machine.(*shard.Replica); isShard {
+		group = hosted.GetShard()
+	}
 	placement, joinVersions := h.getTargetPlacement(group)
 	return raftgroup.Start(raftgroup.Options{
 		Group: uint32(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
 		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes,
 		Node: groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
 		OnLeadership: onLeadership,
-	}, h.startup.stored[group], machine, h.now)
+	}, h.startup.stored[group], machine, h.Now)
 }
 
 // getDiskPosition returns the position to announce, which is nil until the node runs.
@@ -144,18 +149,18 @@ func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelop
 		table := h.disk.witnessTable
 		table.Observe(from, &wire.DiskPosition{Incarnation: query.NewIncarnation})
 		answer := &wire.WitnessAnswer{Nonce: query.Nonce, Record: table.GetRecord(from)}
-		send := func() { h.getEnvelope(from, false).WitnessAnswer = answer }
+		send := func() { h.outbox.GetEnvelope(from, false).WitnessAnswer = answer }
 		if query.NewIncarnation == 0 {
 			send()
 		} else {
-			h.disk.storeWitnessTable(h.now)
+			h.disk.storeWitnessTable(h.Now)
 			h.disk.wal.AfterSync(send)
 		}
 	}
 	if answer := envelope.WitnessAnswer; answer != nil {
 		if err := h.startup.check.ReceiveAnswer(from, answer); err != nil {
-			h.counters["stale_disks_detected"]++
-			h.recordFailure(fmt.Errorf("%w: %w", ErrDiskUnusable, err))
+			h.Counters["stale_disks_detected"]++
+			h.RecordFailure(fmt.Errorf("%w: %w", ErrDiskUnusable, err))
 		}
 	}
 }

@@ -3,44 +3,33 @@ package replica
 import (
 	"maps"
 	"slices"
-	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
-// alarmLifetime is how long an alarm is reported after it was last raised.
-const alarmLifetime = 10 * time.Second
-
-func (h *Host) raiseAlarm(message string) {
-	if raised, found := h.alarms[message]; !found || h.now-raised > alarmLifetime {
-		h.Logger.Error("alarm", "cause", message)
-	}
-	h.alarms[message] = h.now
-}
-
 // GetCounters returns a copy of the event counts since the Host was created.
-func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.counters) }
+func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.Counters) }
 
 func (h *Host) getStatus() *pb.NodeStatus {
 	status := &pb.NodeStatus{
-		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.region].Name,
-		Ready:    h.startup.running && h.err == nil && !h.disk.stalled && !h.stopping,
-		Counters: h.GetCounters(), ShardCount: uint32(len(h.shards)),
+		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.Region].Name,
+		Ready:    h.startup.running && h.Err == nil && !h.disk.stalled && !h.stopping,
+		Counters: h.GetCounters(), ShardCount: uint32(h.ShardCount),
 		ConfigurationVersion: h.Cluster.Version, MembershipVersion: h.getMembershipVersion(), Nodes: h.listServingNodes(),
 	}
 	status.Version = &pb.NodeVersion{
 		Release: version.GetRelease(), MinVersion: h.supportedVersions.Min, MaxVersion: h.supportedVersions.Max,
-		ClusterVersion: h.disk.getClusterVersion(),
+		ClusterVersion: h.ClusterVersion,
 	}
 	status.Counters["replica_mismatches"] = h.countMismatches()
 	status.Counters["pending_repairs"] = uint64(h.repair.fetcher.CountPending())
 	status.Counters["configuration_digest"] = h.membership.digest >> 32 // A metric is a float64.
 	status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
-	for group, placement := range h.placement[h.region] {
-		status.Ready = status.Ready && h.router.hasLeader(group)
-		if group < len(h.shards) {
+	for group, placement := range h.Placement[h.Region] {
+		status.Ready = status.Ready && h.HasLeader(group)
+		if group < h.ShardCount {
 			status.ShardLeaders = append(status.ShardLeaders, h.getLeaderName(group))
 		}
 		if slices.Contains(placement, h.Node) {
@@ -53,20 +42,16 @@ func (h *Host) getStatus() *pb.NodeStatus {
 			status.Peers = append(status.Peers, peer)
 		}
 	}
-	for _, message := range slices.Sorted(maps.Keys(h.alarms)) {
-		if h.now-h.alarms[message] <= alarmLifetime {
-			status.Alarms = append(status.Alarms, message)
-		}
-	}
+	status.Alarms = h.ListAlarms()
 	return status
 }
 
 // getLeaderName returns "" if no leader of the group is known.
 func (h *Host) getLeaderName(group int) string {
-	if !h.router.hasLeader(group) {
+	if !h.HasLeader(group) {
 		return ""
 	}
-	return h.Cluster.GetNode(h.router.leaders[group].node).Name
+	return h.Cluster.GetNode(h.Leaders[group].Node).Name
 }
 
 func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
@@ -78,7 +63,7 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 	raftStatus := running.GetStatus()
 	status.Role, status.Term, status.AppliedIndex = raftStatus.Role, raftStatus.Term, raftStatus.AppliedIndex
 	status.VoterCount, status.Placed = uint32(raftStatus.VoterCount), raftStatus.IsPlaced
-	if group == h.getCoordinatorGroup() {
+	if group == h.GetCoordinatorGroup() {
 		status.CutNumber = h.coordinator.GetLatest().Number
 	} else {
 		status.CutNumber, status.AccountCount = h.shards[group].GetCut().Number, uint64(h.shards[group].CountAccounts())
@@ -89,21 +74,26 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 // getPeerStatus returns the worst view of another region among the shards that this node leads, or nil.
 func (h *Host) getPeerStatus(region int) *pb.PeerRegionStatus {
 	var status *pb.PeerRegionStatus
-	worst := linkDirect
+	worst := link.Direct
 	for shard := range h.shards {
 		leader := h.findShardLeader(uint32(shard))
-		if leader == nil || region == h.region {
+		if leader == nil || region == h.Region {
 			continue
 		}
 		if status == nil {
 			status = &pb.PeerRegionStatus{Region: h.Cluster.Regions[region].Name}
 		}
-		worst = max(worst, leader.links.getState(region))
-		status.Link = linkStateNames[worst]
-		leader.replication.addCatchUpStatus(region, status)
-		if component := leader.ledger.GetCut().Vector[region]; component >= cut.MinWallTimestamp {
-			status.LagSeconds = max(status.LagSeconds, time.Duration(h.Clock.WallTime()-int64(component)).Seconds())
-		}
+		worst = max(worst, leader.AddPeerStatus(region, h.options.Clock.WallTime(), status))
+		status.Link = worst.String()
 	}
 	return status
+}
+
+func (h *Host) countMismatches() (count uint64) {
+	for _, shard := range h.shards {
+		if shard != nil {
+			count += uint64(shard.CountMismatches())
+		}
+	}
+	return count
 }

@@ -2,21 +2,20 @@ package replica
 
 import (
 	"woodhaven.example/escrowdb/internal/cut"
-	"woodhaven.example/escrowdb/internal/walltime"
 )
 
 // updateWallTime runs the agreement on the time, and raises its alarms.
 func (h *Host) updateWallTime() {
 	// In this order, a pause between the two readings cannot make the wall clock seem ahead.
-	wallTime := h.Clock.WallTime()
-	if h.now = h.Clock.Elapsed(); !h.wallTime.UpdateTime(h.Cluster, wallTime, h.now) {
+	wallTime := h.options.Clock.WallTime()
+	if h.Now = h.options.Clock.Elapsed(); !h.WallTime.UpdateTime(h.Cluster, wallTime, h.Now) {
 		return
 	}
-	if h.wallTime.HasAgreedTime() {
-		h.counters["clock_agreements"]++
+	if h.WallTime.HasAgreedTime() {
+		h.Counters["clock_agreements"]++
 	}
-	if h.wallTime.IsNodeAhead() {
-		h.counters["clock_clamps"]++
+	if h.WallTime.IsNodeAhead() {
+		h.Counters["clock_clamps"]++
 	}
 	var committed cut.Timestamp
 	for _, shard := range h.shards {
@@ -24,12 +23,7 @@ func (h *Host) updateWallTime() {
 			committed = max(committed, shard.GetClock())
 		}
 	}
-	for _, alarm := range h.wallTime.UpdateAlarms(h.Cluster, committed, h.now) {
-		h.raiseAlarm(alarm)
+	for _, alarm := range h.WallTime.UpdateAlarms(h.Cluster, committed, h.Now) {
+		h.RaiseAlarm(alarm)
 	}
-}
-
-// readClock returns the time for the leader's next entry.
-func (s *shardReplica) readClock(hasWrites bool) walltime.Reading {
-	return s.clock.GetReading(s.host.wallTime, s.GetClock(), hasWrites, s.host.now)
 }

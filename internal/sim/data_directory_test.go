@@ -18,9 +18,9 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/checker"
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/topology"
+	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -124,11 +124,11 @@ func newStoredRun(t *testing.T, cluster *config.Cluster) *storedRun {
 	s.scenario = scenario{
 		cluster:  cluster,
 		topology: &topology.Topology{Regions: regions, Links: []topology.Link{{Between: regions, RoundTripMillis: 80}}},
-		tuning: replica.Tuning{
+		tuning: turn.Tuning{
 			SegmentSize: 64 << 10, CheckpointBytes: 4 << 10, ImageArrivals: 50, MemtableEntries: 50, NetThreshold: 64,
 			NetAge: time.Nanosecond,
 		},
-		tickInterval: replica.TickInterval, batchDelay: time.Millisecond, localDelay: time.Millisecond, diskDelay: time.Millisecond,
+		tickInterval: turn.TickInterval, batchDelay: time.Millisecond, localDelay: time.Millisecond, diskDelay: time.Millisecond,
 	}
 	s.startCluster()
 	s.checker = checker.New(checker.Options{Regions: regions})

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/topology"
+	"woodhaven.example/escrowdb/internal/turn"
 )
 
 // smallSegmentSize keeps the pre-written logs of a thousand nodes in memory.
@@ -18,7 +18,7 @@ const smallSegmentSize = 1 << 20
 type scenario struct {
 	cluster  *config.Cluster
 	topology *topology.Topology
-	tuning   replica.Tuning
+	tuning   turn.Tuning
 	duration time.Duration
 
 	tickInterval time.Duration
@@ -32,7 +32,7 @@ func drawScenario(random source, options Options) scenario {
 	if options.Workload != nil {
 		s := scenario{
 			topology: topology.NewDefault(), duration: cmp.Or(options.Duration, 10*time.Second),
-			tickInterval: replica.TickInterval, batchDelay: 200 * time.Microsecond,
+			tickInterval: turn.TickInterval, batchDelay: 200 * time.Microsecond,
 			localDelay: time.Millisecond, diskDelay: time.Millisecond,
 		}
 		s.cluster = newCluster(s.topology.Regions, cmp.Or(options.ShardCount, 4),
@@ -46,7 +46,7 @@ func drawScenario(random source, options Options) scenario {
 		topology:     drawTopology(random),
 		tuning:       drawTuning(random),
 		duration:     cmp.Or(options.Duration, 1500*time.Millisecond+random.drawUniform(4*time.Second)),
-		tickInterval: replica.TickInterval * drawElement[time.Duration](random, 1, 2, 4, 4, 4, 4, 4, 4),
+		tickInterval: turn.TickInterval * drawElement[time.Duration](random, 1, 2, 4, 4, 4, 4, 4, 4),
 		batchDelay:   drawLogUniform(random, 2*time.Millisecond, 12*time.Millisecond),
 		localDelay:   drawLogUniform(random, 200*time.Microsecond, 4*time.Millisecond),
 		diskDelay:    drawLogUniform(random, 500*time.Microsecond, 8*time.Millisecond),
@@ -72,8 +72,8 @@ func drawTopology(random source) *topology.Topology {
 }
 
 // drawTuning mostly draws tiny limits, so that a short run reaches compaction, images, merges and snapshot transfer.
-func drawTuning(random source) replica.Tuning {
-	tuning := replica.Tuning{
+func drawTuning(random source) turn.Tuning {
+	tuning := turn.Tuning{
 		CutInterval: drawElement(random, 0, 50*time.Millisecond, 80*time.Millisecond, 80*time.Millisecond),
 		SegmentSize: drawLogUniform[int64](random, 4, 16) << 14,
 	}

@@ -39,7 +39,7 @@ type Options struct {
 	RouteToLeaders bool
 	// ChangeMembership adds, drains and removes nodes of two regions during the load.
 	ChangeMembership bool
-	// EnvelopeSize overrides that of replica.Tuning.
+	// EnvelopeSize overrides that of turn.Tuning.
 	EnvelopeSize int
 	// Log, if set, receives the faults and the nodes' logs, with simulated times.
 	Log io.Writer

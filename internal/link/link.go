@@ -1,0 +1,237 @@
+// Package link connects a shard's leader to the same shard in the other regions, and detects when one is unreachable.
+package link
+
+import (
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/outbox"
+	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// StatusInterval is the time between two statuses to a peer.
+	StatusInterval = 100 * time.Millisecond
+	// searchTimeout is the silence after which statuses go to every replica of the peer's shard, not just its leader.
+	searchTimeout = 250 * time.Millisecond
+	// directTimeout is the silence after which traffic goes through a third region, if one can relay it.
+	directTimeout = 600 * time.Millisecond
+	// UnreachableTimeout is how long a peer may give no answer before debits that need it are refused.
+	UnreachableTimeout = 1500 * time.Millisecond
+	// leaderChangeTimeout replaces UnreachableTimeout while a follower of the peer's shard answers.
+	leaderChangeTimeout = 5 * time.Second
+)
+
+// State is how a peer can be reached.
+type State int
+
+// The states, from best to worst.
+const (
+	Direct State = iota
+	Relayed
+	Unreachable
+)
+
+func (s State) String() string { return [...]string{"direct", "relayed", "unreachable"}[s] }
+
+// regionMask has one bit per region.
+type regionMask = uint32
+
+// HasRegion reports whether mask contains region.
+func HasRegion(mask regionMask, region int) bool { return mask>>region&1 != 0 }
+
+// Table connects a shard's leader to the leaders of the same shard in the other regions. Each pair exchanges
+// statuses, which name the leader, prove the link, and acknowledge replication streams.
+type Table struct {
+	// BeforeSend, if set, may add to a message that goes to the region hop.
+	BeforeSend func(hop int, message *wire.RegionMessage)
+
+	turn     *turn.Context
+	outbox   *outbox.Outbox
+	shard    int
+	term     uint64
+	peers    []peerLink
+	sequence uint64
+}
+
+type peerLink struct {
+	// status is the newest one received, or nil.
+	status *wire.LinkStatus
+	// lastReceiveTime is when status arrived, and routeTime when there last was a route. Both start at the beginning of the
+	// term, since a link is not known to be down until it has been silent.
+	lastReceiveTime, routeTime time.Duration
+	// The peer is reachable until graceEndTime even without a route, because there is evidence that one is coming.
+	graceEndTime   time.Duration
+	nextStatusTime time.Duration
+	// message gathers this turn's requests and answers for the peer.
+	message *wire.RegionMessage
+}
+
+// NewTable returns the links of the leader of shard in term.
+func NewTable(context *turn.Context, messages *outbox.Outbox, shard int, term uint64) *Table {
+	peers := slices.Repeat([]peerLink{{lastReceiveTime: context.Now, routeTime: context.Now}}, context.RegionCount)
+	return &Table{turn: context, outbox: messages, shard: shard, term: term, peers: peers}
+}
+
+// GetStatus returns the newest status from region, or nil.
+func (t *Table) GetStatus(region int) *wire.LinkStatus { return t.peers[region].status }
+
+// RequestStatus makes the next Tick send a status to region.
+func (t *Table) RequestStatus(region int) { t.peers[region].nextStatusTime = 0 }
+
+// IsReceiving reports whether statuses arrive from region.
+func (t *Table) IsReceiving(region int) bool {
+	return region != t.turn.Region && t.turn.Now-t.peers[region].lastReceiveTime < directTimeout
+}
+
+// IsDirect reports whether messages pass in both directions between this region and another.
+func (t *Table) IsDirect(region int) bool {
+	status := t.peers[region].status
+	return t.IsReceiving(region) && (status == nil || HasRegion(status.HeardMask, t.turn.Region))
+}
+
+// FindRoute returns the next hop toward region. Without a route it returns region itself, and false.
+func (t *Table) FindRoute(region int) (int, bool) {
+	if t.IsDirect(region) {
+		return region, true
+	}
+	for relay := range t.peers {
+		if t.IsDirect(relay) && HasRegion(t.peers[relay].status.GetDirectMask(), region) {
+			return relay, true
+		}
+	}
+	return region, false
+}
+
+// isRouteExpired reports whether UnreachableTimeout has passed since region was last heard on any route.
+func (t *Table) isRouteExpired(region int) bool {
+	return t.turn.Now-t.peers[region].routeTime >= UnreachableTimeout-directTimeout
+}
+
+// GetState returns how region can be reached.
+func (t *Table) GetState(region int) State {
+	hop, found := t.FindRoute(region)
+	switch {
+	case !found && t.isRouteExpired(region) && t.turn.Now >= t.peers[region].graceEndTime:
+		return Unreachable
+	case hop != region:
+		return Relayed
+	default:
+		return Direct
+	}
+}
+
+// NewMessage returns an empty message to region.
+func (t *Table) NewMessage(region int) *wire.RegionMessage {
+	return &wire.RegionMessage{Shard: uint32(t.shard), FromRegion: uint32(t.turn.Region), ToRegion: uint32(region)}
+}
+
+// GetMessage returns the message that goes to region at the end of this turn, through a relay if necessary.
+func (t *Table) GetMessage(region int) *wire.RegionMessage {
+	if t.peers[region].message == nil {
+		t.peers[region].message = t.NewMessage(region)
+	}
+	return t.peers[region].message
+}
+
+// SendDirect sends message to the shard's leader in region. Any replica there passes it on.
+func (t *Table) SendDirect(region int, message *wire.RegionMessage, bulk bool) {
+	node := t.turn.Placement[region][t.shard][0]
+	if status := t.peers[region].status; status != nil {
+		node = config.NodeID(status.Leader)
+	}
+	if t.BeforeSend != nil {
+		t.BeforeSend(region, message)
+	}
+	t.sendToNode(node, message, bulk)
+}
+
+func (t *Table) sendToNode(node config.NodeID, message *wire.RegionMessage, bulk bool) {
+	envelope := t.outbox.GetEnvelope(node, bulk)
+	envelope.RegionMessages = append(envelope.RegionMessages, message)
+}
+
+// Flush sends the messages of GetMessage.
+func (t *Table) Flush() {
+	for region := range t.peers {
+		if message := t.peers[region].message; message != nil {
+			t.peers[region].message = nil
+			hop, _ := t.FindRoute(region)
+			t.SendDirect(hop, message, false)
+		}
+	}
+}
+
+// Tick sends the statuses that are due, which fillStatus completes. It reports whether an expired route has returned.
+func (t *Table) Tick(fillStatus func(region int, status *wire.LinkStatus)) (isHealed bool) {
+	for region := range t.peers {
+		if _, found := t.FindRoute(region); found {
+			isHealed = isHealed || t.isRouteExpired(region)
+			t.peers[region].routeTime = t.turn.Now
+		}
+		if region != t.turn.Region && t.turn.Now >= t.peers[region].nextStatusTime {
+			t.sendStatus(region, fillStatus)
+		}
+	}
+	return isHealed
+}
+
+func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.LinkStatus)) {
+	peer := &t.peers[region]
+	peer.nextStatusTime = t.turn.Now + StatusInterval
+	t.sequence++
+	message := t.NewMessage(region)
+	message.Status = &wire.LinkStatus{Leader: uint32(t.turn.Node), Term: t.term, Sequence: t.sequence}
+	for other := range t.peers {
+		if t.IsReceiving(other) {
+			message.Status.HeardMask |= 1 << other
+		}
+		if t.IsDirect(other) && t.peers[other].status != nil {
+			message.Status.DirectMask |= 1 << other
+		}
+	}
+	fillStatus(region, message.Status)
+	if peer.status != nil && t.turn.Now-peer.lastReceiveTime < searchTimeout {
+		t.SendDirect(region, message, false)
+		return
+	}
+	for _, node := range t.turn.Placement[region][t.shard] {
+		t.sendToNode(node, message, false)
+	}
+}
+
+// ReceiveFollowerAck notes that the link works although the peer has no leader.
+func (t *Table) ReceiveFollowerAck(region int) {
+	peer := &t.peers[region]
+	peer.graceEndTime = max(peer.graceEndTime, min(t.turn.Now+UnreachableTimeout, peer.routeTime-directTimeout+leaderChangeTimeout))
+}
+
+// Update describes the replacement of a peer's status.
+type Update struct {
+	Previous *wire.LinkStatus
+	// IsNewLink means that what was in flight to the peer is probably lost.
+	IsNewLink bool
+}
+
+// ReceiveStatus returns false for a status that is outdated or malformed.
+func (t *Table) ReceiveStatus(region int, status *wire.LinkStatus) (Update, bool) {
+	peer, leader := &t.peers[region], config.NodeID(status.Leader)
+	previous := peer.status
+	isOld := status.Term < previous.GetTerm() || (status.Term == previous.GetTerm() && status.Sequence <= previous.GetSequence())
+	if isOld || leader.Region() != region || t.turn.Cluster.GetNode(leader) == nil || len(status.Cursors) != len(t.peers) {
+		return Update{}, false
+	}
+	wasHeard, wasDirect := t.IsReceiving(region), t.IsDirect(region)
+	if !wasHeard || status.Term != previous.GetTerm() {
+		// The peer confirms the other direction one round trip from now.
+		peer.graceEndTime = t.turn.Now + UnreachableTimeout
+	}
+	peer.status, peer.lastReceiveTime = status, t.turn.Now
+	isNewLink := status.Term != previous.GetTerm() || wasDirect != t.IsDirect(region)
+	if isNewLink || !wasHeard {
+		peer.nextStatusTime = 0
+	}
+	return Update{previous, isNewLink}, true
+}

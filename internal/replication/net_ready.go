@@ -1,0 +1,172 @@
+package replication
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/turn"
+)
+
+const (
+	// readyLagFactor times Tuning.NetThreshold is the lag from which a net change is kept ready. The stored offset of a
+	// connected peer lags by up to one threshold, and a few more are quickly summed on demand.
+	readyLagFactor = 3
+	// readyStepFactor times Tuning.NetBatchSize is the volume of postings that a replica sums for that per turn.TickInterval.
+	// A late tick makes up for at most maxReadyStepCount of them.
+	readyStepFactor   = 2
+	maxReadyStepCount = 4
+	// rebuildSlowdown is how much slower than that a restarted replica may sum, since its node's replicas share a core.
+	rebuildSlowdown = 4
+	// maxRebuildTime caps the estimate of the rebuild, which could otherwise grow faster than time passes.
+	maxRebuildTime = 2 * time.Minute
+)
+
+// netStallPeriod is how long after the first batch of a net change the replicas expect their leader to be slow.
+const netStallPeriod = 6 * time.Second
+
+// ReadySums holds the net changes that a replica keeps ready for the peers that lag. It outlives the terms of leaders.
+type ReadySums struct {
+	turn   *turn.Context
+	ledger *ledger.Ledger
+	// readyNets is indexed by peer and origin, and readyTime is when they were last worked on.
+	readyNets [config.MaxRegions][config.MaxRegions]summedRange
+	readyTime time.Duration
+	// netFreeTime is when the ledger was last absorbing no net change.
+	netFreeTime time.Duration
+	rebuildTime time.Duration
+}
+
+// NewReadySums returns the empty sums of a replica.
+func NewReadySums(context *turn.Context, state *ledger.Ledger) *ReadySums {
+	return &ReadySums{turn: context, ledger: state}
+}
+
+// Reset drops the sums, which a snapshot makes invalid.
+func (s *ReadySums) Reset() { clear(s.readyNets[:]) }
+
+// GetRebuildTime returns how long a replica that has restarted needs to have the same sums.
+func (s *ReadySums) GetRebuildTime() time.Duration { return s.rebuildTime }
+
+// IsBusyWithNets reports whether the shard has recently begun to absorb a net change.
+func (s *ReadySums) IsBusyWithNets() bool {
+	return s.netFreeTime < s.turn.Now && s.turn.Now < s.netFreeTime+netStallPeriod
+}
+
+// summedRange is the sums of a range of one origin's stream.
+type summedRange struct {
+	builder *ledger.NetBuilder
+	// isAbandoned means that the range holds too many postings that are no sums, as it does during an import. Its net
+	// change would be no smaller than the records, and would have to fit in memory.
+	isAbandoned bool
+}
+
+// isReusable reports whether moving the range to the offsets from start to limit costs less than summing those.
+func (r *summedRange) isReusable(start, limit uint64) bool {
+	if r.builder == nil {
+		return false
+	}
+	oldStart, oldEnd := r.builder.GetRange()
+	return oldStart <= start && start <= oldEnd && start-oldStart <= limit-start
+}
+
+// Tick does one tick's work of summing for the peers that lag: first this region's stream, and then the others, in
+// case this region must relay them. Followers do it too: a heal can cause an election, and summing a long backlog takes
+// longer than the convergence may.
+func (s *ReadySums) Tick() error {
+	if !s.ledger.IsAbsorbingNets() {
+		s.netFreeTime = s.turn.Now
+	}
+	stepSize := readyStepFactor * s.turn.Tuning.NetBatchSize
+	budget := stepSize * int(min(max((s.turn.Now-s.readyTime)/turn.TickInterval, 1), maxReadyStepCount))
+	s.readyTime = s.turn.Now
+	if !s.ledger.IsCurrent() {
+		clear(s.readyNets[:])
+		return nil
+	}
+	var summedSize uint64
+	for distance := range s.turn.RegionCount {
+		origin := (s.turn.Region + distance) % s.turn.RegionCount
+		for peer := range s.turn.RegionCount {
+			if peer == origin || peer == s.turn.Region {
+				continue
+			}
+			if err := s.keepRangeReady(peer, origin, &budget); err != nil {
+				return err
+			}
+			if builder := s.readyNets[peer][origin].builder; builder != nil && s.isCutOff(peer) {
+				start, end := builder.GetRange()
+				summedSize += end - start
+			}
+		}
+	}
+	s.rebuildTime = min(time.Duration(summedSize/uint64(stepSize))*rebuildSlowdown*turn.TickInterval, maxRebuildTime)
+	return nil
+}
+
+// keepRangeReady does one step of summing what peer lacks of the stream of origin, or drops the sums if that is little.
+func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
+	ready, start := &s.readyNets[peer][origin], s.ledger.GetPeerOffset(peer, origin)
+	switch {
+	case s.ledger.GetNetLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetThreshold || !s.isOld(origin, start):
+		*ready = summedRange{}
+	case origin != s.turn.Region && start == 0:
+		// No bound is known, and the sums of the whole history would not be reusable.
+	case origin != s.turn.Region && (s.IsBusyWithNets() || !s.isCutOff(peer)):
+		// At a heal, every peer seems to lack the net changes that have just arrived. Summing those would delay the others.
+	case !ready.isAbandoned:
+		if err := s.moveRange(ready, origin, start, budget); err != nil || ready.builder == nil {
+			return err
+		}
+		ready.builder.MergeRuns(budget)
+	}
+	return nil
+}
+
+func (s *ReadySums) isCutOff(peer int) bool {
+	return s.ledger.GetClock() >= s.ledger.GetMarker(peer).Vector[peer]+uint64(s.turn.Tuning.NetAge)
+}
+
+// isOld tells a peer that was cut off at offset from one that only has a window in flight.
+func (s *ReadySums) isOld(origin int, offset uint64) bool {
+	span := s.ledger.GetSpan(origin, offset)
+	records, err := stream.ReadRecords(&span, offset, 64)
+	if payload, _ := stream.SplitRecord(records); err == nil && len(payload) > 0 {
+		return s.ledger.GetClock() >= ledger.GetTimestamp(payload)+uint64(s.turn.Tuning.NetAge)
+	}
+	return true // Building the net change reports the fork or the read error.
+}
+
+// getNetBufferLength returns the number of additions that are sorted at a time. The default takes under 1 ms.
+func (s *ReadySums) getNetBufferLength() int { return s.turn.Tuning.NetBatchSize / 16 }
+
+// moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
+func (s *ReadySums) moveRange(net *summedRange, origin int, start uint64, budget *int) (err error) {
+	limit := s.ledger.GetNetLimit(origin)
+	if !net.isReusable(start, limit) {
+		net.builder, err = s.ledger.NewNetBuilder(origin, start, s.getNetBufferLength())
+	}
+	if err == nil {
+		err = net.builder.RunStep(budget)
+	}
+	if err != nil {
+		return err
+	}
+	if span := s.ledger.GetSpan(origin, start); net.builder.CountVerbatimPostings() > s.turn.Tuning.NetBatchSize &&
+		span.GetEnd().Offset >= limit {
+		s.turn.Counters["nets_abandoned"]++
+		*net = summedRange{isAbandoned: true}
+		return nil
+	}
+	if !net.builder.IsIdle() {
+		return nil
+	}
+	if err := net.builder.MoveEnd(limit); err != nil {
+		return err
+	}
+	if err := net.builder.MoveStart(start); err != nil {
+		return err
+	}
+	return net.builder.RunStep(budget)
+}

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"encoding/binary"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/link"
+	"woodhaven.example/escrowdb/internal/shard/shardtest"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+func newTestLeader(t *testing.T) *Replicator {
+	fixture := shardtest.NewFixture(t, 2, 1)
+	return New(NewReadySums(fixture.Turn, fixture.Ledger), fixture.Links, fixture.Proposer)
+}
+
+func receiveRecord(t *testing.T, l *Replicator, number byte) {
+	start := l.ledger.GetStreamEnd(1)
+	records := start.AppendRecord(nil, []byte{1, number, 0, 0, 0, 0, 0, 0, 0, number, 0, 0})
+	require.NoError(t, l.ledger.Apply(ledger.AppendReplicate(nil, 1, stream.Batch{Start: start, Records: records})))
+}
+
+func newNetHeader(start stream.Cursor) (net stream.Backlog) {
+	header := []byte{1}
+	for _, field := range []uint64{start.Offset, uint64(start.Hash), 100 << 20, 0, 9, 100} {
+		header = binary.AppendUvarint(header, field)
+	}
+	net.Append(header)
+	return net
+}
+
+func TestForkedOverlapRaisesOneAlarmPerTick(t *testing.T) {
+	l := newTestLeader(t)
+	receiveRecord(t, l, 1)
+	start := l.ledger.GetStreamEnd(1)
+	receiveRecord(t, l, 2)
+	start.Hash++
+	net := newNetHeader(start)
+	net.Append([]byte{5, 0, 0, 0, 0, 0, 0, 0, 0, 0})
+	require.NoError(t, l.receiveNetBatch(1, 1, &wire.StreamBatch{NetId: 9}, net.Batch))
+	l.stageNets()
+	require.EqualValues(t, 1, l.turn.Counters["stream_forks"])
+}
+
+func TestTransferThatItsSourceAbandonedExpires(t *testing.T) {
+	l := newTestLeader(t)
+	receiveRecord(t, l, 1)
+	net := newNetHeader(l.ledger.GetStreamEnd(1))
+	require.NoError(t, l.ledger.Apply(ledger.AppendNet(nil, 1, 1, net.Batch)))
+	l = New(l.sums, l.links, l.proposer)
+	for number := range byte(100) {
+		receiveRecord(t, l, number+2)
+		l.turn.Now += time.Minute
+		l.links = link.NewTable(l.turn, nil, 0, 1)
+		l.stageNets()
+	}
+	require.False(t, l.ledger.IsAbsorbingNets())
+	require.False(t, l.IsCatchingUp(), "IsCatchingUp after 100 minutes of plain records")
+}
+
+// A duplicate of a finished net change once counted as a catch-up in progress, which paused backfill forever.
+func TestLateBatchStartsNoCatchUp(t *testing.T) {
+	const origin = 1
+	r := newTestLeader(t)
+	late := stream.Batch{Start: stream.Cursor{Offset: 100}, Records: stream.Cursor{}.AppendRecord(nil, []byte{3, 0})}
+	require.ErrorIs(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 7}, late), stream.ErrGap)
+	require.False(t, r.incoming[origin].net.hasRecords())
+
+	r.turn.Now += restageTimeout
+	_, err := r.stageNet(origin)
+	require.NoError(t, err)
+	require.Nil(t, r.incoming[origin].net)
+
+	header := stream.Batch{Records: stream.Cursor{}.AppendRecord(nil, []byte{1, 0, 0, 9, 0, 9, 50})}
+	require.NoError(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 9}, header))
+	require.NoError(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 7}, late))
+	require.EqualValues(t, 9, r.incoming[origin].net.id)
+}
+
+func TestPeersUnknownKindIsNotReportedAsFork(t *testing.T) {
+	r := newTestLeader(t)
+	start := r.incoming[1].proposed
+	records := start.AppendRecord(nil, (&ledger.Posting{Kind: math.MaxUint8}).AppendTo(nil))
+	r.ReceiveBatch(1, &wire.StreamBatch{Origin: 1, Start: start.Encode(), Records: records})
+	require.NoError(t, r.turn.Err)
+	require.Equal(t, start, r.incoming[1].proposed)
+	require.Regexp(t, "posting kind 255 is not supported", r.turn.ListAlarms())
+	require.Zero(t, r.turn.Counters["stream_forks"])
+}

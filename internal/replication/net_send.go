@@ -1,0 +1,173 @@
+package replication
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// subscriberStepFactor times Tuning.NetBatchSize is the volume of postings that a leader sums per tick while a peer
+	// waits for the result.
+	subscriberStepFactor = 32
+	// subscriberBufferFactor enlarges the sort buffer for that, which makes summing over twice as fast (journal/catch-up.md).
+	subscriberBufferFactor = 8
+	// The window of a net change is at least minNetWindowSize, and lets it arrive within netRoundTripCount round trips.
+	// A larger one floods a small receiver, whose Raft messages then wait long enough for an election.
+	minNetWindowSize  = 2 << 20
+	netRoundTripCount = 5
+)
+
+// outgoingNet is the net change of one origin for one subscriber.
+type outgoingNet struct {
+	summedRange
+	// encoder is nil until the range is final. The other fields belong to it.
+	encoder *ledger.NetEncoder
+	sender  stream.Sender
+	// tail sends the records that follow the range right behind it, which saves a round trip.
+	tail     stream.Sender
+	tailTime time.Duration
+}
+
+// needsNet decides between a net change and plain records, for a subscriber. A stream that has started to
+// flow stays plain however far it lags, unless this shard lacks the records.
+func (r *Replicator) needsNet(peer, origin int) bool {
+	outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin)
+	limit, span := r.ledger.GetNetLimit(origin), r.ledger.GetSpan(origin, cursor.Offset)
+	if encoder := outgoing.net.encoder; encoder != nil && cursor.Offset >= encoder.RangeEnd.Offset {
+		outgoing.live, outgoing.net, outgoing.isFlowing = outgoing.net.tail, outgoingNet{}, true
+	}
+	// Replacing a staged net change makes the peer's region discard and refetch those of every origin and shard.
+	tailEnd := limit
+	if encoder := outgoing.net.encoder; encoder != nil {
+		tailEnd = encoder.RangeEnd.Offset
+	}
+	if r.getPeerCatchUp(peer, origin).GetTail() != nil && tailEnd <= span.GetEnd().Offset && isShortTail(cursor.Offset, tailEnd) {
+		outgoing.isFlowing = true
+	} else if outgoing.net.encoder != nil {
+		return true
+	}
+	if cursor.Offset < limit && span.GetEnd().Offset <= cursor.Offset {
+		outgoing.net.isAbandoned = false
+		return true
+	}
+	if !outgoing.isFlowing && !outgoing.net.isAbandoned && limit >= cursor.Offset+r.turn.Tuning.NetThreshold &&
+		r.sums.isOld(origin, cursor.Offset) {
+		return true
+	}
+	outgoing.net, outgoing.isFlowing = outgoingNet{}, true
+	return false
+}
+
+// isShortTail reports whether the records from start to end should follow a staged net change, and not replace it.
+func isShortTail(start, end uint64) bool { return end <= start+uint64(replicationLimits.WindowSize) }
+
+// continueNets does one tick's work on the net changes that peers wait for, and reports whether there are any.
+func (r *Replicator) continueNets() (isSending bool) {
+	budget := subscriberStepFactor * r.turn.Tuning.NetBatchSize
+	for peer := range r.outgoing {
+		for origin := range r.incoming {
+			if r.isSubscribed(peer, origin) && r.needsNet(peer, origin) {
+				isSending = true
+				r.handleStreamError(peer, origin, r.continueNet(peer, origin, &budget))
+			}
+		}
+		if net := &r.outgoing[peer][r.turn.Region].net; !r.links.IsDirect(peer) && !r.isWorthResuming(net) {
+			*net = outgoingNet{}
+		}
+	}
+	return isSending
+}
+
+// isWorthResuming is false once the tail of this region's interrupted net change would take longer than a new one.
+func (r *Replicator) isWorthResuming(net *outgoingNet) bool {
+	return net.encoder != nil &&
+		r.ledger.GetNetLimit(r.turn.Region)-net.encoder.RangeEnd.Offset < max(r.turn.Tuning.NetThreshold, net.encoder.EstimatedSize)
+}
+
+// chooseNetStart returns the end of the peer's stream, if this shard can sum from there. Otherwise it returns an offset
+// up to which both have all records, and the peer subtracts the overlap.
+func (r *Replicator) chooseNetStart(peer, origin int) (uint64, error) {
+	end := r.getPeerEnd(peer, origin)
+	if span := r.ledger.GetSpan(origin, end.Offset); span.GetEnd().Offset < end.Offset {
+		return min(r.ledger.GetMissingHistory(origin).Start.Offset, r.getPeerHistoryEnd(peer, origin)), nil
+	}
+	expected, err := r.ledger.ReadCursor(origin, end.Offset)
+	if err == nil && expected != end {
+		err = stream.ErrFork
+	}
+	return end.Offset, err
+}
+
+// cloneReadyNet returns the sums that were kept ready for peer, or nil if there are none that include start.
+func (r *Replicator) cloneReadyNet(peer, origin int, start uint64) *ledger.NetBuilder {
+	ready, counter := r.sums.readyNets[peer][origin], "nets_ready"
+	if origin != r.turn.Region {
+		counter = "relayed_nets_ready"
+	}
+	if !ready.isReusable(start, r.ledger.GetNetLimit(origin)) {
+		return nil
+	}
+	r.turn.Counters[counter]++
+	return ready.builder.Clone()
+}
+
+func (r *Replicator) continueNet(peer, origin int, budget *int) error {
+	net := &r.outgoing[peer][origin].net
+	if net.encoder == nil {
+		start, err := r.chooseNetStart(peer, origin)
+		if net.builder == nil {
+			net.builder = r.cloneReadyNet(peer, origin, start)
+		}
+		if err == nil {
+			err = r.sums.moveRange(&net.summedRange, origin, start, budget)
+		}
+		if net.builder != nil && *budget <= 0 {
+			net.builder.GrowBuffer(subscriberBufferFactor * r.sums.getNetBufferLength())
+		}
+		if err != nil || *budget <= 0 || net.isAbandoned {
+			return err
+		}
+		net.encoder = net.builder.NewEncoder(r.turn.Random.Uint64() | 1)
+		r.logNetPhase("sending", peer, origin, &net.encoder.Net)
+		if r.turn.Counters["nets_sent"]++; origin != r.turn.Region {
+			r.turn.Counters["nets_relayed"]++
+		} else {
+			r.markerTimestamp = r.ledger.GetClock()
+		}
+	}
+	if !net.encoder.IsComplete {
+		if net.encoder.RunStep(budget); net.encoder.IsComplete {
+			r.logNetPhase("encoded", peer, origin, &net.encoder.Net)
+		}
+	}
+
+	template, cursor := batchTemplate{origin: origin, netID: net.encoder.ID}, stream.Cursor{}
+	if status := r.getPeerCatchUp(peer, origin); status.GetNetId() == net.encoder.ID {
+		cursor = stream.DecodeCursor(status.NetCursor)
+	}
+	limits := replicationLimits
+	limits.BatchSize, limits.WindowSize = r.turn.Tuning.NetBatchSize, max(minNetWindowSize, int(net.encoder.EstimatedSize/netRoundTripCount))
+	err := r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, limits, template)
+	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.Net) || r.turn.Now < net.tailTime {
+		return err
+	}
+	span := r.ledger.GetSpan(origin, net.encoder.RangeEnd.Offset)
+	net.tailTime = r.turn.Now + r.turn.Tuning.CutInterval
+	return r.sendRecords(peer, &net.tail, &span, net.encoder.RangeEnd, replicationLimits, batchTemplate{origin: origin})
+}
+
+// recordPeerOffset keeps the replicated offset of a peer within the threshold of its status, so that a later leader can
+// keep the net change ready without having heard from the peer.
+func (r *Replicator) recordPeerOffset(peer int, status *wire.LinkStatus) {
+	outgoing, cursor := &r.outgoing[peer][r.turn.Region], stream.DecodeCursor(status.Cursors[r.turn.Region])
+	if cursor.Offset < max(outgoing.notedOffset, r.ledger.GetPeerOffset(peer, r.turn.Region))+r.turn.Tuning.NetThreshold {
+		return
+	}
+	if expected, err := r.ledger.ReadCursor(r.turn.Region, cursor.Offset); err == nil && expected == cursor {
+		open := r.proposer.OpenCommand()
+		open.Entry, outgoing.notedOffset = ledger.AppendPeerOffset(open.Entry, peer, cursor.Offset), cursor.Offset
+	}
+}

@@ -1,0 +1,439 @@
+// Package replication carries a shard's postings between regions: live records, net changes and backfill.
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/link"
+	"woodhaven.example/escrowdb/internal/shard/proposal"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+var replicationLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 4 << 20, ResendTimeout: time.Second}
+
+// earlyAckBytes is the volume of committed stream data that is acknowledged without waiting for the next status.
+const earlyAckBytes = 512 << 10
+
+// Replicator runs a shard's replication streams. The receiver chooses where each origin's stream comes from: the
+// origin while the link to it works, and otherwise a peer that has more of it. The sender chooses the form: plain
+// records, or after a long lag a net change (net_send.go, net_receive.go), whose records follow later (backfill.go).
+type Replicator struct {
+	turn     *turn.Context
+	shard    int
+	ledger   *ledger.Ledger
+	sums     *ReadySums
+	links    *link.Table
+	proposer *proposal.Proposer
+	// incoming is indexed by origin, and outgoing by peer and origin.
+	incoming []incomingStream
+	outgoing [][]outgoingStream
+	// flows is indexed by peer.
+	flows []linkFlow
+	// lastOrigin is the origin whose net change or backfill was last proposed.
+	lastOrigin      int
+	appliedNetCount int
+	// stageTime and backfillTime are the earliest times for the next batch of a net change, and of backfill.
+	stageTime, backfillTime time.Duration
+	throttle                backfillThrottle
+	// hasApplied means that an entry has been applied since the last tick.
+	hasApplied bool
+	// markerTimestamp is the clock at the end of this region's last net change. The receiver can adopt that only with a
+	// marker that follows it, so reports ask for a cut even if no posting waits for one.
+	markerTimestamp uint64
+}
+
+// linkFlow is the flow control of the link to one peer.
+type linkFlow struct {
+	// window bounds the backfill of all origins to the peer.
+	window stream.CongestionWindow
+	delay  stream.DelayMeter
+	// gaps goes into the next status.
+	gaps []*wire.StreamBatch
+}
+
+func (f *linkFlow) recordGap(batch *wire.StreamBatch) {
+	f.gaps = slices.DeleteFunc(f.gaps, func(gap *wire.StreamBatch) bool {
+		return gap.Origin == batch.Origin && gap.IsBackfill == batch.IsBackfill && gap.NetId == batch.NetId
+	})
+	f.gaps = append(f.gaps, &wire.StreamBatch{Origin: batch.Origin, IsBackfill: batch.IsBackfill, NetId: batch.NetId, Pass: batch.Pass})
+}
+
+type incomingStream struct {
+	// source is the region that this leader subscribes to.
+	source int
+	// silentTime is when the origin was last not heard, and directTime when the link to it last worked.
+	silentTime, directTime time.Duration
+	// proposed is the cursor after all proposed batches, and acknowledged the last offset reported to source.
+	proposed     stream.Cursor
+	acknowledged uint64
+
+	// committed is the offset of the ledger's receive cursor, and jumpTime when a net change last moved it.
+	committed uint64
+	jumpTime  time.Duration
+	net       *incomingNet
+	backfill  incomingBackfill
+}
+
+type outgoingStream struct {
+	live, backfill stream.Sender
+	// isFlowing means that the peer has been sent plain records since it subscribed.
+	isFlowing bool
+	net       outgoingNet
+	// notedOffset is the peer's offset that this leader last proposed to store.
+	notedOffset uint64
+}
+
+// New returns the Replicator of one term of the shard that sums belongs to.
+func New(sums *ReadySums, links *link.Table, proposer *proposal.Proposer) *Replicator {
+	regionCount := sums.turn.RegionCount
+	r := &Replicator{
+		turn: sums.turn, shard: sums.ledger.GetShard(), ledger: sums.ledger, sums: sums, links: links, proposer: proposer,
+		incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
+		flows: make([]linkFlow, regionCount), appliedNetCount: sums.ledger.CountAppliedNets(),
+	}
+	for region := range regionCount {
+		cursor := sums.ledger.GetReceiveCursor(region)
+		r.incoming[region] = incomingStream{source: region, proposed: cursor, committed: cursor.Offset, jumpTime: sums.turn.Now}
+		r.incoming[region].net = r.resumeNet(region)
+		r.outgoing[region] = make([]outgoingStream, regionCount)
+	}
+	return r
+}
+
+// GetProposedOffset returns the end of the stream of origin once every proposed batch is applied.
+func (r *Replicator) GetProposedOffset(origin int) uint64 {
+	return max(r.ledger.GetReceiveCursor(origin).Offset, r.incoming[origin].proposed.Offset)
+}
+
+// healSpread is how much later than one link another may come up after a heal. Meanwhile a shard prefers the origin, which
+// has a net change ready, to a relay, which may have to build one.
+const healSpread = 600 * time.Millisecond
+
+func (r *Replicator) isHealing(peer int) bool {
+	return r.links.IsReceiving(peer) && r.turn.Now-r.incoming[peer].silentTime < healSpread
+}
+
+func (r *Replicator) chooseSource(origin int) int {
+	if r.links.IsDirect(origin) || r.isHealing(origin) {
+		return origin
+	}
+	// The current source stays while it has more to send.
+	incoming := &r.incoming[origin]
+	source, end := incoming.source, incoming.proposed.Offset
+	if !r.links.IsDirect(source) {
+		source = origin
+	} else if r.getPeerEnd(source, origin).Offset > end {
+		return source
+	}
+	for peer := range r.incoming {
+		if offset := r.getPeerEnd(peer, origin).Offset; r.links.IsDirect(peer) && !r.isHealing(peer) && offset > end {
+			source, end = peer, offset
+		}
+	}
+	return source
+}
+
+// getPeerEnd returns the end of the stream of origin at peer, up to which peer can relay it.
+func (r *Replicator) getPeerEnd(peer, origin int) stream.Cursor {
+	if status := r.links.GetStatus(peer); status != nil {
+		return stream.DecodeCursor(status.Cursors[origin])
+	}
+	return stream.Cursor{}
+}
+
+// getPeerCatchUp returns nil unless peer is catching up with origin.
+func (r *Replicator) getPeerCatchUp(peer, origin int) *wire.CatchUpStatus {
+	for _, status := range r.links.GetStatus(peer).GetCatchUps() {
+		if int(status.Origin) == origin {
+			return status
+		}
+	}
+	return nil
+}
+
+// getPeerCursor returns the cursor of the next record of origin that peer takes.
+func (r *Replicator) getPeerCursor(peer, origin int) stream.Cursor {
+	if tail := r.getPeerCatchUp(peer, origin).GetTail(); tail != nil {
+		return stream.DecodeCursor(tail)
+	}
+	return r.getPeerEnd(peer, origin)
+}
+
+func (r *Replicator) isSubscribed(peer, origin int) bool {
+	return link.HasRegion(r.links.GetStatus(peer).GetSubscriptionMask(), origin) && r.links.IsDirect(peer)
+}
+
+// FillStatus adds this shard's cursors and subscriptions to a status for peer.
+func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
+	flow := &r.flows[peer]
+	status.SendTimeMs, status.Gaps, flow.gaps = uint64(r.turn.Now.Milliseconds()), flow.gaps, nil
+	if delay, found := flow.delay.TakeQueueDelay(); found {
+		status.QueueDelayMs = new(uint32(delay.Milliseconds()))
+	}
+	for origin := range r.incoming {
+		incoming := &r.incoming[origin]
+		status.Cursors = append(status.Cursors, r.ledger.GetStreamEnd(origin).Encode())
+		if encoder := r.outgoing[peer][origin].net.encoder; encoder != nil && r.isSubscribed(peer, origin) {
+			status.OutgoingNetIds = append(status.OutgoingNetIds, encoder.ID)
+		}
+		if origin == r.turn.Region {
+			continue
+		}
+		if incoming.source = r.chooseSource(origin); incoming.source == peer {
+			status.SubscriptionMask |= 1 << origin
+			incoming.acknowledged = incoming.committed
+		}
+		if catchUp := r.getCatchUpStatus(peer, origin); catchUp != nil {
+			status.CatchUps = append(status.CatchUps, catchUp)
+		}
+	}
+}
+
+// getCatchUpStatus returns nil unless the shard is catching up with origin.
+func (r *Replicator) getCatchUpStatus(peer, origin int) *wire.CatchUpStatus {
+	incoming, missing := &r.incoming[origin], r.ledger.GetMissingHistory(origin)
+	_, isStaged := r.ledger.GetStagedNet(origin)
+	if !isStaged && missing.Size == 0 && incoming.net == nil {
+		return nil
+	}
+	status := &wire.CatchUpStatus{Origin: uint32(origin)}
+	if isStaged {
+		status.Tail = r.ledger.GetReceiveCursor(origin).Encode()
+	}
+	if missing.Size > 0 {
+		status.MissingStart, status.MissingEnd = missing.Start.Encode(), missing.End.Encode()
+		status.SubscribesBackfill = r.chooseBackfillSource(origin, missing.Start.Offset) == peer
+	}
+	if net := incoming.net; net != nil && net.source == peer {
+		status.NetId, status.NetCursor = net.id, net.received.GetEnd().Encode()
+	}
+	return status
+}
+
+// ReceiveStatus reacts to a new status from peer.
+func (r *Replicator) ReceiveStatus(peer int, update link.Update) {
+	status, flow := r.links.GetStatus(peer), &r.flows[peer]
+	if update.IsNewLink {
+		*flow = linkFlow{}
+	}
+	flow.delay.ObserveHeartbeat(time.Duration(status.SendTimeMs)*time.Millisecond, r.turn.Now)
+	for _, gap := range status.Gaps {
+		if int(gap.Origin) < len(r.incoming) {
+			r.outgoing[peer][gap.Origin].reportGap(gap)
+		}
+	}
+	for origin := range r.incoming {
+		outgoing := &r.outgoing[peer][origin]
+		isDiscarded := r.getPeerCursor(peer, origin).Offset < outgoing.live.GetAcknowledged()
+		if update.IsNewLink || isDiscarded || !link.HasRegion(update.Previous.GetSubscriptionMask(), origin) {
+			outgoing.live, outgoing.net.sender, outgoing.net.tail = stream.Sender{}, stream.Sender{}, stream.Sender{}
+			outgoing.isFlowing = false
+		}
+		if origin != r.turn.Region && !link.HasRegion(status.SubscriptionMask, origin) {
+			outgoing.net = outgoingNet{}
+		}
+		if update.IsNewLink {
+			outgoing.backfill = stream.Sender{}
+		}
+	}
+	r.sendBatchesTo(peer, false)
+	r.sendBackfills(peer, status)
+	r.recordPeerOffset(peer, status)
+}
+
+func (o *outgoingStream) reportGap(gap *wire.StreamBatch) {
+	switch {
+	case gap.IsBackfill:
+		o.backfill.ReportGap(gap.Pass)
+	case gap.NetId == 0:
+		o.live.ReportGap(gap.Pass)
+	case o.net.encoder != nil && o.net.encoder.ID == gap.NetId:
+		o.net.sender.ReportGap(gap.Pass)
+	}
+}
+
+// SendBatches sends what is new to every subscriber. It is called when the shard has added a marker, since no
+// receiver can apply a posting before its marker.
+func (r *Replicator) SendBatches() {
+	for peer := range r.outgoing {
+		r.sendBatchesTo(peer, false)
+	}
+}
+
+func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
+	for origin := range r.incoming {
+		if (relayedOnly && origin == r.turn.Region) || !r.isSubscribed(peer, origin) {
+			continue
+		}
+		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNet(peer, origin) {
+			span := r.ledger.GetSpan(origin, cursor.Offset)
+			r.handleStreamError(peer, origin, r.sendRecords(peer, &outgoing.live, &span, cursor, replicationLimits,
+				batchTemplate{origin: origin}))
+		}
+	}
+}
+
+// batchTemplate holds the fields that the batches of one sender have in common.
+type batchTemplate struct {
+	origin     int
+	isBackfill bool
+	netID      uint64
+}
+
+// sendRecords sends the batches of source that are due to a peer whose newest status has cursor.
+func (r *Replicator) sendRecords(
+	peer int, sender *stream.Sender, source stream.Source, cursor stream.Cursor, limits stream.Limits, template batchTemplate,
+) error {
+	if cursor.Offset > source.GetEnd().Offset {
+		return nil
+	}
+	if cursor.Offset < sender.GetAcknowledged() {
+		*sender = stream.Sender{}
+	}
+	if err := sender.Acknowledge(source, cursor, r.turn.Now); err != nil {
+		return err
+	}
+	for {
+		batch, isDue, err := sender.NextBatch(source, limits, r.turn.Now)
+		if !isDue {
+			return err
+		}
+		message := r.links.NewMessage(peer)
+		message.Batches = []*wire.StreamBatch{{
+			Origin: uint32(template.origin), Start: batch.Start.Encode(), Records: batch.Records,
+			IsBackfill: template.isBackfill, NetId: template.netID, Pass: sender.GetPass(),
+		}}
+		if template.isBackfill {
+			message.Batches[0].SendTimeMs = uint64(r.turn.Now.Milliseconds())
+		}
+		r.links.SendDirect(peer, message, true)
+		if template.origin != r.turn.Region {
+			r.turn.Counters["stream_batches_relayed"]++
+		}
+	}
+}
+
+// handleStreamError raises an alarm for a fork, and stops the node for any other error.
+func (r *Replicator) handleStreamError(peer, origin int, err error) {
+	if errors.Is(err, stream.ErrFork) {
+		r.raiseForkAlarm(peer, origin)
+	} else {
+		r.turn.RecordFailure(err)
+	}
+}
+
+func (r *Replicator) raiseForkAlarm(peer, origin int) {
+	regions := r.turn.Cluster.Regions
+	r.turn.Counters["stream_forks"]++
+	r.turn.RaiseAlarm(fmt.Sprintf("shard %d: the stream of origin %s differs from the copy in %s, and is stopped",
+		r.shard, regions[origin].Name, regions[peer].Name))
+}
+
+// ReceiveBatch takes a batch of any stream from peer.
+func (r *Replicator) ReceiveBatch(peer int, encoded *wire.StreamBatch) {
+	origin := int(encoded.Origin)
+	if origin >= len(r.incoming) || origin == r.turn.Region {
+		return
+	}
+	var err error
+	switch batch := (stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records}); {
+	case encoded.NetId != 0:
+		err = r.receiveNetBatch(peer, origin, encoded, batch)
+	case encoded.IsBackfill:
+		r.flows[peer].delay.ObserveBatch(time.Duration(encoded.SendTimeMs)*time.Millisecond, r.turn.Now)
+		err = r.receiveBackfillBatch(origin, batch)
+	case !r.incoming[origin].net.holdTail(batch):
+		err = r.receiveLiveBatch(origin, batch)
+	}
+	if errors.Is(err, stream.ErrGap) {
+		r.turn.Counters["stream_gaps"]++
+		r.flows[peer].recordGap(encoded)
+	} else {
+		r.handleStreamError(peer, origin, err)
+	}
+}
+
+func (r *Replicator) receiveLiveBatch(origin int, batch stream.Batch) error {
+	incoming := &r.incoming[origin]
+	records, err := incoming.proposed.Accept(batch)
+	records = r.turn.DropUndecodable(records)
+	switch {
+	case errors.Is(err, stream.ErrGap):
+		return err
+	case err != nil:
+		return stream.ErrFork
+	case len(records) > 0:
+		r.proposer.AddRemoteBatch(origin, stream.Batch{Start: incoming.proposed, Records: records})
+		incoming.proposed = incoming.proposed.Advance(records)
+	}
+	return nil
+}
+
+// ObserveApplied is called after each entry, which took commitLatency from its first command.
+func (r *Replicator) ObserveApplied(commitLatency time.Duration) {
+	r.throttle.observeCommit(commitLatency, r.turn.Now)
+	r.hasApplied = true
+	for origin := range r.incoming {
+		if incoming := &r.incoming[origin]; origin != r.turn.Region {
+			if r.followLedger(origin); incoming.committed >= incoming.acknowledged+earlyAckBytes {
+				r.links.RequestStatus(incoming.source)
+			}
+		}
+		r.sendBatchesTo(origin, true)
+	}
+	if count := r.ledger.CountAppliedNets(); count != r.appliedNetCount {
+		r.turn.Counters["nets_applied"] += uint64(count - r.appliedNetCount)
+		r.turn.Logger.Info("net changes applied", "shard", r.shard, "count", count-r.appliedNetCount)
+		r.appliedNetCount = count
+	}
+}
+
+func (r *Replicator) logNetPhase(phase string, peer, origin int, net *ledger.Net) {
+	regions := r.turn.Cluster.Regions
+	r.turn.Logger.Info("net change", "phase", phase, "shard", r.shard, "peer", regions[peer].Name, "origin", regions[origin].Name,
+		"bytes", len(net.Records))
+}
+
+// TickResult is what a Tick asks of the shard's leader.
+type TickResult struct {
+	// IsTransferring means that the next leader would have to send or receive a net change again.
+	IsTransferring bool
+	// NeedsReport means that FillReport has something new.
+	NeedsReport bool
+}
+
+// Tick works on the outgoing net changes, and proposes batches of net changes or else of backfill. The origins take
+// turns. Backfill pauses while the proposer has a queue, and until the balances have caught up.
+func (r *Replicator) Tick() TickResult {
+	for origin := range r.incoming {
+		if !r.links.IsReceiving(origin) {
+			r.incoming[origin].silentTime = r.turn.Now
+		} else if r.links.IsDirect(origin) {
+			r.incoming[origin].directTime = r.turn.Now
+		}
+	}
+	result, markerTimestamp := TickResult{IsTransferring: r.IsCatchingUp()}, r.markerTimestamp
+	result.IsTransferring = r.continueNets() || result.IsTransferring
+	result.NeedsReport = r.markerTimestamp != markerTimestamp
+	r.proposeCatchUp()
+	return result
+}
+
+func (r *Replicator) proposeCatchUp() {
+	if !r.proposer.HasRoom() && (!r.hasApplied || r.proposer.HasLongQueue()) {
+		return
+	}
+	r.hasApplied = false
+	r.stageNets()
+	for idleCount := 0; idleCount < len(r.incoming) && r.proposer.HasRoom() && !r.IsCatchingUp(); idleCount++ {
+		if r.lastOrigin = (r.lastOrigin + 1) % len(r.incoming); r.proposeBackfill(r.lastOrigin) {
+			idleCount = -1
+		}
+	}
+}

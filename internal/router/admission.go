@@ -1,0 +1,92 @@
+package router
+
+import "time"
+
+const (
+	// maxPendingCalls bounds the memory of the calls that a node has in flight.
+	maxPendingCalls = 1 << 17
+	// minPendingCalls keeps a light load flowing when it is slow for another reason, such as a slow disk or a shared core.
+	minPendingCalls = 1 << 7
+	// A period is congested if fewer than one in fastShareDivisor of its local writes took less than targetLatency.
+	admissionPeriod  = 200 * time.Millisecond
+	targetLatency    = 200 * time.Millisecond
+	fastShareDivisor = 5
+	// overloadLatency is the target for overloadPeriod after a rejection, if the node's usual latency is below it. A cut
+	// takes a dozen commits, so at targetLatency an overload leaves seconds of replication to do after it.
+	overloadLatency = 120 * time.Millisecond
+	overloadPeriod  = time.Second
+	// usualLatencyPeriods is the length of the moving average that gives the usual latency.
+	usualLatencyPeriods = 32
+	// A call older than blockedCallAge most likely waits for another region or for an election, which takes no CPU. It
+	// does not count toward the limit, or such calls would fill it.
+	blockedCallAge = 3 * targetLatency
+)
+
+// admission limits a node's calls in flight, so that an overload waits at the clients and not in the cluster.
+//
+// An overloaded node queues in its sockets, its run queue, its event loop and its followers, so no one queue shows it.
+// Latency sums them all. A burst, a partition or a shard without a leader delays some writes, but only a standing queue
+// delays even the fastest. The limit falls while they are slow, and rises otherwise (journal/overload.md).
+type admission struct {
+	limit                    int
+	periodEnd                time.Duration
+	writeCount, fastCount    int
+	leastLatency, latencySum time.Duration
+	// peakCount is the most calls in flight during the period. Their number drops with every commit.
+	peakCount int
+	// blockedCount is the number of calls in flight that have reached blockedCallAge.
+	blockedCount int
+	// usualLatency is the mean latency of the periods outside an overload.
+	usualLatency, overloadEnd time.Duration
+	usesOverloadLatency       bool
+}
+
+// admitRequest reports whether a request may join pendingCount calls in flight.
+func (a *admission) admitRequest(pendingCount int) bool {
+	activeCount := pendingCount - a.blockedCount
+	a.peakCount = max(a.peakCount, activeCount)
+	isAdmitted := activeCount < a.limit && pendingCount < maxPendingCalls
+	if !isAdmitted {
+		a.overloadEnd = a.periodEnd + overloadPeriod
+	}
+	return isAdmitted
+}
+
+func (a *admission) getTarget() time.Duration {
+	if a.usesOverloadLatency {
+		return overloadLatency
+	}
+	return targetLatency
+}
+
+func (a *admission) observeWrite(latency time.Duration) {
+	if a.writeCount == 0 || latency < a.leastLatency {
+		a.leastLatency = latency
+	}
+	a.latencySum += latency
+	if a.writeCount++; latency < a.getTarget() {
+		a.fastCount++
+	}
+}
+
+func (a *admission) updateLimit(now time.Duration) {
+	if now < a.periodEnd {
+		return
+	}
+	// The limit doubles while it is far from causing a queue, so that it recovers quickly from a stall.
+	switch target := a.getTarget(); {
+	case a.fastCount*fastShareDivisor < a.writeCount:
+		factor := min(max(float64(target)/float64(a.leastLatency), 0.5), 0.875)
+		a.limit = max(minPendingCalls, int(factor*float64(min(a.limit, a.peakCount))))
+	case a.writeCount == a.fastCount && (a.peakCount < a.limit/2 || a.writeCount > 0 && a.leastLatency < target/8):
+		a.limit = min(maxPendingCalls, 2*a.limit)
+	case 2*a.fastCount > a.writeCount:
+		factor := min(max(float64(target)*float64(a.writeCount)/float64(a.latencySum+1), 1.1), 2)
+		a.limit = min(maxPendingCalls, int(factor*float64(a.limit)))
+	}
+	if now >= a.overloadEnd && a.writeCount > 0 {
+		a.usualLatency += (a.latencySum/time.Duration(a.writeCount) - a.usualLatency) / usualLatencyPeriods
+	}
+	a.usesOverloadLatency = now < a.overloadEnd && a.usualLatency < overloadLatency
+	a.periodEnd, a.writeCount, a.fastCount, a.peakCount, a.latencySum = now+admissionPeriod, 0, 0, 0, 0
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"strings"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// payeeCacheGeneration is the number of payees in each of the cache's two generations.
+const payeeCacheGeneration = 1 << 15
+
+// payeeCache keeps the recently used payees of shards that this node has no replica of.
+type payeeCache struct{ recent, older map[string]ledger.Payee }
+
+func (c *payeeCache) find(accountID string) (ledger.Payee, bool) {
+	payee, found := c.recent[accountID]
+	if !found {
+		if payee, found = c.older[accountID]; found {
+			c.add(accountID, payee)
+		}
+	}
+	return payee, found
+}
+
+func (c *payeeCache) add(accountID string, payee ledger.Payee) {
+	if c.recent == nil || len(c.recent) >= payeeCacheGeneration {
+		c.recent, c.older = map[string]ledger.Payee{}, c.recent
+	}
+	// accountID points into a whole message, which the cache must not keep alive.
+	c.recent[strings.Clone(accountID)] = payee
+}
+
+// Directory resolves payees for the leaders of one node.
+type Directory struct {
+	turn *turn.Context
+	// replicas is indexed by shard, and nil for those that the node lacks.
+	replicas []*Replica
+	cache    payeeCache
+}
+
+// NewDirectory returns a Directory that reads replicas, whose elements may change.
+func NewDirectory(context *turn.Context, replicas []*Replica) *Directory {
+	return &Directory{turn: context, replicas: replicas}
+}
+
+// findPayee resolves a payee without a message. Existence, key and currency never change, so any replica will do.
+//
+// It raises observedClock past the payee's opening, so that no cut holds the credit without the opening.
+func (d *Directory) findPayee(accountID string) (ledger.Payee, bool) {
+	shard := d.turn.GetShard(accountID)
+	if replica := d.replicas[shard]; replica != nil && replica.IsCurrent() {
+		if key, found := replica.FindAccount([]byte(accountID)); found {
+			d.turn.ObservedClock = max(d.turn.ObservedClock, replica.GetClock())
+			return ledger.Payee{Shard: shard, Key: key, Currency: replica.GetCurrency(key)}, true
+		}
+	}
+	return d.cache.find(accountID)
+}
+
+// PrefetchPayees loads the payees of the first ledger.PrefetchBatchSize calls, so that their cache misses overlap.
+func (d *Directory) PrefetchPayees(calls []*wire.Call) {
+	if len(calls) == 1 {
+		return
+	}
+	var prefetcher ledger.Prefetcher
+	for _, call := range calls[:min(len(calls), ledger.PrefetchBatchSize)] {
+		for _, payee := range call.Request.GetPayees() {
+			if replica := d.replicas[d.turn.GetShard(payee.GetTo())]; replica != nil {
+				prefetcher.Add(replica.Ledger, []byte(payee.GetTo()))
+			}
+		}
+	}
+	prefetcher.Load()
+}

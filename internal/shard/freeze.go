@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/link"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// freezeReplyMargin is the part of a request's timeout that is kept for sending the reply.
+const freezeReplyMargin = 100 * time.Millisecond
+
+// freezeTracker withholds the confirmation of a freeze or unfreeze until every reachable region has applied it, and
+// lists those that have. It needs no message: a region's marker on this shard shows which cut it has applied.
+type freezeTracker struct {
+	turn    *turn.Context
+	ledger  *ledger.Ledger
+	links   *link.Table
+	reply   call.ReplyFunc
+	waiters []freezeWaiter
+}
+
+type freezeWaiter struct {
+	operation *call.Operation
+	response  *wire.Response
+	replyTime time.Duration
+}
+
+// withholdReply takes over response if it confirms a freeze or unfreeze to a client and lists no regions yet.
+func (t *freezeTracker) withholdReply(operation *call.Operation, response *wire.Response) bool {
+	if operation.Operation != wire.Operation_FREEZE && operation.Operation != wire.Operation_UNFREEZE {
+		return false
+	}
+	if response.Code != wire.Code_OK || response.Reason != pb.Reason_none || response.Regions != nil || operation.Caller.IsRegion {
+		return false
+	}
+	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.turn.Now+link.UnreachableTimeout, operation.Deadline-freezeReplyMargin)})
+	return true
+}
+
+func (t *freezeTracker) handleTick() {
+	t.waiters = slices.DeleteFunc(t.waiters, func(waiter freezeWaiter) bool {
+		origin := int(waiter.response.Origin)
+		hasApplied := func(region int) bool {
+			return region == origin || t.ledger.GetMarker(region).Vector[origin] >= waiter.response.Timestamp
+		}
+		for region := range t.turn.RegionCount {
+			if !hasApplied(region) && t.turn.Now < waiter.replyTime && t.links.GetState(region) != link.Unreachable {
+				return false
+			}
+		}
+		regions := new(pb.RegionProgress)
+		for region := range t.turn.RegionCount {
+			if name := t.turn.Cluster.Regions[region].Name; hasApplied(region) {
+				regions.Applied = append(regions.Applied, name)
+			} else {
+				regions.Pending = append(regions.Pending, name)
+			}
+		}
+		waiter.response.Regions, waiter.operation.CrossRegion = regions, t.turn.RegionCount > 1
+		t.reply(waiter.operation, waiter.response)
+		return true
+	})
+}

@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"fmt"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/shard/proposal"
+	"woodhaven.example/escrowdb/internal/shard/query"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// maxExpiriesPerEntry bounds how long the expiries of one entry delay the payments in it.
+const maxExpiriesPerEntry = 512
+
+// holdExpiry proposes the expiry of this region's holds, one bounded batch at a time.
+type holdExpiry struct {
+	ledger   *ledger.Ledger
+	proposer *proposal.Proposer
+	// pendingEntries is the number of entries still to be applied, up to the one with the last batch.
+	pendingEntries int
+}
+
+func (e *holdExpiry) handleTick() {
+	if e.pendingEntries > 0 || e.ledger.CountOpenHolds() == 0 {
+		return
+	}
+	if now := e.ledger.PredictExpiryTime(e.proposer.ReadClock(false)); e.ledger.HasDueHold(now) {
+		open := e.proposer.OpenCommand()
+		open.Entry = e.ledger.AppendDueExpiries(open.Entry, now, maxExpiriesPerEntry)
+		e.pendingEntries = e.proposer.CountEntries()
+	}
+}
+
+func (e *holdExpiry) observeApplied() { e.pendingEntries = max(0, e.pendingEntries-1) }
+
+func (l *Leader) findHold(operation *call.Operation, hold *ledger.Hold) bool {
+	origin := l.turn.GetOwner(operation.Terms.GetRelatedId())
+	found, err := l.ledger.FindHold([]byte(operation.Account), origin, []byte(operation.GetRelatedName()), hold)
+	l.turn.RecordFailure(err)
+	return found && err == nil
+}
+
+// replyWithHold answers from this region's copy, and says "not found" only on the owner's word.
+func (l *Leader) replyWithHold(operation *call.Operation) {
+	var hold ledger.Hold
+	holdID := operation.Terms.GetRelatedId()
+	tryReply := func() bool {
+		if l.turn.GetOwner(holdID) != l.turn.Region && !l.reader.RequireHistory(operation) {
+			return true
+		}
+		found := l.findHold(operation, &hold)
+		if found {
+			l.reply(operation, &wire.Response{Hold: l.reader.DescribeHold(&hold)})
+		}
+		return found
+	}
+	if tryReply() {
+		return
+	}
+	l.barrier.AwaitOwner(operation, holdID, func() {
+		if !tryReply() {
+			l.reply(operation, query.NewNotFoundFailure(l.ledger, l.turn.GetOwner(holdID), holdID,
+				fmt.Sprintf("account %q has no confirmed hold %q", operation.Account, holdID)))
+		}
+	})
+}
+
+// proposeCapture proposes a capture. The ledger finds the payee, so the hold is read here only if a credit stream
+// is backlogged and the capture may have to be turned away.
+func (l *Leader) proposeCapture(operation *call.Operation) {
+	var hold ledger.Hold
+	if l.credits.HasBackloggedPeer() && l.findHold(operation, &hold) {
+		l.setPayeeShards(operation, hold.GetPayees())
+	}
+	l.proposeFirstAttempt(operation)
+}
+
+// setCapturePayee records the payee of a confirmed capture, whose credit this region and a forwarding one wait for.
+func (l *Leader) setCapturePayee(operation *call.Operation, payeeID []byte, response *wire.Response) {
+	payees := []*pb.Payee{{To: string(payeeID)}}
+	l.setPayeeShards(operation, payees)
+	if operation.Caller.IsRegion {
+		response.Payment = &pb.Payment{Payees: payees}
+	}
+}

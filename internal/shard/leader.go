@@ -1,0 +1,204 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/link"
+	"woodhaven.example/escrowdb/internal/outbox"
+	"woodhaven.example/escrowdb/internal/raftgroup"
+	"woodhaven.example/escrowdb/internal/replication"
+	"woodhaven.example/escrowdb/internal/router"
+	"woodhaven.example/escrowdb/internal/shard/barrier"
+	"woodhaven.example/escrowdb/internal/shard/borrow"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/shard/credit"
+	"woodhaven.example/escrowdb/internal/shard/forward"
+	"woodhaven.example/escrowdb/internal/shard/proposal"
+	"woodhaven.example/escrowdb/internal/shard/query"
+	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/walltime"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Leader is the volatile state of a shard's leader for one term. Nothing in it must survive: callers repeat their calls
+// to the next leader, and streams resume from committed cursors. It passes each input to its parts, and each part's
+// results to the others.
+type Leader struct {
+	turn      *turn.Context
+	outbox    *outbox.Outbox
+	router    *router.Router
+	directory *Directory
+	shard     int
+	ledger    *ledger.Ledger
+	group     *raftgroup.Group
+	deferred  *deferredWrites
+	reply     call.ReplyFunc
+
+	proposer    *proposal.Proposer
+	credits     *credit.Exchange
+	cuts        cutTracker
+	links       *link.Table
+	replication *replication.Replicator
+	barrier     *barrier.Barrier
+	borrower    *borrow.Borrower
+	lender      *borrow.Lender
+	placer      *borrow.Placer
+	forwarder   *forward.Forwarder
+	reader      *query.Reader
+	expiry      holdExpiry
+	freezes     freezeTracker
+
+	// proposed lists the writes that are not applied yet.
+	proposed   []*call.Operation
+	noticeTime time.Duration
+	hasEnded   bool
+
+	// Buffers that are reused between writes.
+	write        ledger.Write
+	detailBuffer []byte
+	nameBuffer   []byte
+}
+
+func newLeader(services Services, state *ledger.Ledger, group *raftgroup.Group, clock *walltime.ShardClock,
+	sums *replication.ReadySums, deferred *deferredWrites,
+) *Leader {
+	context := services.Turn
+	l := &Leader{
+		turn: context, outbox: services.Outbox, router: services.Router, directory: services.Directory,
+		shard: state.GetShard(), ledger: state, group: group, deferred: deferred,
+	}
+	l.reply = l.replyToCaller
+	l.proposer = proposal.New(context, state, group, clock)
+	l.credits = credit.NewExchange(context, l.outbox, state, l.proposer, l.reply)
+	l.links = link.NewTable(context, l.outbox, l.shard, group.GetTerm())
+	l.replication = replication.New(sums, l.links, l.proposer)
+	l.barrier = barrier.New(context, state, l.links, l.reply)
+	l.borrower, l.lender, l.placer = borrow.New(borrow.Options{
+		Turn: context, Ledger: state, Links: l.links, Barrier: l.barrier, Proposer: l.proposer, Reply: l.reply, ProposeWrite: l.proposeWrite,
+	})
+	l.forwarder = forward.New(context, l.links, l.reply)
+	l.reader = query.NewReader(context, state, l.reply)
+	l.expiry = holdExpiry{ledger: state, proposer: l.proposer}
+	l.freezes = freezeTracker{turn: context, ledger: state, links: l.links, reply: l.reply}
+	l.cuts = cutTracker{
+		turn: context, outbox: l.outbox, ledger: state, proposer: l.proposer, credits: l.credits, replication: l.replication,
+		proposedNumber: state.GetCut().Number, appliedNumber: state.GetCut().Number, isDirty: true,
+	}
+	return l
+}
+
+// observeApplied reacts to the entry that the ledger has just applied, which is the oldest proposal in flight.
+func (l *Leader) observeApplied() {
+	commitLatency := l.proposer.FinishEntry()
+	writeResults, grantResults := l.ledger.GetResults()
+	for index := range writeResults {
+		if index%ledger.PrefetchBatchSize == 0 {
+			prefetchOperations(l.proposed[index:len(writeResults)])
+		}
+		l.finishWrite(l.proposed[index], &writeResults[index])
+	}
+	l.proposed = slices.Delete(l.proposed, 0, len(writeResults))
+	l.lender.FinishGrants(grantResults)
+	l.expiry.observeApplied()
+	l.credits.ObserveApplied()
+	l.replication.ObserveApplied(commitLatency)
+	if l.cuts.observeApplied() {
+		l.pollBarrier()
+		l.reviewDebits()
+		l.replication.SendBatches()
+	}
+}
+
+func (l *Leader) pollBarrier() {
+	if l.replication.IsCatchingUp() {
+		l.barrier.ExpectCatchUp()
+	}
+	l.barrier.PollAnswers(l.reviewDebits)
+}
+
+func (l *Leader) reviewDebits() { l.borrower.MarkAllDue(l.replication.IsCatchingUp()) }
+
+func (l *Leader) handleTick() {
+	l.credits.Tick()
+	l.cuts.handleTick()
+	if l.links.Tick(l.replication.FillStatus) {
+		l.barrier.ExpectCatchUp()
+	}
+	replicated := l.replication.Tick()
+	if l.cuts.isDirty = l.cuts.isDirty || replicated.NeedsReport; replicated.IsTransferring {
+		l.group.PostponeHandback()
+	}
+	l.pollBarrier()
+	l.borrower.Tick(l.replication.IsCatchingUp())
+	l.lender.Tick()
+	l.forwarder.Tick()
+	l.expiry.handleTick()
+	l.freezes.handleTick()
+	l.reader.Tick()
+}
+
+func (l *Leader) flush() {
+	l.outbox.AnnounceLeadership(l.shard, l.group.GetTerm(), &l.noticeTime)
+	l.borrower.Flush()
+	l.placer.Flush()
+	l.barrier.Flush()
+	l.links.Flush()
+	l.cuts.flush()
+	l.proposer.Flush(l.outbox.GetSpacing())
+}
+
+// ReceiveCredits takes a batch of a credit stream, whose FromShard must be in range.
+func (l *Leader) ReceiveCredits(batch *wire.CreditBatch) { l.credits.ReceiveBatch(batch) }
+
+// ReceiveCreditAck takes an acknowledgement, whose ToShard must be in range.
+func (l *Leader) ReceiveCreditAck(ack *wire.CreditAck) {
+	l.credits.ReceiveAck(ack)
+	l.cuts.isDirty = true
+}
+
+// ReceiveCuts takes cuts from the coordinator.
+func (l *Leader) ReceiveCuts(cuts []*wire.Cut) { l.cuts.receiveCuts(cuts) }
+
+// ReceiveRegionMessage takes a message from the same shard in another region. Both its regions must be in range.
+func (l *Leader) ReceiveRegionMessage(message *wire.RegionMessage) {
+	peer := int(message.FromRegion)
+	if peer == l.turn.Region {
+		return
+	}
+	if int(message.ToRegion) != l.turn.Region {
+		l.turn.Counters["messages_relayed"]++
+		l.links.SendDirect(int(message.ToRegion), message, false)
+		return
+	}
+	if message.Status != nil {
+		if update, isNew := l.links.ReceiveStatus(peer, message.Status); isNew {
+			l.replication.ReceiveStatus(peer, update)
+		}
+	}
+	if message.IsFollowerAck {
+		l.links.ReceiveFollowerAck(peer)
+	}
+	for _, batch := range message.Batches {
+		l.replication.ReceiveBatch(peer, batch)
+	}
+	if nonce := message.BarrierNonce; nonce != 0 {
+		l.group.Read(func() { l.barrier.AnswerPeer(peer, nonce) })
+	}
+	if message.BarrierAnswer != nil && l.barrier.ReceiveAnswer(peer, message.BarrierAnswer) {
+		l.pollBarrier()
+	}
+	for _, request := range message.BorrowRequests {
+		l.lender.ReceiveRequest(peer, request, message.SeenTimestamp)
+	}
+	for _, hint := range message.Hints {
+		l.placer.ReceiveHint(hint)
+	}
+	for _, received := range message.Calls {
+		l.ServeCall(call.Caller{IsRegion: true, Region: peer}, received)
+	}
+	for _, reply := range message.Replies {
+		l.receiveOwnerReply(reply)
+	}
+}

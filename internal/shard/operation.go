@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// ServeCall starts to serve a request.
+func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
+	if received.Request == nil {
+		return
+	}
+	operation := &call.Operation{
+		Request: received.Request, Caller: from, CallID: received.Id,
+		Deadline: l.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond,
+	}
+	switch operation.Operation {
+	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER,
+		wire.Operation_HOLD, wire.Operation_CAPTURE, wire.Operation_VOID, wire.Operation_REFUND,
+		wire.Operation_FREEZE, wire.Operation_UNFREEZE:
+		l.serveWrite(operation)
+	case wire.Operation_GET_PAYMENT:
+		l.servePaymentLookup(operation)
+	case wire.Operation_GET_ACCOUNT:
+		l.serveAccountRead(operation, l.replyWithAccount)
+	case wire.Operation_LIST_ENTRIES:
+		l.serveAccountRead(operation, l.reader.ReplyWithEntries)
+	case wire.Operation_GET_HOLD:
+		l.serveAccountRead(operation, l.replyWithHold)
+	case wire.Operation_GET_STATEMENT:
+		l.serveAccountRead(operation, l.reader.StartStatement)
+	case wire.Operation_READ_ARRIVALS:
+		l.serveAccountRead(operation, l.reader.ReplyWithArrivals)
+	case wire.Operation_GET_POSITION:
+		l.serveAccountRead(operation, l.reader.ReplyWithPosition)
+	case wire.Operation_SET_HINT:
+		l.serveAccountRead(operation, func(operation *call.Operation) { l.reply(operation, l.placer.ServeHint(operation.Request)) })
+	case wire.Operation_READ_STREAM:
+		l.serveStreamRead(operation)
+	case wire.Operation_RESOLVE_PAYEE:
+		l.servePayeeLookup(operation)
+	case wire.Operation_WAIT_FOR_CUT:
+		l.serveAfterCut(operation, operation.Token, l.reader.ReplyWithPosition)
+	case wire.Operation_READ_AT_CUT:
+		l.serveAfterCut(operation, nil, l.reader.ReplyWithSnapshot)
+	case wire.Operation_AUDIT_AT_CUT:
+		l.serveAfterCut(operation, nil, l.reader.StartAudit)
+	default:
+		l.reply.SendFailure(operation, wire.Code_INVALID, "operation %v is not served by a shard", operation.Operation)
+	}
+}
+
+func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Response) {
+	if l.freezes.withholdReply(operation, response) {
+		return
+	}
+	response.CrossRegion = response.CrossRegion || operation.CrossRegion
+	if operation.Caller.IsRegion {
+		message := l.links.GetMessage(operation.Caller.Region)
+		message.Replies = append(message.Replies, &wire.Reply{Id: operation.CallID, Response: response})
+	} else {
+		// A write that survived a restore must not return a token that counts as lost.
+		response.Timestamp = l.turn.Cluster.Regions[response.Origin].Restore.SkipLostPeriods(response.Timestamp)
+		l.outbox.SendReply(operation.Caller.Node, operation.CallID, response)
+	}
+}

@@ -1,0 +1,27 @@
+package proposal_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/shardtest"
+	"woodhaven.example/escrowdb/internal/version"
+)
+
+func TestClusterVersionGatesNewKindsAndCommands(t *testing.T) {
+	f := shardtest.NewFixture(t, 2, 1)
+	f.Turn.ClusterVersion = version.Latest - 1
+	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: ledger.Posting{Kind: math.MaxUint8}}), "escrowdb cluster upgrade")
+	require.Zero(t, f.Proposer.CountWrites())
+
+	open := f.Proposer.OpenCommand()
+	open.Entry = append(open.Entry, math.MaxUint8)
+	open = f.Proposer.OpenCommand()
+	open.Entry = ledger.AppendClock(open.Entry, 0)
+	f.Proposer.Flush(0)
+	require.ErrorIs(t, f.Turn.Err, ledger.ErrInvariant)
+	require.Empty(t, f.Entries, "the command must not reach another replica")
+}

@@ -1,0 +1,154 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/annotation"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// paymentKinds is indexed by ledger.Posting.GetSource.
+var paymentKinds = map[ledger.Kind]pb.PaymentKind{
+	ledger.KindOpening:    pb.PaymentKind_opening,
+	ledger.KindDeposit:    pb.PaymentKind_deposit,
+	ledger.KindWithdrawal: pb.PaymentKind_withdrawal,
+	ledger.KindDebit:      pb.PaymentKind_transfer,
+	ledger.KindHold:       pb.PaymentKind_hold,
+	ledger.KindCapture:    pb.PaymentKind_capture,
+	ledger.KindVoid:       pb.PaymentKind_hold_void,
+	ledger.KindExpiry:     pb.PaymentKind_hold_expiry,
+	ledger.KindRefund:     pb.PaymentKind_refund,
+	ledger.KindFreeze:     pb.PaymentKind_freeze,
+	ledger.KindUnfreeze:   pb.PaymentKind_unfreeze,
+
+	ledger.KindSummaryCredit: pb.PaymentKind_summary,
+	ledger.KindSummaryDebit:  pb.PaymentKind_summary,
+}
+
+func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
+	return timestamppb.New(time.Unix(0, int64(timestamp)))
+}
+
+// formatID returns the ID that the origin of record owns under name, or "" if name is empty.
+func (r *Reader) formatID(record *ledger.Record, name []byte) string {
+	if len(name) == 0 {
+		return ""
+	}
+	return r.turn.Cluster.Regions[record.GetOrigin()].Name + "." + string(name)
+}
+
+// getPaymentID returns the ID of the request that made record. That of an opening is the account's.
+func (r *Reader) getPaymentID(record *ledger.Record) string {
+	switch {
+	case record.Kind == ledger.KindOpening:
+		return string(record.AccountID)
+	case record.GetSource() == ledger.KindOpening:
+		return string(r.ledger.GetAccountID(record.Account))
+	case record.IsSummary():
+		return r.formatID(record, fmt.Appendf(nil, "restore-summary-%d", record.GetSortKey().Offset))
+	default:
+		return r.formatID(record, []byte(record.PaymentName.String()))
+	}
+}
+
+func (r *Reader) describeAccount(accountID string, account *ledger.Account) *wire.AccountState {
+	state := &wire.AccountState{
+		Id: accountID, Currency: account.Currency.String(), Balance: account.GetBalance().String(), Held: "0",
+		Frozen: account.Frozen, Shares: make([]string, r.turn.RegionCount),
+	}
+	if state.Available = state.Balance; account.Held.Clamp() != 0 {
+		state.Held, state.Available = account.Held.String(), account.GetAvailable().String()
+	}
+	for region := range state.Shares {
+		state.Shares[region] = account.Shares[region].String()
+	}
+	if account.IsAnnotated {
+		var opening ledger.Record
+		_, err := r.ledger.FindPayment([]byte(accountID), r.turn.GetOwner(accountID), nil, &opening)
+		r.turn.RecordFailure(err)
+		state.Annotation = opening.Annotation
+	}
+	return state
+}
+
+// DescribePayment converts a requested posting or an expiry.
+func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
+	payment := &pb.Payment{
+		Id: r.getPaymentID(record), Status: pb.Status_confirmed, Reason: record.Refusal,
+		Kind: paymentKinds[record.GetSource()], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.Timestamp),
+		RelatedId: r.formatID(record, record.GetRelatedName()),
+	}
+	payment.Reference, payment.Metadata = annotation.Decode(record.Annotation)
+	if record.IsTimeOrderedFreeze() {
+		payment.OrderedByTime = new(true)
+	}
+	for _, lifted := range record.GetLiftedFreezes() {
+		payment.LiftedFreezeIds = append(payment.LiftedFreezeIds, r.turn.Cluster.Regions[lifted.Origin].Name+"."+lifted.Name)
+	}
+	if record.IsRefused() {
+		payment.Status, payment.AccountId = pb.Status_refused, string(record.AccountID)
+		return payment
+	}
+	payment.AccountId, payment.Currency = string(r.ledger.GetAccountID(record.Account)), r.ledger.GetCurrency(record.Account).String()
+	// The kind separates an expiry from its hold, and an opening from a payment that has the account's ID.
+	payment.ChangeId = payment.AccountId + "/" + payment.Kind.String() + "/" + cmp.Or(payment.Id, payment.RelatedId)
+	if record.Role == ledger.RoleCompletion || (record.IsPartial() && record.Kind == ledger.KindHold) {
+		payment.ChangeId += fmt.Sprint("/", record.GetSortKey().Offset)
+	}
+	switch record.Kind {
+	case ledger.KindSummaryDebit:
+		payment.Amount = -record.Amount
+	case ledger.KindHold:
+		payment.ExpireTime = describeTime(record.GetProgress().Hold.Deadline)
+	case ledger.KindCapture:
+		payment.Released = record.GetProgress().Released
+	case ledger.KindVoid, ledger.KindExpiry:
+		payment.Released = record.GetProgress().Released
+		payment.Amount = payment.Released
+	default:
+	}
+	return payment
+}
+
+func (r *Reader) describeEntry(record *ledger.Record) *pb.Entry {
+	entry := &pb.Entry{
+		PaymentId: r.getPaymentID(record), Amount: record.GetBalanceChange(), Time: describeTime(record.Timestamp),
+		Kind: paymentKinds[record.GetSource()], Payees: record.GetPayees(), RelatedId: r.formatID(record, record.GetRelatedName()),
+	}
+	entry.Reference, entry.Metadata = annotation.Decode(record.Annotation)
+	if record.Kind == ledger.KindCredit {
+		entry.Counterparty = string(record.Detail)
+	} else if len(entry.Payees) == 1 {
+		entry.Counterparty = entry.Payees[0].To
+	}
+	return entry
+}
+
+// DescribeHold converts a hold and its progress.
+func (r *Reader) DescribeHold(hold *ledger.Hold) *pb.Hold {
+	payment, progress := r.DescribePayment(&hold.Record), hold.Last.GetProgress()
+	described := &pb.Hold{
+		Id: payment.Id, AccountId: payment.AccountId, To: payment.Payees[0].To, Currency: payment.Currency, Amount: hold.Amount,
+		Captured: hold.Amount - progress.Remaining - progress.Released, Released: progress.Released, Remaining: progress.Remaining,
+		CreateTime: payment.Time, ExpireTime: describeTime(progress.Hold.Deadline),
+		Reference: payment.Reference, Metadata: payment.Metadata,
+	}
+	switch {
+	case progress.Remaining > 0:
+		described.State = pb.HoldState_open
+	case hold.Last.Kind == ledger.KindCapture || hold.Last.Role == ledger.RoleCompletion:
+		described.State = pb.HoldState_captured
+	case hold.Last.Kind == ledger.KindVoid:
+		described.State = pb.HoldState_voided
+	default:
+		described.State = pb.HoldState_expired
+	}
+	return described
+}

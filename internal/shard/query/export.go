@@ -1,0 +1,35 @@
+package query
+
+import (
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// exportChunkSize keeps one read of a backup from delaying payments.
+const exportChunkSize = 128 << 10
+
+func readExportChunk(shard *ledger.Ledger, request *pb.ReadStreamRequest) (data []byte, isNetted bool, err error) {
+	origin := int(request.GetOrigin())
+	if request != nil && request.NetChangePosition != nil {
+		return shard.ReadNet(origin, request.GetOffset(), request.GetNetChangePosition(), exportChunkSize)
+	}
+	if _, isNetted, err = shard.ReadNet(origin, request.GetOffset(), 0, 0); !isNetted {
+		data, err = shard.ReadStream(origin, request.GetOffset(), exportChunkSize)
+	}
+	return data, isNetted, err
+}
+
+// ReplyWithStream answers READ_STREAM, whose origin must be in range and has a stream that ends at endOffset.
+func (r *Reader) ReplyWithStream(operation *call.Operation, endOffset uint64) {
+	origin := int(operation.Stream.GetOrigin())
+	data, isNetted, err := readExportChunk(r.ledger, operation.Stream)
+	_, isStaged := r.ledger.GetStagedNet(origin)
+	if r.turn.RecordFailure(err); err == nil {
+		r.reply(operation, &wire.Response{Stream: &pb.ReadStreamResponse{
+			Data: data, EndOffset: endOffset, IsNetted: isNetted, HasStagedNetChange: isStaged,
+			ConfigurationVersion: r.turn.Cluster.Regions[origin].Restore.Version,
+		}})
+	}
+}

@@ -1,0 +1,69 @@
+package query
+
+import (
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// maxArrivalsPerFeedRead bounds one shard's work for one page of the feed to a few milliseconds.
+const maxArrivalsPerFeedRead = 4096
+
+// feedPosition is an index into a shard's arrival log, above a checksum of the arrival before it. The checksum
+// exposes a cursor from before the region was restored or rebuilt, which would otherwise skip or repeat payments.
+type feedPosition = uint64
+
+const feedChecksumBits = 20
+
+func newFeedPosition(index uint64, previous *ledger.Record) feedPosition {
+	key := previous.GetSortKey()
+	return index<<feedChecksumBits | (key.Timestamp+key.Offset)*0x9e3779b97f4a7c15>>(64-feedChecksumBits)
+}
+
+// getFeedPosition returns the position of an index that is at most the arrival count.
+func (r *Reader) getFeedPosition(index uint64) feedPosition {
+	var previous ledger.Record
+	if index > 0 {
+		r.turn.RecordFailure(r.ledger.ReadArrival(index-1, &previous))
+	}
+	return newFeedPosition(index, &previous)
+}
+
+// ReplyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
+func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
+	position, arrivalCount := operation.PageStart, r.ledger.GetArrivalCount()
+	if operation.PageSize == 0 {
+		position = r.getFeedPosition(arrivalCount)
+	}
+	index := position >> feedChecksumBits
+	if index > arrivalCount || position != r.getFeedPosition(index) {
+		r.reply.SendFailure(operation, wire.Code_INVALID, "invalid cursor: the history of shard %d has been replaced since it was issued; "+
+			"read the feed from its start", r.shard)
+		return
+	}
+	// A token promises that the client's payments are listed, which netted ones are not yet.
+	for origin, timestamp := range operation.Token[:min(len(operation.Token), r.turn.RegionCount)] {
+		if missing := r.ledger.GetMissingHistory(origin); missing.Size > 0 && timestamp > missing.Timestamp && !r.RequireHistory(operation) {
+			return
+		}
+	}
+	page, remainingBytes := new(wire.FeedPage), wire.MaxPageBytes/r.turn.ShardCount
+	var record ledger.Record
+	for end := min(arrivalCount, index+maxArrivalsPerFeedRead); index < end && len(page.Payments) < int(operation.PageSize) &&
+		remainingBytes > 0; {
+		if err := r.ledger.ReadArrival(index, &record); err != nil {
+			r.turn.RecordFailure(err)
+			return
+		}
+		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindGrant {
+			payment := r.DescribePayment(&record)
+			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, position)
+			remainingBytes -= payment.SizeVT()
+		}
+		index++
+		position = newFeedPosition(index, &record)
+	}
+	_, isIncomplete := r.ledger.FindIncompleteOrigin()
+	page.Positions, page.HasMore = append(page.Positions, position), index < arrivalCount || isIncomplete
+	r.reply(operation, &wire.Response{Feed: page})
+}

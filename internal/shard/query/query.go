@@ -1,0 +1,129 @@
+// Package query turns a shard's state and history into responses.
+package query
+
+import (
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Reader answers reads from a shard's ledger. Its caller makes them linearizable, and checks that their accounts exist.
+type Reader struct {
+	turn   *turn.Context
+	shard  int
+	ledger *ledger.Ledger
+	reply  call.ReplyFunc
+
+	audits     []runningAudit
+	statements []runningStatement
+	summaries  ledger.SummaryCache
+}
+
+// NewReader returns a Reader of state.
+func NewReader(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc) *Reader {
+	return &Reader{turn: context, shard: state.GetShard(), ledger: state, reply: reply}
+}
+
+// Tick runs one step of a statement and one of an audit.
+func (r *Reader) Tick() {
+	r.continueStatements()
+	r.continueAudits()
+}
+
+// ReplyWithAccount answers GET_ACCOUNT.
+func (r *Reader) ReplyWithAccount(operation *call.Operation, account *ledger.Account) {
+	r.reply(operation, &wire.Response{Accounts: []*wire.AccountState{r.describeAccount(operation.Account, account)}})
+}
+
+// ReplyWithPosition answers with the shard's applied cut and the end of its history.
+func (r *Reader) ReplyWithPosition(operation *call.Operation) {
+	applied := *r.ledger.GetCut()
+	r.reply(operation, &wire.Response{Position: &wire.Position{
+		CutNumber: applied.Number, Cut: applied.Vector[:r.turn.RegionCount],
+		LatestTimestamp: r.ledger.GetLatest(r.turn.Region), ArrivalCount: r.ledger.GetArrivalCount(),
+	}})
+}
+
+func getSnapshot(o *call.Operation) ledger.Snapshot {
+	return ledger.Snapshot{Cut: cut.NewVector(o.Position.GetCut()), Floor: o.Position.GetArrivalCount()}
+}
+
+// ReplyWithSnapshot answers with the accounts at the operation's cut, which must be applied.
+func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
+	if !r.requireSnapshot(operation) {
+		return
+	}
+	snapshot, response := getSnapshot(operation), new(wire.Response)
+	for _, accountID := range operation.Accounts {
+		key, exists := r.ledger.FindAccount([]byte(accountID))
+		var account ledger.Account
+		if exists {
+			var err error
+			account, exists, err = r.ledger.GetAccountAt(key, &snapshot)
+			r.turn.RecordFailure(err)
+		}
+		if !exists {
+			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "account %q is not in the snapshot", accountID)
+			return
+		}
+		response.Accounts = append(response.Accounts, r.describeAccount(accountID, &account))
+	}
+	r.reply(operation, response)
+}
+
+// maxPostingsPerPage bounds the work for one page of an account whose postings are mostly grants.
+const maxPostingsPerPage = 8192
+
+// ReplyWithEntries lists the postings that change the balance, which leaves out grants and holds. The page ends at the next
+// entry, so that the last page is the one with the last entry.
+func (r *Reader) ReplyWithEntries(operation *call.Operation) {
+	if !r.RequireHistory(operation) {
+		return
+	}
+	key, _ := r.ledger.FindAccount([]byte(operation.Account))
+	response, pageSize := new(wire.Response), int(operation.PageSize)
+	cursor := r.ledger.NewPostingCursor(key, operation.PageStart, operation.NewestFirst)
+	for postingCount, byteCount := 0, 0; ; postingCount++ {
+		ordinal, record, err := cursor.ReadPosting(max(pageSize+1-len(response.Entries), 64))
+		if r.turn.RecordFailure(err); record == nil {
+			break
+		}
+		isFull := len(response.Entries) == pageSize || byteCount >= wire.MaxPageBytes
+		if (record.IsEntry() && isFull) || postingCount == maxPostingsPerPage {
+			response.NextPageStart = ordinal
+			break
+		}
+		if record.IsEntry() {
+			entry := r.describeEntry(record)
+			response.Entries, byteCount = append(response.Entries, entry), byteCount+entry.SizeVT()
+		}
+	}
+	r.reply(operation, response)
+}
+
+// RequireHistory reports whether the shard's history has every posting that its balances include. If not, it fails
+// the operation with a retryable error.
+func (r *Reader) RequireHistory(operation *call.Operation) bool {
+	origin, isIncomplete := r.ledger.FindIncompleteOrigin()
+	if isIncomplete {
+		r.turn.Counters["history_reads_deferred"]++
+		r.reply.SendFailure(operation, wire.Code_UNAVAILABLE,
+			"the history from region %s is being backfilled after a partition, with %d bytes left on shard %d",
+			r.turn.Cluster.Regions[origin].Name, r.ledger.GetMissingHistory(origin).Size, r.shard)
+	}
+	return !isIncomplete
+}
+
+// requireSnapshot reports whether the shard can derive the operation's snapshot. If not, it fails the operation with a
+// retryable error.
+func (r *Reader) requireSnapshot(operation *call.Operation) bool {
+	snapshot := getSnapshot(operation)
+	canRewind := r.ledger.CanRewind(&snapshot)
+	if !canRewind {
+		r.turn.Counters["snapshots_overtaken"]++
+		r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d applied a net change during the snapshot", r.shard)
+	}
+	return canRewind
+}

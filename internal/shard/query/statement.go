@@ -1,0 +1,108 @@
+package query
+
+import (
+	"slices"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// statementStepSize is the budget of a statement's step, which takes a few milliseconds.
+	statementStepSize    = 20_000
+	maxRunningStatements = 64
+)
+
+type runningStatement struct {
+	*ledger.Statement
+	operation *call.Operation
+	// query has all its defaults filled in.
+	query *wire.StatementQuery
+}
+
+// StartStatement serves a statement or a past balance. Those that need more than one step take turns, one per tick.
+func (r *Reader) StartStatement(operation *call.Operation) {
+	key, _ := r.ledger.FindAccount([]byte(operation.Account))
+	requested := operation.Statement
+	switch {
+	case !r.RequireHistory(operation):
+		return
+	case slices.ContainsFunc(r.statements, func(s runningStatement) bool { return s.operation.CallID == operation.CallID }):
+		return
+	case len(r.statements) >= maxRunningStatements:
+		r.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d is computing %d statements", r.shard, maxRunningStatements)
+		return
+	case requested.GetPostingCount() > r.ledger.GetPostingCount(key):
+		r.reply.SendFailure(operation, wire.Code_INVALID, "invalid page_token: it is past the history of account %q", operation.Account)
+		return
+	case requested.GetPostingCount() == 0:
+		requested = r.fixPeriod(key, requested)
+	}
+	query := ledger.StatementQuery{
+		Account: key, PostingCount: requested.PostingCount, Start: requested.Start, End: requested.End,
+		First: ledger.SortKey{Timestamp: requested.FirstTimestamp, Origin: int(requested.FirstOrigin), Offset: requested.FirstOffset},
+	}
+	if operation.PageSize > 0 {
+		// One more entry tells where the next page starts.
+		query.Limit = int(operation.PageSize) + 1
+	}
+	r.runStep(runningStatement{r.ledger.StartStatement(query, &r.summaries), operation, requested})
+}
+
+// fixPeriod returns the query of a statement's first page, with what must stay the same on later pages.
+func (r *Reader) fixPeriod(key ledger.AccountKey, requested *wire.StatementQuery) *wire.StatementQuery {
+	query := &wire.StatementQuery{
+		Start: requested.GetStart(), End: requested.GetEnd(), FirstTimestamp: requested.GetStart(),
+		PostingCount: r.ledger.GetPostingCount(key),
+	}
+	if query.End == 0 {
+		query.End = max(query.Start, r.ledger.GetClock()+1)
+	}
+	query.Final = slices.Min(r.ledger.GetCut().Vector[:r.turn.RegionCount]) >= query.End-1
+	return query
+}
+
+func (r *Reader) continueStatements() {
+	r.statements = slices.DeleteFunc(r.statements, func(s runningStatement) bool { return s.operation.IsExpired(r.turn.Now) })
+	if len(r.statements) > 0 {
+		next := r.statements[0]
+		r.statements = slices.Delete(r.statements, 0, 1)
+		r.runStep(next)
+	}
+}
+
+func (r *Reader) runStep(statement runningStatement) {
+	done, err := statement.RunStep(statementStepSize)
+	if r.turn.RecordFailure(err); done {
+		r.reply(statement.operation, &wire.Response{Statement: r.describeStatement(statement)})
+	} else {
+		r.statements = append(r.statements, statement)
+	}
+}
+
+func (r *Reader) describeStatement(statement runningStatement) *wire.StatementPage {
+	accountID, query := statement.operation.Account, statement.query
+	key, _ := r.ledger.FindAccount([]byte(accountID))
+	page := &wire.StatementPage{Statement: &pb.Statement{
+		AccountId: accountID, Currency: r.ledger.GetCurrency(key).String(),
+		StartTime: describeTime(query.Start), EndTime: describeTime(query.End), Final: query.Final,
+		OpeningBalance: statement.Opening.String(), ClosingBalance: statement.Closing.String(),
+	}}
+	balance, byteCount := statement.BeforePage, 0
+	for index, record := range statement.Records {
+		if first := record.GetSortKey(); index == int(statement.operation.PageSize) || byteCount >= wire.MaxPageBytes {
+			page.Next = &wire.StatementQuery{
+				Start: query.Start, End: query.End, PostingCount: query.PostingCount, Final: query.Final,
+				FirstTimestamp: first.Timestamp, FirstOrigin: uint32(first.Origin), FirstOffset: first.Offset,
+			}
+			break
+		}
+		entry := r.describeEntry(record)
+		balance = balance.AddAmount(entry.Amount)
+		entry.Balance = new(balance.String())
+		page.Statement.Entries, byteCount = append(page.Statement.Entries, entry), byteCount+entry.SizeVT()
+	}
+	return page
+}

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/shard/query"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// continuation is the next step of an operation.
+type continuation func(operation *call.Operation)
+
+// serveAccountRead calls respond once the ledger is linearizable, covers the operation's token, and holds all the
+// accounts that the operation names.
+func (l *Leader) serveAccountRead(operation *call.Operation, respond continuation) {
+	l.group.Read(func() {
+		// A write of this region is confirmed only after its credits, so its component needs no cut.
+		required := cut.NewVector(operation.Token)
+		required[l.turn.Region] = 0
+		accountIDs := operation.Accounts
+		if operation.Account != "" {
+			accountIDs = []string{operation.Account}
+		}
+		if l.ledger.GetCut().Vector.Covers(&required) {
+			l.requireAccounts(operation, accountIDs, respond)
+			return
+		}
+		l.turn.Counters["token_waits"]++
+		l.cuts.waitForCut(operation, required, 0, func() { l.requireAccounts(operation, accountIDs, respond) })
+	})
+}
+
+// requireAccounts calls respond once all of accountIDs exist here. It says "not found" only on the owner's word.
+func (l *Leader) requireAccounts(operation *call.Operation, accountIDs []string, respond continuation) {
+	isMissing := func(accountID string) bool {
+		_, found := l.ledger.FindAccount([]byte(accountID))
+		return !found
+	}
+	index := slices.IndexFunc(accountIDs, isMissing)
+	if index < 0 {
+		respond(operation)
+		return
+	}
+	l.barrier.AwaitOwner(operation, accountIDs[index], func() {
+		if isMissing(accountIDs[index]) {
+			l.reply.SendFailure(operation, wire.Code_NOT_FOUND, "account %q does not exist", accountIDs[index])
+		} else {
+			l.requireAccounts(operation, accountIDs[index+1:], respond)
+		}
+	})
+}
+
+// serveAfterCut calls respond once the applied cut covers required and is at or past the operation's position.
+func (l *Leader) serveAfterCut(operation *call.Operation, required []cut.Timestamp, respond continuation) {
+	l.cuts.waitForCut(operation, cut.NewVector(required), operation.Position.GetCutNumber(), func() { respond(operation) })
+}
+
+func (l *Leader) replyWithAccount(operation *call.Operation) {
+	key, _ := l.ledger.FindAccount([]byte(operation.Account))
+	l.placer.Policy.ObserveRead(key)
+	l.reader.ReplyWithAccount(operation, new(l.ledger.GetAccount(key)))
+}
+
+func (l *Leader) servePaymentLookup(operation *call.Operation) {
+	if l.turn.GetOwner(operation.PaymentId) != l.turn.Region {
+		l.serveForeignID(operation)
+		return
+	}
+	l.group.Read(func() {
+		if outcome := l.findOutcome(operation); outcome != nil {
+			l.replyWithOutcome(operation, outcome)
+		} else {
+			l.reply(operation, query.NewNotFoundFailure(l.ledger, l.turn.Region, operation.PaymentId,
+				fmt.Sprintf("account %q has no payment %q", operation.Account, operation.PaymentId)))
+		}
+	})
+}
+
+// serveStreamRead answers READ_STREAM. The end includes proposed records, so that a restore waits for them.
+func (l *Leader) serveStreamRead(operation *call.Operation) {
+	origin := int(operation.Stream.GetOrigin())
+	if origin >= l.turn.RegionCount {
+		l.reply.SendFailure(operation, wire.Code_INVALID, "origin is %d, expected less than %d", origin, l.turn.RegionCount)
+		return
+	}
+	l.group.Read(func() { l.reader.ReplyWithStream(operation, l.replication.GetProposedOffset(origin)) })
+}

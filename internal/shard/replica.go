@@ -1,0 +1,129 @@
+// Package shard runs one replica of a shard. Its inputs are messages, ticks and committed entries. Its outputs are
+// proposals to its Raft group and messages in an outbox. It has no goroutine and reads no clock.
+package shard
+
+import (
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/outbox"
+	"woodhaven.example/escrowdb/internal/raftgroup"
+	"woodhaven.example/escrowdb/internal/replication"
+	"woodhaven.example/escrowdb/internal/router"
+	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/walltime"
+)
+
+// Services is what a replica uses of its node.
+type Services struct {
+	Turn      *turn.Context
+	Outbox    *outbox.Outbox
+	Router    *router.Router
+	Directory *Directory
+}
+
+// Replica is a replica of one shard. It implements raftgroup.StateMachine.
+type Replica struct {
+	*ledger.Ledger
+	services Services
+	turn     *turn.Context
+	shard    int
+	group    *raftgroup.Group
+	// leader is nil unless this replica leads.
+	leader     *Leader
+	clock      walltime.ShardClock
+	comparison comparison
+	deferred   deferredWrites
+	sums       *replication.ReadySums
+}
+
+// NewReplica returns a replica that has not started.
+func NewReplica(services Services, state *ledger.Ledger) *Replica {
+	return &Replica{
+		Ledger: state, services: services, turn: services.Turn, shard: state.GetShard(), sums: replication.NewReadySums(services.Turn, state),
+	}
+}
+
+// GetLeader returns nil unless this replica leads.
+func (s *Replica) GetLeader() *Leader { return s.leader }
+
+// GetGroup returns nil before Start.
+func (s *Replica) GetGroup() *raftgroup.Group { return s.group }
+
+// Start joins the Raft group.
+func (s *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
+	s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
+	s.group, err = startGroup(s, func(leading bool) {
+		if s.EndTerm(); leading {
+			s.leader = newLeader(s.services, s.Ledger, s.group, &s.clock, s.sums, &s.deferred)
+		}
+	})
+	return err
+}
+
+// EndTerm drops the state of the leader, if this replica is one.
+func (s *Replica) EndTerm() {
+	if s.leader != nil {
+		s.leader.hasEnded, s.leader = true, nil
+		s.SetObserver(nil)
+	}
+}
+
+// CanApply implements raftgroup.StateMachine.
+func (s *Replica) CanApply() bool {
+	return s.turn.Err == nil && s.IsCurrent() && !s.IsBacklogged()
+}
+
+// Apply implements raftgroup.StateMachine.
+func (s *Replica) Apply(entry []byte) error {
+	round := s.getComparisonRound()
+	if err := s.Ledger.Apply(entry); err != nil {
+		return err
+	}
+	if s.getComparisonRound() != round {
+		s.publishFingerprint()
+	}
+	results, _ := s.GetResults()
+	s.deferred.recordResults(results, s.turn.Now)
+	if s.leader != nil {
+		s.leader.observeApplied()
+	} else {
+		s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
+	}
+	return nil
+}
+
+// ObserveNewLeader is called when any group of the region has a new leader.
+func (s *Replica) ObserveNewLeader(group int) {
+	switch {
+	case s.leader == nil:
+	case group == s.turn.GetCoordinatorGroup():
+		s.leader.cuts.sendReport()
+	default:
+		s.leader.credits.ResendCredits(group)
+	}
+}
+
+// Tick runs timers and background work.
+func (s *Replica) Tick() {
+	s.turn.RecordFailure(s.RunBackgroundWork())
+	s.turn.RecordFailure(s.sums.Tick())
+	s.group.SetStallExpected(s.sums.IsBusyWithNets())
+	s.group.SetExtraHandbackDelay(s.sums.GetRebuildTime())
+	if s.leader != nil {
+		s.leader.handleTick()
+	}
+}
+
+// Flush proposes and sends what this turn has gathered.
+func (s *Replica) Flush() {
+	if s.leader != nil {
+		s.leader.flush()
+	}
+}
+
+// RestoreState implements raftgroup.StateMachine.
+func (s *Replica) RestoreState(state []byte) error {
+	s.sums.Reset()
+	err := s.Ledger.RestoreState(state)
+	s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
+	return err
+}

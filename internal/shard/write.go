@@ -1,0 +1,197 @@
+package shard
+
+import (
+	"runtime"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/shard/query"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// serveWrite takes a write through its steps: forward it to the owner of its ID or resolve its payees, propose it,
+// borrow or pass a barrier if the ledger cannot execute it yet, and wait for its credits.
+func (l *Leader) serveWrite(operation *call.Operation) {
+	switch {
+	case l.proposer.IsOverloaded():
+		l.turn.Counters["overload_rejections"]++
+		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.CountWrites())
+	case l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region:
+		l.serveForeignID(operation)
+	case operation.Operation == wire.Operation_CAPTURE:
+		l.proposeCapture(operation)
+	case operation.Operation == wire.Operation_REFUND:
+		l.resolveOriginal(operation)
+	default:
+		l.resolvePayees(operation)
+	}
+}
+
+// buildWrite returns the ledger's form of a write. It is valid until the next call.
+func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
+	_, paymentName := ids.Split(operation.PaymentId)
+	write := &l.write
+	l.nameBuffer = append(l.nameBuffer[:0], paymentName...)
+	*write = ledger.Write{Payees: operation.ResolvedPayees, OriginalAmount: operation.OriginalAmount, Posting: ledger.Posting{
+		Amount: operation.Amount, LocalOnly: operation.LocalOnly, Annotation: operation.Terms.GetAnnotation(),
+		AccountID:   append(write.AccountID[:0], operation.Account...),
+		PaymentName: ledger.NewName(l.nameBuffer),
+	}}
+	l.detailBuffer = l.detailBuffer[:0]
+	switch operation.Operation {
+	case wire.Operation_OPEN:
+		shares := l.placer.Policy.SplitOpening(money.PackCurrency(operation.Currency), operation.Amount)
+		write.Kind, write.OpensFrozen = ledger.KindOpening, operation.Frozen
+		l.detailBuffer = ledger.AppendOpeningDetail(l.detailBuffer, money.PackCurrency(operation.Currency), shares[:])
+	case wire.Operation_DEPOSIT:
+		write.Kind = ledger.KindDeposit
+	case wire.Operation_WITHDRAW:
+		write.Kind = ledger.KindWithdrawal
+	case wire.Operation_HOLD:
+		timeout := time.Duration(operation.Terms.GetHoldTimeout())
+		write.Kind, l.detailBuffer = ledger.KindHold, ledger.AppendHoldDetail(l.detailBuffer, timeout, operation.Payees)
+	case wire.Operation_CAPTURE:
+		keepOpen := operation.Terms.GetKeepOpen()
+		write.Kind, l.detailBuffer = ledger.KindCapture, ledger.AppendCaptureDetail(l.detailBuffer, operation.GetRelatedName(), keepOpen)
+	case wire.Operation_VOID:
+		write.Kind, l.detailBuffer = ledger.KindVoid, ledger.AppendVoidDetail(l.detailBuffer, operation.GetRelatedName())
+	case wire.Operation_REFUND:
+		write.Kind, l.detailBuffer = ledger.KindRefund, ledger.AppendRefundDetail(l.detailBuffer, operation.GetRelatedName(),
+			operation.Payees)
+	case wire.Operation_FREEZE:
+		write.Kind = ledger.KindFreeze
+	case wire.Operation_UNFREEZE:
+		write.Kind = ledger.KindUnfreeze
+	default:
+		write.Kind, l.detailBuffer = ledger.KindDebit, ledger.AppendPayeeList(l.detailBuffer, operation.Payees)
+	}
+	write.Detail = l.detailBuffer
+	return write
+}
+
+// proposeWrite proposes a write whose payees have been resolved. refusal is the reason to record if it cannot be
+// executed, and reserve the part of the local share that it must not spend.
+func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, reserve int64) {
+	write := l.buildWrite(operation)
+	write.Refusal, write.Reserve = refusal, reserve
+	if err := l.proposer.AddWrite(write); err != nil {
+		l.reply(operation, wire.NewFailure(wire.Code_UNAVAILABLE, err.Error()))
+		return
+	}
+	l.proposed = append(l.proposed, operation)
+}
+
+// proposeFirstAttempt proposes a write optimistically. Most are decided by this one commit.
+func (l *Leader) proposeFirstAttempt(operation *call.Operation) {
+	if l.borrower.JoinEarlierAttempt(operation) {
+		return
+	}
+	for _, payee := range operation.ResolvedPayees {
+		if l.credits.IsBacklogged(payee.Shard) {
+			l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d, which holds a payee, is not taking credits", payee.Shard)
+			return
+		}
+	}
+	refusal := pb.Reason_none
+	if l.turn.GetOwner(operation.Account) == l.turn.Region {
+		refusal = pb.Reason_account_not_found
+	}
+	l.proposeWrite(operation, refusal, l.borrower.GetReserve(operation))
+}
+
+func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
+	if result.Outcome == ledger.ShareTooSmall {
+		l.borrower.EnqueueDebit(operation, result.Account, operation.Amount-result.PaidAmount)
+		return
+	}
+	l.borrower.DequeueDebit(operation)
+	switch result.Outcome {
+	case ledger.Decided:
+		operation.CrossRegion = operation.CrossRegion || l.deferred.containsWrite(operation)
+		response := &wire.Response{Reason: result.Refusal, Origin: uint32(l.turn.Region), Timestamp: result.Timestamp}
+		if len(result.PayeeID) > 0 {
+			l.setCapturePayee(operation, result.PayeeID, response)
+		} else if operation.Operation == wire.Operation_HOLD {
+			// A hold credits nobody.
+			operation.ResolvedPayees = nil
+		}
+		l.credits.ReplyAfterCredits(operation, response)
+	case ledger.Conflict:
+		l.replyConflict(operation)
+	case ledger.Summarized:
+		l.reply(operation, query.NewSummarizedFailure(operation.PaymentId))
+	case ledger.RestRefused:
+		l.reply.SendFailure(operation, wire.Code_RESTORED, "id %q: a restore kept %d of its amount, and the other %d fail with %v; "+
+			"repeat it once that is fixed", operation.PaymentId, result.PaidAmount, operation.Amount-result.PaidAmount, result.Refusal)
+	case ledger.AccountUnknown:
+		l.barrier.AwaitOwner(operation, operation.Account, func() {
+			l.proposeWrite(operation, pb.Reason_account_not_found, l.borrower.GetReserve(operation))
+		})
+	default:
+		l.reply.SendFailure(operation, wire.Code_INVALID, "id %q: this region has opened the limit of %d accounts on shard %d",
+			operation.Account, ledger.MaxAccountsPerOwner, l.shard)
+	}
+}
+
+func (l *Leader) replyConflict(operation *call.Operation) {
+	l.reply.SendFailure(operation, wire.Code_CONFLICT, "id %q was already used with another body", operation.GetWriteID())
+}
+
+// findOutcome returns the answer to a write or a payment lookup from this replica's history, or nil if that does not
+// have the ID, or has only a part of the write. For a confirmed transfer it sets the shards of operation.ResolvedPayees.
+func (l *Leader) findOutcome(operation *call.Operation) *wire.Response {
+	var record ledger.Record
+	_, paymentName := ids.Split(operation.PaymentId)
+	found, err := l.ledger.FindPayment([]byte(operation.Account), l.turn.GetOwner(operation.GetWriteID()), []byte(paymentName), &record)
+	if l.turn.RecordFailure(err); !found {
+		return nil
+	}
+	if record.IsPartial() && operation.Operation != wire.Operation_GET_PAYMENT {
+		if record.Kind != ledger.KindRefund {
+			return nil
+		}
+		record.LocalOnly = operation.LocalOnly // A partial refund lacks nothing else.
+	}
+	response := &wire.Response{Reason: record.Refusal, Origin: uint32(record.GetOrigin()), Timestamp: record.Timestamp}
+	if operation.Operation == wire.Operation_GET_PAYMENT {
+		response.Payment = l.reader.DescribePayment(&record)
+	} else if !record.HasSameBody(&l.buildWrite(operation).Posting) {
+		return wire.NewFailure(wire.Code_CONFLICT, "")
+	}
+	l.setPayeeShards(operation, record.GetPayees())
+	return response
+}
+
+func (l *Leader) setPayeeShards(operation *call.Operation, payees []*pb.Payee) {
+	operation.ResolvedPayees = nil
+	for _, payee := range payees {
+		operation.ResolvedPayees = append(operation.ResolvedPayees, ledger.Payee{Shard: l.turn.GetShard(payee.To)})
+	}
+}
+
+// replyWithOutcome sends a decided outcome once this region's reads will show its effects.
+func (l *Leader) replyWithOutcome(operation *call.Operation, response *wire.Response) {
+	switch {
+	case response.Code == wire.Code_CONFLICT:
+		l.replyConflict(operation)
+	case response.Code != wire.Code_OK:
+		l.reply(operation, response)
+	case int(response.Origin) == l.turn.Region:
+		l.credits.ReplyAfterCredits(operation, response)
+	default:
+		l.replyAfterCut(operation, response)
+	}
+}
+
+// prefetchOperations loads the first operations, which leave the cache while they wait for their commit.
+func prefetchOperations(operations []*call.Operation) {
+	touched := 0
+	for _, operation := range operations[:min(len(operations), ledger.PrefetchBatchSize)] {
+		touched |= int(operation.Operation) | len(operation.ResolvedPayees) | operation.UncommittedCredits
+	}
+	runtime.KeepAlive(touched)
+}

@@ -1,0 +1,66 @@
+package turn
+
+import (
+	"cmp"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+)
+
+// TickInterval is how often a driver should call Host.Tick.
+const TickInterval = 5 * time.Millisecond
+
+// Tuning holds sizes and intervals. A zero field means the default.
+type Tuning struct {
+	// CutInterval is the least time between two cuts.
+	CutInterval time.Duration
+	// RoundInterval is the least time between two Raft rounds of a shard.
+	RoundInterval time.Duration
+	// SpacingPerPeer, times the number of nodes in the region that a node is busy with, is the least time between two
+	// of its messages to one of them.
+	SpacingPerPeer time.Duration
+	// EnvelopeSize is the size above which an envelope is split. Each part adds less than 128 bytes to it.
+	EnvelopeSize int
+	// NetThreshold is the lag, in bytes of one origin's stream on one shard, from which a returning peer is sent a net
+	// change before the records.
+	NetThreshold uint64
+	// NetAge is the age that the oldest record of such a lag must have too.
+	NetAge time.Duration
+	// NetBatchSize is the volume of a net change that a shard commits per 2 ms. It also scales the steps of
+	// building one, and is the most postings that one carries verbatim.
+	NetBatchSize int
+	// CheckpointBytes is the volume of a group's entries between two checkpoints.
+	CheckpointBytes int
+	// ImageArrivals is the least number of a shard's postings between two account images.
+	ImageArrivals uint64
+	// MemtableEntries is the size of the idempotency index's memtable.
+	MemtableEntries int
+	// SegmentSize is the size of a write-ahead log file.
+	SegmentSize int64
+	// ScrubInterval is the least time between two reads of the scrub, which have at most 256 KiB.
+	ScrubInterval time.Duration
+	// RightsPolicy overrides the policy of the cluster file.
+	RightsPolicy config.RightsPolicy
+}
+
+// NewSingleCoreTuning returns the pacing for a machine with one core, on which the kernel's work for each message
+// competes with the node (journal/small-machines.md).
+func NewSingleCoreTuning() Tuning {
+	return Tuning{RoundInterval: 3 * time.Millisecond, SpacingPerPeer: 600 * time.Microsecond}
+}
+
+// ApplyDefaults returns t with its zero fields set.
+func (t Tuning) ApplyDefaults(shardCount int) Tuning {
+	t.RoundInterval = cmp.Or(t.RoundInterval, time.Millisecond)
+	t.SpacingPerPeer = cmp.Or(t.SpacingPerPeer, 300*time.Microsecond)
+	// The coordinator exchanges about four messages with each shard per cut.
+	t.CutInterval = cmp.Or(t.CutInterval, max(20*time.Millisecond, 10*t.RoundInterval, time.Duration(4*shardCount)*t.SpacingPerPeer))
+	t.EnvelopeSize = cmp.Or(t.EnvelopeSize, 4<<20)
+	t.NetThreshold = cmp.Or(t.NetThreshold, 512<<10)
+	t.NetAge = cmp.Or(t.NetAge, 3*time.Second)
+	t.NetBatchSize = cmp.Or(t.NetBatchSize, 64<<10)
+	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
+	t.ImageArrivals = cmp.Or(t.ImageArrivals, 4<<20)
+	t.ScrubInterval = cmp.Or(t.ScrubInterval, 100*time.Millisecond)
+	return t
+}
