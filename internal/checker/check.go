@@ -58,6 +58,8 @@ type checkPass struct {
 	found                           violationList
 	writesByAccount, readsByAccount accountGroups
 	timeline                        timeline
+	sweep                           sweep
+	readOrders                      [maxRegionCount]readOrder
 	followUps                       map[WriteIndex][]WriteIndex
 	// falseRefusals holds the writes to flag once no worker reads the record.
 	falseRefusals []WriteIndex

@@ -41,6 +41,9 @@ type Options struct {
 	WorkerCount int
 	// AllAccountsOpen states that every account is open before the first read, even if another Checker has its opening.
 	AllAccountsOpen bool
+	// StaticRights states that rights move only for a debit that borrows, as with the policies even and shortfall. It
+	// enables RuleLocalRefusal.
+	StaticRights bool
 }
 
 // Checker holds the record of one run. It is not safe for concurrent use.
@@ -100,8 +103,11 @@ const (
 	RuleOverdraft     Rule = "overdraft"
 	RuleNegative      Rule = "negative_amount"
 	RuleReadBounds    Rule = "read_bounds"
+	RuleMonotonicRead Rule = "monotonic_read"
+	RuleReadOrder     Rule = "read_order"
 	RuleFalseNotFound Rule = "false_not_found"
 	RuleFalseRefusal  Rule = "false_refusal"
+	RuleLocalRefusal  Rule = "local_refusal"
 	RuleLiveness      Rule = "liveness"
 	RuleConservation  Rule = "conservation"
 	RuleAuditCount    Rule = "audit_count"

@@ -34,8 +34,8 @@ type Repeat struct {
 	Region     uint8
 }
 
-// ExportHeader returns the header for another Checker's StartImport. Writes, reads of single accounts and violations
-// are exported; snapshots, listings and audits must be recorded by the importing Checker.
+// ExportHeader returns the header for another Checker's StartImport. Writes, each account's balance reads and violations
+// are exported; account sets, listings and audits must be recorded by the importing Checker.
 func (c *Checker) ExportHeader() RecordHeader {
 	header := RecordHeader{
 		AccountCount: len(c.openings), WriteCount: c.writes.length, ReadCount: c.reads.length, Legs: c.legs, Terms: c.terms,
@@ -68,7 +68,8 @@ func (c *Checker) ExportChunks(emit func(chunk []byte) error) error {
 		} else {
 			read := c.reads.get(index - c.writes.length)
 			appendInterval(read.sentAt, read.answeredAt)
-			chunk = appendUvarints(binary.AppendVarint(chunk, read.balance), uint64(read.account), uint64(read.token), uint64(read.region))
+			chunk = appendUvarints(binary.AppendVarint(chunk, read.balance), uint64(read.account), uint64(read.token),
+				uint64(read.region), uint64(read.kind))
 		}
 		if len(chunk) >= exportChunkSize || index == count-1 {
 			if err := emit(chunk); err != nil {
@@ -187,6 +188,7 @@ func (i *Importer) ImportChunk(chunk []byte) error {
 		*i.checker.reads.get(i.readBase + i.importedCount - i.header.WriteCount) = readRecord{
 			sentAt: sentAt, answeredAt: answeredAt, balance: reader.ReadVarint(), account: i.readAccount(&reader),
 			token: i.TranslateIndex(WriteIndex(reader.ReadUvarint(uint64(i.header.WriteCount)))), region: i.readRegion(&reader),
+			kind: ReadKind(reader.ReadUvarint(uint64(StatementRead))),
 		}
 	}
 	return reader.Err()

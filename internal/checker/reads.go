@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"math/big"
 	"slices"
 	"strconv"
@@ -11,12 +12,35 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
+// ReadKind is the request that showed a balance.
+type ReadKind uint8
+
+// All kinds but SnapshotRead are linearizable within a region. A snapshot is the state at a cut, which orders
+// concurrent postings by timestamp.
+const (
+	AccountRead ReadKind = iota
+	SnapshotRead
+	EntriesRead
+	StatementRead
+)
+
+var readKinds = [...]struct {
+	name       string
+	boundsRule Rule
+}{{"read", RuleReadBounds}, {"snapshot", RuleReadBounds}, {"entry listing", RuleHistory}, {"statement", RuleStatement}}
+
 type readRecord struct {
 	sentAt, answeredAt time.Duration
 	balance            int64
 	account            AccountIndex
 	token              WriteIndex
 	region             uint8
+	kind               ReadKind
+}
+
+func (c *Checker) describeRead(read *readRecord) string {
+	return fmt.Sprintf("%s in %s from %v to %v with token of write %d has balance %d",
+		readKinds[read.kind].name, c.options.Regions[read.region], read.sentAt, read.answeredAt, read.token, read.balance)
 }
 
 // accountSet is checked as one account whose postings are each write's net effect on the members.
@@ -40,7 +64,7 @@ type auditRecord struct {
 // RecordRead records a successful GetAccount.
 func (c *Checker) RecordRead(account AccountIndex, attempt Attempt, state *pb.Account) {
 	c.checkDeadline(attempt)
-	c.recordState(account, attempt, state)
+	c.recordState(AccountRead, account, attempt, state)
 }
 
 // RecordReadError records a read of an account that returned an error.
@@ -71,7 +95,7 @@ func (c *Checker) isOpenBefore(account AccountIndex, at time.Duration) bool {
 }
 
 // recordState checks that the parts of an account add up, and records its balance.
-func (c *Checker) recordState(account AccountIndex, attempt Attempt, state *pb.Account) int64 {
+func (c *Checker) recordState(kind ReadKind, account AccountIndex, attempt Attempt, state *pb.Account) int64 {
 	report := func(rule Rule, problem string) {
 		c.violations.addViolation(rule, "read of %s in %s at %v: %s: %v",
 			c.options.GetAccountID(account), c.options.Regions[attempt.Region], attempt.SentAt, problem, state)
@@ -95,13 +119,28 @@ func (c *Checker) recordState(account AccountIndex, attempt Attempt, state *pb.A
 	if shareSum != available || available+held != balance {
 		report(RuleConservation, "rights, available, held and balance do not add up")
 	}
-	c.reserveAccount(account)
-	c.reads.append(newReadRecord(account, attempt, balance))
+	c.RecordBalance(kind, account, attempt, balance)
 	return balance
 }
 
-func newReadRecord(account AccountIndex, attempt Attempt, balance int64) readRecord {
-	return readRecord{attempt.SentAt, attempt.AnsweredAt, balance, account, attempt.Token, uint8(attempt.Region)}
+// RecordBalance records only the current balance that a read showed: for EntriesRead the sum of all entries.
+func (c *Checker) RecordBalance(kind ReadKind, account AccountIndex, attempt Attempt, balance int64) {
+	c.reserveAccount(account)
+	c.reads.append(newReadRecord(kind, account, attempt, balance))
+}
+
+// RecordClosingBalance records the first page of a statement that was requested without end_time.
+func (c *Checker) RecordClosingBalance(account AccountIndex, attempt Attempt, statement *pb.Statement) {
+	balance, err := strconv.ParseInt(statement.GetClosingBalance(), 10, 64)
+	if err != nil {
+		c.violations.addViolation(RuleValidAnswer, "closing_balance of %s: %v", c.options.GetAccountID(account), err)
+		return
+	}
+	c.RecordBalance(StatementRead, account, attempt, balance)
+}
+
+func newReadRecord(kind ReadKind, account AccountIndex, attempt Attempt, balance int64) readRecord {
+	return readRecord{attempt.SentAt, attempt.AnsweredAt, balance, account, attempt.Token, uint8(attempt.Region), kind}
 }
 
 // DeclareAccountSet makes RecordSnapshot also check the sum of every snapshot of exactly these distinct accounts,
@@ -123,11 +162,11 @@ func (c *Checker) RecordSnapshot(accounts []AccountIndex, attempt Attempt, state
 	}
 	var sum int64
 	for index, account := range accounts {
-		sum += c.recordState(account, attempt, states[index])
+		sum += c.recordState(SnapshotRead, account, attempt, states[index])
 	}
 	for index := range c.accountSets {
 		if set := &c.accountSets[index]; slices.Equal(set.members, accounts) {
-			set.sums = append(set.sums, newReadRecord(0, attempt, sum))
+			set.sums = append(set.sums, newReadRecord(SnapshotRead, 0, attempt, sum))
 		}
 	}
 }
@@ -149,7 +188,9 @@ func (c *Checker) RecordAudit(attempt Attempt, audit *pb.Audit) {
 func (c *Checker) RecordEntries(account AccountIndex, attempt Attempt, entries []*pb.Entry) {
 	accountID := c.options.GetAccountID(account)
 	amounts := make(map[uint64]int64, len(entries))
+	var balance int64
 	for _, entry := range entries {
+		balance += entry.GetAmount()
 		decidingAccountID := accountID
 		if hasPayee(entry.GetKind()) && entry.GetAmount() > 0 {
 			decidingAccountID = entry.GetCounterparty()
@@ -163,7 +204,7 @@ func (c *Checker) RecordEntries(account AccountIndex, attempt Attempt, entries [
 			amounts[key] = entry.GetAmount()
 		}
 	}
-	c.reserveAccount(account)
+	c.RecordBalance(EntriesRead, account, attempt, balance)
 	c.listings = append(c.listings, listingRecord{attempt, account, amounts})
 }
 
