@@ -90,6 +90,9 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.CheckDeadlines, "check-deadlines", false,
 		"treat an answer after its timeout as a violation; with grpc or json, pause no node")
 	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
+	flags.BoolVar(&options.AssumeStaticRights, "assume-static-rights", false,
+		"the rights policy is even or shortfall: check local_only refusals against the region's credits")
+	flags.IntVar(&options.ClientCount, "clients", 1, "with sdk: number of clients per region, each with its own connections")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
 	flags.DurationVar(&options.BatchInterval, "batch-interval", client.DefaultBatchInterval,
 		"minimum time between the SDK's messages to a node")

@@ -35,6 +35,7 @@ const (
 	maxDuration = 24 * time.Hour
 	// maxPaymentCount keeps the writes and postings of a run within the checker's 32-bit indexes.
 	maxPaymentCount = 1_000_000_000
+	maxClientCount  = 256
 	maxConcurrency  = 1_000_000
 	// accountPrefixLength random base-32 digits separate the accounts of runs on one cluster.
 	accountPrefixLength = 5
@@ -68,8 +69,12 @@ type Options struct {
 	AuditInterval time.Duration
 	// AssumeHealthy states that no fault occurs, which makes every false refusal a violation.
 	AssumeHealthy bool
+	// AssumeStaticRights states that the rights policy is even or shortfall, so that local_only refusals can be checked.
+	AssumeStaticRights bool
 	// Exclusive states that the cluster holds only this run's accounts, so that the audit's counts must match exactly.
 	Exclusive bool
+	// ClientCount is the number of SDK clients per region that share the load. 0 selects 1.
+	ClientCount int
 	// BatchInterval is the SDK's minimum time between messages on a stream. 0 sends at once.
 	BatchInterval time.Duration
 	// DisableLeaderRouting makes the SDK spread operations over all nodes of a region.
@@ -92,6 +97,10 @@ func (o *Options) validate() error {
 		return fmt.Errorf("duration is %v, expected above 0 and at most %v", o.Duration, maxDuration)
 	case o.Concurrency < 0 || o.Concurrency > maxConcurrency:
 		return fmt.Errorf("concurrency is %d, expected 0 to %d", o.Concurrency, maxConcurrency)
+	case o.ClientCount < 0 || o.ClientCount > maxClientCount:
+		return fmt.Errorf("clients is %d, expected 1 to %d", o.ClientCount, maxClientCount)
+	case o.ClientCount > 1 && o.Interface != InterfaceSDK:
+		return fmt.Errorf("clients is %d with interface %s, but applies only to sdk", o.ClientCount, o.Interface)
 	case o.SettleTimeout <= 0:
 		return fmt.Errorf("settle timeout is %v, expected above 0", o.SettleTimeout)
 	case o.BatchInterval < 0 || o.BatchInterval > client.MaxBatchInterval:
@@ -119,6 +128,8 @@ type run struct {
 	// part is this process's share of the workload.
 	part       workload.Part
 	loadSender sender
+	// payeeCluster sends the workload's reactions, and is nil without any. Its clients share no state with the payers'.
+	payeeCluster *sdkCluster
 
 	openDuration    time.Duration
 	auditSeconds    []float64
@@ -147,21 +158,15 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if r.cluster, err = dialCluster(ctx, &options); err != nil {
+	closeConnections, err := r.dialClients(ctx)
+	defer closeConnections()
+	if err != nil {
 		return nil, err
 	}
-	defer r.cluster.closeConnections()
-	r.loadSender = r.cluster
-	concurrency := defaultBatchedConcurrency
-	if options.Interface != InterfaceSDK {
-		unary, err := r.newUnarySender(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer unary.closeConnections()
-		r.loadSender, concurrency = unary, defaultUnaryConcurrency
+	if r.Interface != InterfaceSDK {
+		r.Concurrency = cmp.Or(r.Concurrency, defaultUnaryConcurrency)
 	}
-	r.Concurrency = cmp.Or(r.Concurrency, concurrency)
+	r.Concurrency = cmp.Or(r.Concurrency, defaultBatchedConcurrency)
 
 	if r.Part.Index > 0 {
 		return nil, r.runMember(ctx)
@@ -188,6 +193,7 @@ func (r *run) acceptAssignment(assigned assignment) (err error) {
 func (r *run) newChecker() *checker.Checker {
 	return checker.New(checker.Options{
 		Regions: r.regions, DeadlineSlack: deadlineSlack, Exclusive: r.Exclusive, AllAccountsOpen: true, WorkerCount: runtime.GOMAXPROCS(0),
+		StaticRights: r.AssumeStaticRights,
 		GetAccountID: func(index checker.AccountIndex) string { return r.workload.GetAccountID(int(index)) },
 	})
 }

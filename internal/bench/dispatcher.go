@@ -48,6 +48,8 @@ type request struct {
 	record     recordIndex
 	attempt    checker.Attempt
 	result     *pb.Result
+	// isReaction selects run.payeeCluster as the sender.
+	isReaction bool
 }
 
 // answer is an attempt's result in the inbox. Receiving it does not touch the request, which another core has cached.
@@ -87,11 +89,11 @@ type dispatcher struct {
 	timer        *time.Timer
 
 	// unsent holds, by region, the attempts that the next call of processEvents sends together.
-	unsent        [][]*request
-	inFlightCount int
-	retryQueue    []*request
-	nextRetryAt   time.Duration
-	lastFinalAt   time.Duration
+	unsent, unsentReactions [][]*request
+	inFlightCount           int
+	retryQueue              []*request
+	nextRetryAt             time.Duration
+	lastFinalAt             time.Duration
 	// originals holds, by sequence number, the payments whose duplicate has not been sent yet.
 	originals map[uint64]*request
 	// followed holds, by sequence number, the payments whose capture, void or refund has not been sent yet.
@@ -105,7 +107,7 @@ type dispatcher struct {
 func (r *run) newDispatcher(sender sender) *dispatcher {
 	return &dispatcher{
 		run: r, sender: sender, inboxReady: make(chan struct{}, 1), timer: time.NewTimer(maxIdleTime),
-		unsent:    make([][]*request, len(r.regions)),
+		unsent: make([][]*request, len(r.regions)), unsentReactions: make([][]*request, len(r.regions)),
 		followed:  map[uint64]*request{},
 		originals: map[uint64]*request{}, lastWrites: make([]lastWrite, tokenSlotCount), lastFinalAt: r.Now(),
 	}
@@ -122,7 +124,7 @@ func (d *dispatcher) startRequest(item *request) {
 		item.writeIndex = d.checker.RecordWrite(item.write, now)
 	case item.schedule.Kind == workload.Read:
 		last := &d.lastWrites[item.write.Account%tokenSlotCount]
-		if last.account != item.write.Account {
+		if last.account != item.write.Account || item.isReaction {
 			break
 		}
 		// The read must see that write, in its region also without a token. Naming the write keeps this check exact
@@ -165,23 +167,30 @@ func (d *dispatcher) completeFollowUp(item *request) bool {
 func (d *dispatcher) sendAttempt(item *request, consistencyToken string, now time.Duration) {
 	d.inFlightCount++
 	item.attempt.SentAt, item.attempt.Timeout = now, d.getCheckedTimeout()
-	if region := item.attempt.Region; consistencyToken == "" {
+	switch region := item.attempt.Region; {
+	case item.isReaction:
+		d.unsentReactions[region] = append(d.unsentReactions[region], item)
+	case consistencyToken == "":
 		d.unsent[region] = append(d.unsent[region], item)
-	} else {
-		d.sendBatch(region, []*request{item}, consistencyToken)
+	default:
+		d.sendBatch(d.sender, region, []*request{item}, consistencyToken)
 	}
 }
 
 func (d *dispatcher) flushAttempts() {
-	for region, items := range d.unsent {
-		if len(items) > 0 {
-			d.sendBatch(region, slices.Clone(items), "")
-			d.unsent[region] = items[:0]
+	flush := func(sender sender, unsent [][]*request) {
+		for region, items := range unsent {
+			if len(items) > 0 {
+				d.sendBatch(sender, region, slices.Clone(items), "")
+				unsent[region] = items[:0]
+			}
 		}
 	}
+	flush(d.payeeCluster, d.unsentReactions)
+	flush(d.sender, d.unsent)
 }
 
-func (d *dispatcher) sendBatch(region int, items []*request, consistencyToken string) {
+func (d *dispatcher) sendBatch(sender sender, region int, items []*request, consistencyToken string) {
 	done := func(index int, result *pb.Result) {
 		answeredAt := d.Now()
 		d.inboxMutex.Lock()
@@ -198,7 +207,7 @@ func (d *dispatcher) sendBatch(region int, items []*request, consistencyToken st
 		for index, item := range items {
 			operations[index] = d.buildOperation(item)
 		}
-		d.sender.sendOperations(region, operations, consistencyToken, done)
+		sender.sendOperations(region, operations, consistencyToken, done)
 	}
 	if len(items) < minOffloadedBatchSize {
 		send()
@@ -291,6 +300,7 @@ func (d *dispatcher) handleAnswer(item *request) {
 		return
 	}
 
+	hasPendingReaction := item.schedule.Reaction != workload.Reaction{} && d.checker.GetOutcome(item.writeIndex) == checker.Unknown
 	d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome)
 	if outcome != checker.Unknown {
 		d.lastFinalAt = item.attempt.AnsweredAt
@@ -306,6 +316,9 @@ func (d *dispatcher) handleAnswer(item *request) {
 		d.metrics.addAnswer(item, outcome)
 		if outcome == checker.Confirmed {
 			d.notifyObserver(item)
+			if hasPendingReaction {
+				d.startReaction(&item.schedule)
+			}
 			d.lastWrites[item.write.Account%tokenSlotCount] = lastWrite{
 				item.result.GetWrite().GetConsistencyToken(), item.write.Account, item.writeIndex, item.attempt.Region,
 			}

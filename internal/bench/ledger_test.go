@@ -37,6 +37,8 @@ type fakeLedger struct {
 	skipDeduplication bool
 	// refusingRegion refuses every transfer with rights_unavailable.
 	refusingRegion string
+	// hasEmptyStatements is a bug: every closing_balance is 0.
+	hasEmptyStatements bool
 
 	mutex               sync.Mutex
 	accounts            map[string]*fakeAccount

@@ -146,6 +146,9 @@ func (r *run) openAccounts(ctx context.Context) error {
 		return &request{schedule: workload.Operation{Region: account.Home}, write: write}
 	})
 	dispatch := r.newDispatcher(r.cluster)
+	if r.Interface == InterfaceSDK { // Every client connects and finds the leaders before the load.
+		dispatch.sender = r.loadSender
+	}
 	for dispatch.openedCount < accountCount {
 		for dispatch.getOutstandingCount() < defaultBatchedConcurrency && pipeline.peekRequest() != nil {
 			dispatch.startRequest(pipeline.popRequest())
@@ -244,7 +247,8 @@ func (r *run) applyLoad(ctx context.Context, dispatch *dispatcher) error {
 }
 
 // startScheduledRequests starts the requests that are due, and sleeps until the next. It returns a timeout of 0 for
-// processEvents: an open loop need not wake for answers, since they are timestamped on arrival.
+// processEvents: an open loop need not wake for answers, since they are timestamped on arrival. With reactions it must,
+// so it returns the time to sleep instead.
 func (d *dispatcher) startScheduledRequests(pipeline *requestPipeline, elapsed time.Duration) time.Duration {
 	for range client.MaxBatchOperations {
 		nextAt := d.Duration
@@ -256,7 +260,11 @@ func (d *dispatcher) startScheduledRequests(pipeline *requestPipeline, elapsed t
 		}
 		d.flushAttempts()
 		wakeAt := min(max(nextAt, elapsed+minSendInterval), elapsed+maxIdleTime)
-		time.Sleep(d.metrics.start + wakeAt - d.Now())
+		timeout := d.metrics.start + wakeAt - d.Now()
+		if d.payeeCluster != nil {
+			return timeout
+		}
+		time.Sleep(timeout)
 		break
 	}
 	return 0
@@ -294,7 +302,7 @@ func (r *run) buildRequest(operation workload.Operation, start time.Duration) *r
 		}
 		item.write.ID = ids.MintOrdered(r.regions[operation.Owner], sendTime, rand.Uint64)
 		item.write.Kind, item.write.Amount = paymentKinds[operation.Kind], operation.Amount
-		item.write.Payee = checker.AccountIndex(operation.Payee)
+		item.write.Payee, item.write.LocalOnly = checker.AccountIndex(operation.Payee), operation.IsLocalOnly
 		if write := &item.write; operation.Kind == workload.Hold {
 			*write = checker.NewHold(write.ID, write.Account, write.Payee, write.Amount, workload.HoldTimeout)
 		}

@@ -44,7 +44,7 @@ type loadMetrics struct {
 	seconds         []secondMetrics
 	// The payments have consecutive write indexes from firstWrite, in the order of seconds.
 	firstWrite                               checker.WriteIndex
-	paymentCount                             int
+	paymentCount, lastSecond                 int
 	answeredCount, onTimeCount, refusedCount int
 	unknownAttemptCount, readErrorCount      int
 	unsentAttemptCount                       int
@@ -67,7 +67,9 @@ func (m *loadMetrics) addPayment(operation workload.Operation, index checker.Wri
 	m.paymentCount++
 	lag := sentAt - m.start - operation.At
 	m.generatorLag.recordLatency(lag)
-	second := operation.At / time.Second
+	// A spend starts at the present, which can be ahead of a scheduled payment that is late.
+	second := max(int(operation.At/time.Second), m.lastSecond)
+	m.lastSecond = second
 	payments := &m.seconds[second].payments
 	*payments = append(*payments, paymentRecord{latencyMicroseconds: convertToMicroseconds(lag), class: uint16(operation.Class)})
 	return recordIndex{int32(second), int32(len(*payments) - 1)}

@@ -21,7 +21,7 @@ import (
 const (
 	maxPartCount = 1000
 	// protocolVersion changes with the messages below and with the checker's export format.
-	protocolVersion  = 2
+	protocolVersion  = 3
 	clockSampleCount = 8
 )
 

@@ -26,6 +26,7 @@ func newExportedFixture() fixture {
 	split.Legs, split.LocalOnly = []Leg{{bob, 1}, {euros, 2}}, true
 	source.recordPayment(split, newAttempt(ap, 5, 30), Unknown)
 	source.RecordRead(bob, Attempt{Region: ap, SentAt: 30, AnsweredAt: 40, Token: paid}, newState(-1))
+	source.RecordBalance(StatementRead, bob, newAttempt(us, 30, 40), 30)
 	return source
 }
 
@@ -39,7 +40,7 @@ func TestImportWithoutOffsetReproducesTheRecord(t *testing.T) {
 func TestExportCoversEveryRecordField(t *testing.T) {
 	const message = "add the new field to ExportChunks, the Importer and newExportedFixture"
 	require.Equal(t, 12, reflect.TypeFor[writeRecord]().NumField(), message)
-	require.Equal(t, 6, reflect.TypeFor[readRecord]().NumField(), message)
+	require.Equal(t, 7, reflect.TypeFor[readRecord]().NumField(), message)
 }
 
 func TestFrequentViolationsDoNotHideAnotherRule(t *testing.T) {

@@ -24,7 +24,7 @@ var loadRate = flag.Float64("rate", 150, "payments per second of each scenario")
 
 // secondsPerPayment is, by workload, the mean time between two payments of an account. In circular, most payments
 // borrow rights.
-var secondsPerPayment = map[string]float64{"circular": 0.4, "peak": 13}
+var secondsPerPayment = map[string]float64{"circular": 0.4, "peak": 13, "payee": 2}
 
 // runScenario checks deadlines too, so a scenario that pauses a node must use the SDK.
 func runScenario(t *testing.T, workloadName string, api bench.Interface, injectFaults func(c *testCluster)) {
@@ -67,16 +67,22 @@ func TestKillOneNodePerRegion(t *testing.T) {
 }
 
 func TestKillAndPauseLeaders(t *testing.T) {
-	runScenario(t, "circular", bench.InterfaceSDK, func(c *testCluster) {
-		for round, group := range []string{"shard-0", "coordinator", "shard-1", "shard-2", "coordinator", "shard-3"} {
-			region, actions := regions[round%2], [][2]string{{"kill", "start"}, {"pause", "resume"}}[round/3]
-			leader := c.waitForLeaders(region)[group]
-			c.applyToNodes(actions[0], leader)
-			c.requireAvailable(region)
-			time.Sleep(700 * time.Millisecond)
-			c.applyToNodes(actions[1], leader)
-		}
-	})
+	runScenario(t, "circular", bench.InterfaceSDK, killAndPauseLeaders)
+}
+
+func TestPayeesSeeCreditsWhileLeadersFail(t *testing.T) {
+	runScenario(t, "payee", bench.InterfaceSDK, killAndPauseLeaders)
+}
+
+func killAndPauseLeaders(c *testCluster) {
+	for round, group := range []string{"shard-0", "coordinator", "shard-1", "shard-2", "coordinator", "shard-3"} {
+		region, actions := regions[round%2], [][2]string{{"kill", "start"}, {"pause", "resume"}}[round/3]
+		leader := c.waitForLeaders(region)[group]
+		c.applyToNodes(actions[0], leader)
+		c.requireAvailable(region)
+		time.Sleep(700 * time.Millisecond)
+		c.applyToNodes(actions[1], leader)
+	}
 }
 
 func TestPauseMajorityAndRegion(t *testing.T) {

@@ -138,13 +138,14 @@ func (s *simulation) catchFailure(run func()) (err error) {
 func (s *simulation) runPhases() {
 	s.scenario = drawScenario(s.random, s.options)
 	s.scenario.tuning.EnvelopeSize = s.options.EnvelopeSize
+	hasStaticRights := s.useStaticRights()
 	s.logger.Info("scenario", "value", s.scenario.String())
 	injector := newInjector(s)
 	s.startCluster()
 	traffic := s.newTraffic()
 	s.checker = checker.New(checker.Options{
 		Regions: s.scenario.topology.Regions, GetAccountID: traffic.getAccountID,
-		DeadlineSlack: deadlineSlack, Exclusive: true,
+		DeadlineSlack: deadlineSlack, Exclusive: true, StaticRights: hasStaticRights,
 	})
 	s.waitUntilRecovered()
 

@@ -20,6 +20,10 @@ const (
 // accountRange is the accounts from start to below end.
 type accountRange struct{ start, end checker.AccountIndex }
 
+func (r accountRange) contains(account checker.AccountIndex) bool {
+	return r.start <= account && account < r.end
+}
+
 // randomTraffic is the traffic that a seed draws. Most of it is transfers between thin accounts from every region,
 // which makes rights move, sent in bursts so that the nodes batch their work. The rest exists to make checks tight.
 type randomTraffic struct {
@@ -33,9 +37,11 @@ type randomTraffic struct {
 	// bounds. late accounts are used before, while and after they are opened, and some have another currency.
 	closed, quiet, busy, late accountRange
 	// card accounts use holds, refunds and freezes.
-	card      accountRange
-	closedSet []checker.AccountIndex
-	nextLate  checker.AccountIndex
+	card accountRange
+	// funders pay payees, which spend each credit as soon as it is confirmed.
+	funders, payees accountRange
+	closedSet       []checker.AccountIndex
+	nextLate        checker.AccountIndex
 
 	burstInterval time.Duration
 	meanBurstSize int
@@ -58,6 +64,7 @@ func newRandomTraffic(s *simulation) *randomTraffic {
 	}
 	t.closed, t.quiet = addAccounts("closed", closedAccountCount), addAccounts("quiet", quietAccountCount)
 	t.card = addAccounts("card", cardAccountCount)
+	t.funders, t.payees = addAccounts("funder", funderAccountCount), addAccounts("payee", payeeAccountCount)
 	t.busy, t.late = addAccounts("busy", busyCount), addAccounts("late", lateAccountCount)
 	t.nextLate, t.paymentCounts, t.estimates = t.late.start, make([]int, len(t.accountIDs)), make([]int64, len(t.accountIDs))
 	for account := t.closed.start; account < t.closed.end; account++ {
@@ -91,6 +98,11 @@ func (t *randomTraffic) drawOpening(account checker.AccountIndex, currency strin
 func (t *randomTraffic) listOpenings() (openings []checker.Write) {
 	for account := range t.late.start {
 		openings = append(openings, t.drawOpening(account, "USD"))
+		if t.funders.contains(account) {
+			openings[account].Amount = funderBalance
+		} else if t.payees.contains(account) {
+			openings[account].Amount = getPayeeBalance(account)
+		}
 		t.estimates[account] = openings[account].Amount
 	}
 	return openings
@@ -102,6 +114,7 @@ func (t *randomTraffic) startLoad() {
 	t.s.client.feedReaders = append(t.s.client.feedReaders, feed)
 	feed.followDuringLoad()
 	t.sendBurst()
+	t.sendPayeeBurst()
 }
 
 func (t *randomTraffic) sendBurst() {
@@ -209,7 +222,7 @@ func (t *randomTraffic) sendPayment(write checker.Write) *payment {
 		t.estimates[write.Account] -= write.Amount
 	}
 	probeShare := 0.5
-	if write.Account >= t.busy.start && write.Account < t.busy.end {
+	if t.busy.contains(write.Account) {
 		probeShare = 0.03
 	}
 	sent, region := s.client.recordPayment(write), s.getOwner(write.ID)
@@ -274,13 +287,20 @@ func (t *randomTraffic) sendChangedBody(sent *payment) {
 
 // sendLookup reads the payment's outcome in a random region, and after a confirmation its payee there.
 func (t *randomTraffic) sendLookup(sent *payment) {
+	region := t.drawRegion()
+	t.lookUpPayment(sent, region, func(outcome checker.Outcome) {
+		if outcome == checker.Confirmed && sent.Kind == pb.PaymentKind_transfer && t.s.client.isLoading {
+			t.s.client.readAccount(reader{region: region}, sent.Payee, t.accountIDs[sent.Payee])
+		}
+	})
+}
+
+func (t *randomTraffic) lookUpPayment(sent *payment, region int, answered func(checker.Outcome)) {
 	request := &pb.GetPaymentRequest{AccountId: t.accountIDs[sent.Account], PaymentId: sent.ID}
 	operation := &pb.Operation{Request: &pb.Operation_GetPayment{GetPayment: request}}
-	t.s.sendOperation(t.drawRegion(), operation, "", server.DefaultTimeout, func(attempt checker.Attempt, result *pb.Result) {
+	t.s.sendOperation(region, operation, "", server.DefaultTimeout, func(attempt checker.Attempt, result *pb.Result) {
 		outcome := checker.ParseResult(result)
 		t.s.checker.RecordLookup(sent.index, attempt, outcome)
-		if outcome == checker.Confirmed && sent.Kind == pb.PaymentKind_transfer && t.s.client.isLoading {
-			t.s.client.readAccount(reader{region: attempt.Region}, sent.Payee, t.accountIDs[sent.Payee])
-		}
+		answered(outcome)
 	})
 }

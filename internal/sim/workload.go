@@ -103,7 +103,15 @@ func (t *fileTraffic) sendOperation(operation workload.Operation) {
 	} else if sent = t.recordPayment(operation); sent == nil {
 		return
 	}
-	client.sendPayment(sent, operation.Region, server.DefaultTimeout, func(checker.Outcome) {})
+	client.sendPayment(sent, operation.Region, server.DefaultTimeout, func(outcome checker.Outcome) {
+		if outcome != checker.Confirmed || sent.finalAnswerCount > 1 || !client.isLoading {
+			return
+		}
+		client.readBalance(operation.Reaction.Read, operation.Region, sent.Payee, t.getAccountID(sent.Payee))
+		if operation.Reaction.HasSpend {
+			t.sendOperation(operation.NewSpend())
+		}
+	})
 }
 
 // recordPayment returns nil for the follow-up of a refused payment, which a client would not send.
@@ -111,6 +119,7 @@ func (t *fileTraffic) recordPayment(operation workload.Operation) *payment {
 	write := checker.Write{
 		Kind: paymentKinds[operation.Kind], ID: t.s.mintOrderedID(operation.Owner),
 		Account: checker.AccountIndex(operation.Account), Payee: checker.AccountIndex(operation.Payee), Amount: operation.Amount,
+		LocalOnly: operation.IsLocalOnly,
 	}
 	if operation.Kind == workload.Hold {
 		write = checker.NewHold(write.ID, write.Account, write.Payee, write.Amount, workload.HoldTimeout)

@@ -49,6 +49,8 @@ type Operation struct {
 	// HasFollowUp marks a hold or capture that a capture, void or refund with the same Sequence, Account and Payee will
 	// follow.
 	HasFollowUp bool
+	IsLocalOnly bool
+	Reaction    Reaction
 }
 
 // Part selects one of Count disjoint subsets of a workload's operations. The zero value selects all operations.
@@ -89,6 +91,8 @@ type Generator struct {
 type classState struct {
 	payer, payee selector
 	regions      []float64
+	// spendClass is the Class of the spends, if the class has any.
+	spendClass int
 }
 
 // selector draws account indexes for a Selection.
@@ -123,12 +127,16 @@ func (w *Workload) NewGenerator(part Part) (*Generator, error) {
 	for _, class := range w.spec.Classes {
 		weightSum += class.Weight
 	}
+	spendClass := len(w.ListClassNames()) - len(w.spec.listSpendClassNames())
 	for _, class := range w.spec.Classes {
 		g.rates = append(g.rates, w.classRate*(class.Weight/weightSum))
 		g.classes = append(g.classes, classState{
 			payer: w.newSelector(class.Payer), payee: w.newSelector(class.Payee),
-			regions: resolveWeights(class.Regions, w.options.Regions),
+			regions: resolveWeights(class.Regions, w.options.Regions), spendClass: spendClass,
 		})
+		if class.OnConfirmation.Spend != (PayeeSpends{}) {
+			spendClass++
+		}
 	}
 	for index, rate := range w.hotRates {
 		g.rates = append(g.rates, rate)
@@ -208,6 +216,7 @@ func (g *Generator) schedulePayment(payment Operation, reads Reads, retries Retr
 		payment.At += reads.Delay
 	}
 	payment.HasRetry, payment.HasFollowUp = random.drawBool(retries.Share), payment.Kind == Hold
+	payment.Reaction = g.drawReaction(&payment, &random)
 	g.pending.pushOperation(payment)
 	if random.drawBool(reads.AfterShare) {
 		scheduleRead(payment.At + reads.Delay)

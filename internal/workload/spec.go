@@ -91,6 +91,8 @@ type Class struct {
 	Retries Retries `yaml:"retries"`
 	// Settlement applies to the kind Hold.
 	Settlement Settlement `yaml:"settlement"`
+	// OnConfirmation applies to the kind Transfer.
+	OnConfirmation OnConfirmation `yaml:"on_confirmation"`
 }
 
 // Reads are balance reads of the customer's account, Delay before or after a payment.

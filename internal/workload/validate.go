@@ -11,6 +11,7 @@ import (
 
 const (
 	maxWeight       = 1e9
+	roundingError   = 1e-9
 	maxSigma        = 5
 	maxZipfExponent = 5
 	maxPeriod       = 365 * 24 * time.Hour
@@ -51,7 +52,6 @@ func (s *Spec) Validate() error {
 		v.checkHotAccount(field, hot)
 		hotShare += hot.RateShare
 	}
-	const roundingError = 1e-9
 	v.checkCondition(hotShare <= 1+roundingError, "the rate_share values of hot_accounts sum to %v, expected at most 1", hotShare)
 	v.checkCondition(len(s.Classes) > 0 || hotShare >= 1-roundingError,
 		"classes is required unless the rate_share values of hot_accounts sum to 1")
@@ -127,6 +127,7 @@ func (v *validator) checkPopulation(field string, population Population) {
 func (v *validator) checkClass(field string, class Class) {
 	v.checkCondition(class.Kind.IsPayment() && !class.Kind.IsFollowUp(),
 		"%s.kind is %q, expected transfer, deposit, withdrawal or hold", field, class.Kind)
+	v.checkOnConfirmation(field+".on_confirmation", class)
 	v.checkSettlement(field+".settlement", class)
 	v.checkCondition(class.Weight > 0 && class.Weight <= maxWeight,
 		"%s.weight is %v, expected above 0 and at most %v", field, class.Weight, maxWeight)

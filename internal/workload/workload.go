@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 	"strconv"
 	"time"
@@ -151,7 +152,7 @@ func (w *Workload) GetOptions() Options { return w.options }
 
 // ListClassNames returns the names that Operation.Class indexes: the classes, and then for each hot account group
 // one name for its debits and one for its credits and top-ups, and then for each class of holds one name each
-// for its captures, voids and refunds.
+// for its captures, voids and refunds, and last the spends of each class that has them.
 func (w *Workload) ListClassNames() []string {
 	var names []string
 	for _, class := range w.spec.Classes {
@@ -160,7 +161,7 @@ func (w *Workload) ListClassNames() []string {
 	for _, hot := range w.spec.HotAccounts {
 		names = append(names, hot.Name, hot.Name+"/credit")
 	}
-	return append(names, w.spec.listFollowUpClassNames()...)
+	return slices.Concat(names, w.spec.listFollowUpClassNames(), w.spec.listSpendClassNames())
 }
 
 func (w *Workload) findGroup(accountIndex int) *accountGroup {
