@@ -19,6 +19,7 @@ var faultKinds = []faultKind{
 	{"replay", 4, func(i *injector) { i.s.network.replayMessages(200, time.Second) }},
 	{"partition", 12, (*injector).partitionNetwork},
 	{"slow_link", 4, (*injector).slowDownLinks},
+	{"local_delay", 8, (*injector).delayLocalLinks},
 	{"flapping", 4, (*injector).flapLinks},
 	{"long_partition", 1, (*injector).partitionForMinutes},
 	{"split_configuration", 3, (*injector).splitConfiguration},

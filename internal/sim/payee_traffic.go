@@ -13,7 +13,7 @@ import (
 
 const (
 	funderAccountCount = 6
-	payeeAccountCount  = 12
+	payeeAccountCount  = 36
 	funderBalance      = 1_000_000_000
 	// One in staticRightsInterval seeds can check local_only refusals.
 	staticRightsInterval = 4
@@ -39,7 +39,7 @@ func (t *randomTraffic) sendPayeeBurst() {
 			client.scheduleLoad(random.drawUniform(2*length), func() { t.readPayee(payee, t.s.getOwner(t.accountIDs[payee])) })
 		}
 	}
-	client.scheduleArrival(random.drawUniform(150*time.Millisecond), t.sendPayeeBurst)
+	client.scheduleArrival(random.drawUniform(60*time.Millisecond), t.sendPayeeBurst)
 }
 
 // sendCredit pays payee by a transfer, as the second payee of a transfer, or by a capture.

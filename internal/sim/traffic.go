@@ -47,6 +47,9 @@ type randomTraffic struct {
 	meanBurstSize int
 	// blindShare of the busy accounts' transfers have an amount that ignores the estimates.
 	blindShare float64
+	// hasPauses leaves periods with only the payees' traffic. On a busy shard, a later posting soon makes a barrier cover
+	// a missing credit by accident.
+	hasPauses bool
 }
 
 func newRandomTraffic(s *simulation) *randomTraffic {
@@ -63,6 +66,7 @@ func newRandomTraffic(s *simulation) *randomTraffic {
 		busyCount, t.blindShare = drawLogUniform(s.random, 2, 500), s.random.Float64()
 	}
 	t.closed, t.quiet = addAccounts("closed", closedAccountCount), addAccounts("quiet", quietAccountCount)
+	t.hasPauses = s.random.drawChance(0.2)
 	t.card = addAccounts("card", cardAccountCount)
 	t.funders, t.payees = addAccounts("funder", funderAccountCount), addAccounts("payee", payeeAccountCount)
 	t.busy, t.late = addAccounts("busy", busyCount), addAccounts("late", lateAccountCount)
@@ -128,7 +132,11 @@ func (t *randomTraffic) sendBurst() {
 			t.sendCardProbe()
 		}
 	}
-	t.s.client.scheduleArrival(random.drawUniform(2*t.burstInterval), t.sendBurst)
+	delay := random.drawUniform(2 * t.burstInterval)
+	if t.hasPauses && random.drawChance(2*t.burstInterval.Seconds()) {
+		delay += time.Second
+	}
+	t.s.client.scheduleArrival(delay, t.sendBurst)
 }
 
 // sendBusyTransfer mostly pays out all that the payer is known to have, which takes a grant from every other region
