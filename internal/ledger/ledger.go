@@ -277,7 +277,7 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 		l.indexRecord(record, account, self)
 	}
 	if account != nil && record.Kind >= KindHold {
-		l.deriveIdempotentState(record, account)
+		l.updateOpenHolds(record)
 	}
 	if account == nil || account.getNewest() >= self {
 		return nil
@@ -299,9 +299,9 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 	return nil
 }
 
-// deriveIdempotentState updates the open holds. Replaying the history from any earlier point leaves them the same, so it
+// updateOpenHolds is idempotent. Replaying the history from any earlier point leaves the same open holds, so it
 // does not matter which postings an image includes.
-func (l *Ledger) deriveIdempotentState(record *Record, account row) {
+func (l *Ledger) updateOpenHolds(record *Record) {
 	switch {
 	case record.origin != l.options.Region:
 	case record.Kind == KindHold:

@@ -173,10 +173,10 @@ func (m *model) runWriteStep() {
 		m.executeWrite(region, newWrite(kind, payerID, name, 0, nil), pb.Reason_none)
 		observed := m.views[region][payerID].freezeSteps
 		m.changeAccount(region, payerID, func(account *modelAccount) {
-			if steps := slices.Clone(account.freezeSteps); kind == KindFreeze {
-				account.freezeSteps = append(steps, step)
+			if account.freezeSteps = slices.Clone(account.freezeSteps); kind == KindFreeze {
+				account.freezeSteps = append(account.freezeSteps, step)
 			} else {
-				account.freezeSteps = slices.DeleteFunc(steps, func(step int) bool { return slices.Contains(observed, step) })
+				account.freezeSteps = slices.DeleteFunc(account.freezeSteps, func(step int) bool { return slices.Contains(observed, step) })
 			}
 		})
 	default:

@@ -117,6 +117,22 @@ var plantedBugs = []plantedBug{
 		{"cut/planner.go", "adopted[origin] >= net.GetFloor()", "net.GetFloor() >= 0"},
 		{"ledger/net_apply.go", "if limit < floor {", "if false {"},
 	}},
+	{"one_region_sets_time", "clock_partition", []substitution{
+		{"walltime/agreement.go", "len(a.regions)/2+1", "len(known)/2+1"},
+	}},
+	{"time_stops_without_agreement", "clock_partition", []substitution{
+		{"walltime/agreement.go", "max(a.floor, min(a.agreed, region))", "0"},
+		{"walltime/shard_clock.go", "continued := c.timestamp + uint64(reading.Elapsed)", "continued := c.timestamp"},
+	}},
+	{"expire_without_postponement", "clock_partition", []substitution{
+		{"ledger/hold.go", "		l.expiry.observeHold(open)\n", ""},
+	}},
+	{"order_freezes_by_time", "partition", []substitution{
+		{"ledger/freeze.go", "return freeze == lifted", "return freeze.Timestamp < record.Timestamp"},
+	}},
+	{"image_drops_freezes", "kill,power_loss", []substitution{
+		{"ledger/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, encodeFreezeList(nil))"},
+	}},
 	{"keep_net_overlap", "catch_up", []substitution{
 		{"ledger/net_builder.go", "	b.planScans(b.start.Offset, offset, -1)\n", ""},
 	}},

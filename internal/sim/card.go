@@ -24,7 +24,7 @@ func (t *randomTraffic) sendCardProbe() {
 	switch draw := random.IntN(100); {
 	case draw < 55:
 		transfer := t.drawTransfer(t.card, t.card)
-		timeout := drawElement(random, time.Hour, drawLogUniform(random, time.Millisecond, time.Second))
+		timeout := drawElement(random, drawLogUniform(random, 10*time.Second, time.Hour), drawLogUniform(random, time.Millisecond, time.Second))
 		t.sendCardFlow(checker.NewHold(t.s.mintOrderedID(t.drawRegion()), transfer.Account, transfer.Payee, t.drawAmount(), timeout))
 	case draw < 70:
 		transfer := t.drawTransfer(t.card, t.card)
@@ -44,6 +44,7 @@ func (t *randomTraffic) sendCardProbe() {
 // sendCardFlow sends write, and follow-ups that race with it, with each other and with a hold's expiry.
 func (t *randomTraffic) sendCardFlow(write checker.Write) {
 	random, sent := t.s.random, t.sendPayment(write)
+	t.s.recordTimedWrite(write)
 	for range random.IntN(5) {
 		kind := pb.PaymentKind_refund
 		if write.Kind == pb.PaymentKind_hold {
@@ -107,6 +108,7 @@ func (f *feedReader) readPage(done func(isAtEnd bool)) {
 		f.lastMessage = response.GetMessage()
 		page := converter.RenderChanges(request, response)
 		if response.GetCode() == wire.Code_OK {
+			f.s.checkTimes(page.GetChanges())
 			f.changes, f.query.Cursor = append(f.changes, page.GetChanges()...), page.GetNextCursor()
 		}
 		done(response.GetCode() == wire.Code_OK && !page.GetHasMore())

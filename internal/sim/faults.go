@@ -29,7 +29,8 @@ var faultKinds = []faultKind{
 	{"graceful_stop", 3, (*injector).stopNodeGracefully},
 	{"pause", 6, (*injector).pauseNodes},
 	{"suspend", 1, (*injector).suspendCluster},
-	{"clock_step", 4, (*injector).stepClocks},
+	{"clock_step", 4, func(i *injector) { i.stepClocks(i.drawVictims()) }},
+	{"clock_partition", 4, (*injector).isolateWithWrongClocks},
 	{"slow_disk", 4, (*injector).slowDownDisk},
 	{"full_disk", 3, (*injector).fillDisk},
 	{"disk_error", 3, (*injector).failDisk},
@@ -59,8 +60,8 @@ type injector struct {
 	active  []*activeFault
 	loadEnd time.Duration
 
-	hadLongPartition bool
-	flips            []flippedBit
+	hadLongPartition, hadClockSuspension bool
+	flips                                []flippedBit
 	// losesRegion means that the run ends with a regionLoss.
 	losesRegion bool
 }
@@ -290,14 +291,4 @@ func (i *injector) suspendCluster() {
 	i.loadEnd += duration
 	s.runFor(duration)
 	s.network.replayMessages(200, time.Second)
-}
-
-func (i *injector) stepClocks() {
-	offset := drawLogUniform(i.s.random, 10*time.Millisecond, 1000*time.Hour) * drawElement[time.Duration](i.s.random, -1, 1)
-	for _, target := range i.drawVictims() {
-		i.s.logger.Info("clock step", "node", target.name, "offset", offset)
-		if target.clockOffset += offset; i.s.random.drawChance(0.7) {
-			i.undoAfter(i.drawDuration(), func() { target.clockOffset -= offset })
-		}
-	}
 }

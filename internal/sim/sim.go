@@ -84,6 +84,8 @@ type simulation struct {
 	usage    *UsageReport
 
 	termWinners map[groupTerm]termWinner
+
+	clockMonitor clockMonitor
 }
 
 // runFailure is the panic value that ends a run early.
@@ -96,7 +98,7 @@ func newSimulation(options Options) *simulation {
 		options: options, random: source{rand.New(rand.NewPCG(options.Seed, 0))},
 		counters: map[string]uint64{}, trace: xxhash.New(), termWinners: map[groupTerm]termWinner{},
 	}
-	s.logger = s.newLogger()
+	s.logger, s.clockMonitor.writes = s.newLogger(), map[string]timedWrite{}
 	return s
 }
 

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/checker"
+)
+
+const (
+	// maxTimeLead is how far clock errors that count as agreement can move a date or an expiry ahead.
+	maxTimeLead = 1500 * time.Millisecond
+	// maxDateLag is how far delayed messages can hold a healthy region's dates back.
+	maxDateLag = 10 * time.Second
+	// restartServiceTime lets a region that restarts in a partition take payments before the heal.
+	restartServiceTime = 3 * time.Second
+)
+
+func (i *injector) stepClocks(nodes []*node) {
+	offset := drawLogUniform(i.s.random, 10*time.Millisecond, 1000*time.Hour) * drawElement[time.Duration](i.s.random, -1, 1)
+	for _, target := range nodes {
+		i.s.logger.Info("clock step", "node", target.name, "offset", offset)
+		i.s.clockMonitor.steppedNodes = append(i.s.clockMonitor.steppedNodes, target)
+		if target.clockOffset += offset; i.s.random.drawChance(0.7) {
+			i.undoAfter(i.drawDuration(), func() { target.clockOffset -= offset })
+		}
+	}
+}
+
+// isolateWithWrongClocks cuts a region off and steps its clocks. Once per run, minutes may pass first, so that no
+// earlier message counts, and the region may be down during those.
+func (i *injector) isolateWithWrongClocks() {
+	s, home, duration := i.s, i.drawRegion(), 2*i.drawDuration()
+	if !i.hadClockSuspension && s.random.drawChance(0.5) {
+		i.hadClockSuspension = true
+		i.suspendCluster()
+		if s.random.drawChance(0.5) {
+			for _, target := range home.nodes {
+				target.cutPower()
+				target.startProcess()
+			}
+			duration, i.loadEnd = duration+restartServiceTime, max(i.loadEnd, s.now+restartServiceTime)
+		}
+	}
+	for _, peer := range s.regions {
+		if peer != home {
+			i.raiseCounts(s.listLinksBetween(home, peer), duration, getBlockedCount)
+		}
+	}
+	if s.random.drawChance(0.75) {
+		i.stepClocks(home.nodes)
+	}
+}
+
+// clockMonitor checks the dates and expiries in the feeds against the true time, while fewer than a majority of the
+// regions have had a wrong clock.
+type clockMonitor struct {
+	steppedNodes []*node
+	writes       map[string]timedWrite
+}
+
+type timedWrite struct {
+	sentAt, timeout time.Duration
+	// processes lists the servers of the write's region if each had learned the agreed time.
+	processes []*process
+}
+
+func (m *clockMonitor) countSteppedServers(home *region) (count int) {
+	for _, target := range home.nodes {
+		settings := target.s.cluster.GetNode(target.id)
+		if slices.Contains(m.steppedNodes, target) && (settings == nil || !settings.Witness) {
+			count++
+		}
+	}
+	return count
+}
+
+// listInformedProcesses returns the processes of the servers of home, or nil if one has never had an agreed time.
+func listInformedProcesses(home *region) (processes []*process) {
+	for _, target := range home.servers {
+		if target.process == nil || target.process.host.GetCounters()["clock_agreements"] == 0 {
+			return nil
+		}
+		processes = append(processes, target.process)
+	}
+	return processes
+}
+
+// recordTimedWrite takes a write with a unique ID that is being sent.
+func (s *simulation) recordTimedWrite(write checker.Write) {
+	timed := timedWrite{sentAt: s.now, processes: listInformedProcesses(s.regions[s.getOwner(write.ID)])}
+	if write.Kind == pb.PaymentKind_hold {
+		timed.timeout = write.Terms.Timeout
+	}
+	s.clockMonitor.writes[write.ID] = timed
+}
+
+// checkTimes takes changes that a feed has just returned.
+func (s *simulation) checkTimes(changes []*pb.Payment) {
+	m := &s.clockMonitor
+	wrongRegions := slices.DeleteFunc(slices.Clone(s.regions), func(home *region) bool { return m.countSteppedServers(home) <= 1 })
+	if len(wrongRegions) > len(s.regions)/2 {
+		return
+	}
+	for _, change := range changes {
+		if len(wrongRegions) > 0 {
+			s.counters["sim_times_checked_with_wrong_region"]++
+		}
+		date := change.GetTime().AsTime().Sub(epoch)
+		if date > s.now+maxTimeLead {
+			failRun("{%v} is dated %v ahead", change, date-s.now)
+		}
+		hold := m.writes[change.GetRelatedId()]
+		if remaining := hold.sentAt + hold.timeout - s.now; change.GetKind() == pb.PaymentKind_hold_expiry && remaining > maxTimeLead {
+			failRun("hold %s expired at least %v early", change.GetRelatedId(), remaining)
+		}
+		if write := m.writes[change.GetId()]; write.processes != nil && date < write.sentAt-maxDateLag {
+			home := s.regions[s.getOwner(change.GetId())]
+			if m.countSteppedServers(home) == 0 && slices.Equal(write.processes, listInformedProcesses(home)) {
+				failRun("{%v} is dated %v before it was sent", change, write.sentAt-date)
+			}
+		}
+	}
+}
