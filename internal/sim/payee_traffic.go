@@ -92,11 +92,11 @@ func (t *randomTraffic) sendWithDuplicates(write checker.Write, confirmed func(s
 	}
 }
 
-// spendCredit debits a confirmed credit's amount, which is therefore always covered.
+// spendCredit sends a debit that a confirmed credit of amount covers.
 func (t *randomTraffic) spendCredit(payee checker.AccountIndex, amount int64) {
 	random, region := t.s.random, t.s.getOwner(t.accountIDs[payee])
 	// A third of the payees never borrow, as checker.RuleLocalRefusal requires.
-	debit := checker.Write{Kind: pb.PaymentKind_withdrawal, Account: payee, Amount: amount, LocalOnly: payee%3 == 0}
+	debit := checker.Write{Kind: pb.PaymentKind_withdrawal, Account: payee, Amount: workload.GetSpendAmount(amount), LocalOnly: payee%3 == 0}
 	if !debit.LocalOnly && payee%2 == 0 {
 		region = t.drawRegion()
 	}

@@ -180,6 +180,8 @@ func (g *Generator) generateClassPayment(classIndex int, at time.Duration) {
 		}
 	}
 	switch {
+	case class.AtPayeeHome:
+		payment.Region = g.workload.GetHome(payment.Payee)
 	case class.Regions != nil:
 		payment.Region = g.random.drawWeightedIndex(state.regions)
 	case g.random.drawBool(class.AwayShare):

@@ -29,7 +29,7 @@ type PayeeReads struct {
 	Statement float64 `yaml:"statement"`
 }
 
-// PayeeSpends holds the shares of transfers whose payee pays the amount back.
+// PayeeSpends holds the shares of transfers whose payee pays the credit back.
 type PayeeSpends struct {
 	SameRegion  float64 `yaml:"same_region"`
 	LocalOnly   float64 `yaml:"local_only"`
@@ -49,12 +49,16 @@ func (s *Spec) HasReactions() bool {
 	return slices.ContainsFunc(s.Classes, func(class Class) bool { return class.OnConfirmation != OnConfirmation{} })
 }
 
+// GetSpendAmount leaves one unit of a credit. Otherwise a read that has neither the credit nor its spend would equal one
+// that has both.
+func GetSpendAmount(creditAmount int64) int64 { return max(creditAmount-1, 1) }
+
 // NewSpend returns the transfer by which the payee of o spends its credit.
 func (o *Operation) NewSpend() Operation {
 	region := int(o.Reaction.SpendRegion)
 	return Operation{
-		Kind: Transfer, Sequence: o.Sequence, Class: int(o.Reaction.SpendClass), Account: o.Payee, Payee: o.Account, Amount: o.Amount,
-		Region: region, Owner: region, IsLocalOnly: o.Reaction.IsLocalOnly,
+		Kind: Transfer, Sequence: o.Sequence, Class: int(o.Reaction.SpendClass), Account: o.Payee, Payee: o.Account,
+		Amount: GetSpendAmount(o.Amount), Region: region, Owner: region, IsLocalOnly: o.Reaction.IsLocalOnly,
 	}
 }
 

@@ -87,8 +87,10 @@ type Class struct {
 	AwayShare float64 `yaml:"away_share"`
 	// Regions, if present, chooses the region of arrival regardless of the customer.
 	Regions Weights `yaml:"regions"`
-	Reads   Reads   `yaml:"reads"`
-	Retries Retries `yaml:"retries"`
+	// AtPayeeHome makes a payment arrive in its payee's home region.
+	AtPayeeHome bool    `yaml:"at_payee_home"`
+	Reads       Reads   `yaml:"reads"`
+	Retries     Retries `yaml:"retries"`
 	// Settlement applies to the kind Hold.
 	Settlement Settlement `yaml:"settlement"`
 	// OnConfirmation applies to the kind Transfer.

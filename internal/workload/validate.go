@@ -138,6 +138,8 @@ func (v *validator) checkClass(field string, class Class) {
 	v.checkWeights(field+".regions", class.Regions)
 	v.checkCondition(class.Regions == nil || class.AwayShare == 0,
 		"%s has both regions and away_share %v, expected at most one of them", field, class.AwayShare)
+	v.checkCondition(!class.AtPayeeHome || (class.Kind == Transfer || class.Kind == Hold) && class.Regions == nil && class.AwayShare == 0,
+		"%s.at_payee_home is set, but applies only to a transfer or hold without regions and away_share", field)
 	v.checkShare(field+".reads.before_share", class.Reads.BeforeShare)
 	v.checkShare(field+".reads.after_share", class.Reads.AfterShare)
 	v.checkShare(field+".reads.other_region_share", class.Reads.OtherRegionShare)

@@ -7,13 +7,14 @@ populations:
   - {name: payers, weight: 2, balance: 100000000}
   - {name: payees, weight: 1, balance: 0}
   - {name: local_payees, weight: 1, balance: 0}
-  - {name: busy_payees, count: 8, balance: 0, homes: {us: 1}}
+  - {name: busy_payees, count: 8, balance: 0}
 classes:
   - name: transfer
     kind: transfer
     weight: 6
     payer: {population: payers}
     payee: {population: payees}
+    at_payee_home: true # A read must include only the payments of its own region.
     amount: &amount uniform(1, 20000)
     retries: &retries {share: 0.05, max_delay: 10ms, other_region_share: 0.2}
     on_confirmation:
@@ -24,6 +25,7 @@ classes:
     weight: 2
     payer: {population: payers}
     payee: {population: local_payees}
+    at_payee_home: true
     amount: *amount
     on_confirmation:
       spend: {local_only: 1}
@@ -33,7 +35,7 @@ classes:
     payer: {population: payers}
     payee: {population: busy_payees, zipf: 1.5}
     amount: *amount
-    regions: {us: 1}
+    at_payee_home: true
     retries: *retries
     on_confirmation:
       read: {account: 0.9, snapshot: 0.05, statement: 0.05}
