@@ -120,11 +120,12 @@ func (o *Options) validate() error {
 type run struct {
 	Options
 	clock
-	workload *workload.Workload
-	regions  []string
-	checker  *checker.Checker
-	cluster  *sdkCluster
-	progress *progress.Display
+	workload   *workload.Workload
+	regions    []string
+	shardCount int
+	checker    *checker.Checker
+	cluster    *sdkCluster
+	progress   *progress.Display
 	// part is this process's share of the workload.
 	part       workload.Part
 	loadSender sender
@@ -186,7 +187,7 @@ func (r *run) acceptAssignment(assigned assignment) (err error) {
 	r.workload, err = workload.New(r.Spec, workload.Options{
 		Regions: r.regions, Seed: assigned.Seed, AccountCount: r.AccountCount, Rate: r.Rate, AccountPrefix: assigned.AccountPrefix,
 	})
-	r.part, r.checker = assigned.Part, r.newChecker()
+	r.part, r.shardCount, r.checker = assigned.Part, assigned.ShardCount, r.newChecker()
 	return err
 }
 
@@ -247,7 +248,7 @@ func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, e
 	r.progress.StartPhase("checking the record", progress.UnknownTotal)
 	report := r.buildReport(append(verified.peerMetrics, dispatch.metrics), r.checker.Check())
 	report.addCosts(counters, statuses.countersBySecond)
-	report.addNodeUsage(statuses)
+	report.addNodeUsage(statuses, r.Duration)
 	report.LoadStartUnixSeconds = float64(r.epoch.Add(start).UnixMilli()) / 1000
 	report.ClockErrorMs = peers.getClockError().Seconds() * 1000
 	report.CatchUpSeconds = statuses.getSecondsSinceHeal(statuses.caughtUpAt)

@@ -124,7 +124,7 @@ func newTestDispatcher(t *testing.T, sender sender) *dispatcher {
 	r := &run{Options: Options{Spec: spec, Duration: time.Minute}, clock: clock{time.Now().Add(-time.Second)}, regions: []string{"us", "eu"}}
 	r.workload, err = workload.New(spec, workload.Options{Regions: r.regions})
 	require.NoError(t, err)
-	r.checker = r.newChecker()
+	r.checker, r.shardCount = r.newChecker(), 1
 	dispatch := r.newDispatcher(sender)
 	dispatch.metrics = newLoadMetrics(0, r.Duration)
 	return dispatch
@@ -188,6 +188,7 @@ func TestInvalidOptionsAndCancellationAreErrors(t *testing.T) {
 	for expected, change := range map[string]func(*Options){
 		`interface is "rest"`: func(o *Options) { o.Interface = "rest" },
 		"duration is 0s":      func(o *Options) { o.Duration = 0 },
+		"clients is 257":      func(o *Options) { o.ClientCount = 257 },
 		"rate is -1":          func(o *Options) { o.Rate = -1 },
 		"accounts is -5":      func(o *Options) { o.AccountCount = -5 },
 		"exceeds the limit":   func(o *Options) { o.Rate, o.Duration = 1e6, time.Hour },

@@ -50,6 +50,7 @@ type request struct {
 	result     *pb.Result
 	// isReaction selects run.payeeCluster as the sender.
 	isReaction bool
+	shard      shardIndex
 }
 
 // answer is an attempt's result in the inbox. Receiving it does not touch the request, which another core has cached.
@@ -145,7 +146,7 @@ func (d *dispatcher) startRequest(item *request) {
 			d.followed[item.schedule.Sequence] = item
 		}
 		item.writeIndex = d.checker.RecordWrite(item.write, now)
-		item.record = d.metrics.addPayment(item.schedule, item.writeIndex, now)
+		item.record = d.metrics.addPayment(item, now)
 		if item.schedule.HasRetry {
 			d.originals[item.schedule.Sequence] = item
 		}

@@ -185,7 +185,7 @@ func (n *fakeNode) GetAudit(context.Context, *pb.GetAuditRequest) (*pb.Audit, er
 func (n *fakeNode) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.NodeStatus, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return &pb.NodeStatus{Ready: true, Counters: map[string]uint64{cpuCounter: 1000 + 7*n.executionCount}}, nil
+	return &pb.NodeStatus{Ready: true, ShardCount: 2, Counters: map[string]uint64{cpuCounter: 1000 + 7*n.executionCount}}, nil
 }
 
 func (n *fakeNode) Execute(stream pb.Ledger_ExecuteServer) error {

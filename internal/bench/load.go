@@ -97,10 +97,15 @@ func (r *run) openAllAccounts(ctx context.Context, peers peerGroup) error {
 		return fmt.Errorf("exclusive is set, but the cluster already has %d accounts", existingCount)
 	}
 
+	if r.shardCount, err = r.fetchShardCount(ctx); err != nil {
+		return err
+	}
 	startedAt, options := r.Now(), r.workload.GetOptions()
 	r.part = parts[0]
 	if err := peers.visitPeers(func(peer *peerConnection) error {
-		return peer.sendMessage(assignment{Seed: options.Seed, AccountPrefix: options.AccountPrefix, Part: parts[peer.Index]})
+		return peer.sendMessage(assignment{
+			Seed: options.Seed, AccountPrefix: options.AccountPrefix, ShardCount: r.shardCount, Part: parts[peer.Index],
+		})
 	}); err != nil {
 		return err
 	}
@@ -295,6 +300,7 @@ func (d *dispatcher) refillClosedLoop(pipeline *requestPipeline, elapsed time.Du
 func (r *run) buildRequest(operation workload.Operation, start time.Duration) *request {
 	item := &request{schedule: operation, write: checker.Write{Account: checker.AccountIndex(operation.Account)}}
 	if operation.Kind != workload.Read && !operation.IsRetry {
+		item.shard = shardIndex(operation.Region*r.shardCount + ids.GetShard(r.workload.GetAccountID(operation.Account), r.shardCount))
 		// The ID's time is that of sending, as with an ID that the SDK mints.
 		sendTime := r.epoch.Add(start + operation.At)
 		if r.Spec.ClosedLoop {

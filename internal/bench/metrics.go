@@ -8,17 +8,17 @@ import (
 	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
 
 	"woodhaven.example/escrowdb/internal/checker"
-	"woodhaven.example/escrowdb/internal/workload"
 )
 
 // onTimeLimit is the latency up to which a confirmation counts toward on_time_share.
 const onTimeLimit = 30 * time.Millisecond
 
-// paymentRecord is what the report needs beyond the checker's record. It takes 8 bytes.
+// paymentRecord is what the report needs beyond the checker's record. It takes 12 bytes.
 type paymentRecord struct {
 	// latencyMicroseconds runs from the scheduled start to the first final answer, or to the first attempt until then.
 	latencyMicroseconds uint32
 	class               uint16
+	shard               shardIndex
 	flags               uint8
 }
 
@@ -60,9 +60,10 @@ func newLoadMetrics(start, duration time.Duration) *loadMetrics {
 	}
 }
 
-func (m *loadMetrics) addPayment(operation workload.Operation, index checker.WriteIndex, sentAt time.Duration) recordIndex {
+func (m *loadMetrics) addPayment(item *request, sentAt time.Duration) recordIndex {
+	operation := &item.schedule
 	if m.paymentCount == 0 {
-		m.firstWrite = index
+		m.firstWrite = item.writeIndex
 	}
 	m.paymentCount++
 	lag := sentAt - m.start - operation.At
@@ -71,7 +72,9 @@ func (m *loadMetrics) addPayment(operation workload.Operation, index checker.Wri
 	second := max(int(operation.At/time.Second), m.lastSecond)
 	m.lastSecond = second
 	payments := &m.seconds[second].payments
-	*payments = append(*payments, paymentRecord{latencyMicroseconds: convertToMicroseconds(lag), class: uint16(operation.Class)})
+	*payments = append(*payments, paymentRecord{
+		latencyMicroseconds: convertToMicroseconds(lag), class: uint16(operation.Class), shard: item.shard,
+	})
 	return recordIndex{int32(second), int32(len(*payments) - 1)}
 }
 

@@ -21,7 +21,7 @@ import (
 const (
 	maxPartCount = 1000
 	// protocolVersion changes with the messages below and with the checker's export format.
-	protocolVersion  = 3
+	protocolVersion  = 4
 	clockSampleCount = 8
 )
 
@@ -86,6 +86,7 @@ type assignment struct {
 	Rejection     string
 	Seed          uint64
 	AccountPrefix string
+	ShardCount    int
 	// Part has a Count of 0 for a process without load.
 	Part workload.Part
 }
@@ -102,6 +103,7 @@ type measurements struct {
 // encodedSecond is a secondMetrics. A payment is packed as its latency, class and flags, from the high bits down.
 type encodedSecond struct {
 	Payments       []uint64
+	Shards         []shardIndex
 	ConfirmedCount int
 }
 
@@ -177,12 +179,14 @@ func (p *peerConnection) sendMetrics(metrics *loadMetrics) error {
 		UnsentAttemptCount: metrics.unsentAttemptCount,
 	})
 	var packed []uint64
+	var shards []shardIndex
 	for index := 0; index < len(metrics.seconds) && err == nil; index++ {
-		packed = packed[:0]
+		packed, shards = packed[:0], shards[:0]
 		for _, payment := range metrics.seconds[index].payments {
 			packed = append(packed, uint64(payment.latencyMicroseconds)<<24|uint64(payment.class)<<8|uint64(payment.flags))
+			shards = append(shards, payment.shard)
 		}
-		err = p.sendMessage(encodedSecond{packed, metrics.seconds[index].confirmedCount})
+		err = p.sendMessage(encodedSecond{packed, shards, metrics.seconds[index].confirmedCount})
 	}
 	return err
 }
@@ -203,9 +207,12 @@ func (p *peerConnection) receiveMetrics(duration time.Duration, importer *checke
 		if err := p.receiveMessage(&second); err != nil {
 			return nil, err
 		}
+		if len(second.Shards) != len(second.Payments) {
+			return nil, fmt.Errorf("second %d has %d payments and %d shards", index, len(second.Payments), len(second.Shards))
+		}
 		payments := make([]paymentRecord, len(second.Payments))
 		for offset, packed := range second.Payments {
-			payments[offset] = paymentRecord{uint32(packed >> 24), uint16(packed >> 8), uint8(packed)}
+			payments[offset] = paymentRecord{uint32(packed >> 24), uint16(packed >> 8), second.Shards[offset], uint8(packed)}
 		}
 		metrics.seconds[index] = secondMetrics{payments, second.ConfirmedCount}
 	}

@@ -52,6 +52,7 @@ func TestPartsTogetherSendTheUndividedWorkload(t *testing.T) {
 			require.Equal(t, undivided.ReadCount, report.ReadCount)
 			require.Equal(t, undivided.PaymentCount, report.ConfirmedCount+report.JustifiedRefusalCount)
 			require.Equal(t, report.LocalP99Ms, report.WorstWindowLocalP99Ms)
+			require.Len(t, report.PerShard, 2*len(fakeRegions))
 			require.Len(t, report.PerNode, len(fakeRegions))
 			require.NotNil(t, report.ConvergenceSeconds)
 		})

@@ -26,7 +26,7 @@ func reactToTransfers(t *testing.T, ledger *fakeLedger, configure func(*Options)
 	options.Duration = time.Minute
 	configure(&options)
 	r := &run{Options: options, clock: clock{time.Now()}, regions: fakeRegions, progress: progress.NewDisplay(nil)}
-	require.NoError(t, r.acceptAssignment(assignment{Seed: 1, AccountPrefix: "a"}))
+	require.NoError(t, r.acceptAssignment(assignment{Seed: 1, AccountPrefix: "a", ShardCount: 1}))
 	closeConnections, err := r.dialClients(t.Context())
 	defer closeConnections()
 	require.NoError(t, err)

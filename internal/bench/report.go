@@ -96,6 +96,8 @@ type Report struct {
 	Violations            []checker.Violation  `json:"violations"`
 	Counters              map[string]uint64    `json:"counters"`
 	PerClass              map[string]Summary   `json:"per_class"`
+	StageMeanMs           map[string]float64   `json:"stage_mean_ms"`
+	PerShard              []ShardReport        `json:"per_shard"`
 	PerNode               []NodeUsage          `json:"per_node"`
 	PerSecond             []SecondReport       `json:"per_second"`
 
@@ -197,7 +199,7 @@ func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
 	for index, part := range parts {
 		nextWrites[index] = part.firstWrite
 	}
-	window := newLatencyHistogram()
+	window, byShard := newLatencyHistogram(), new(shardAccumulators)
 	for second, secondCount := 0, len(parts[0].seconds); second < secondCount; second++ {
 		current, confirmedCount := newAccumulator(), 0
 		for index, part := range parts {
@@ -211,6 +213,7 @@ func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
 				class := r.checker.GetClass(nextWrites[index])
 				current.addPayment(class, payment.flags, latency)
 				byClass[payment.class].addPayment(class, payment.flags, latency)
+				byShard.getAccumulator(payment.shard).addPayment(class, payment.flags, latency)
 				nextWrites[index]++
 			}
 		}
@@ -228,12 +231,13 @@ func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
 		report.PerClass[name] = byClass[class].buildSummary(r.Duration)
 		total.merge(byClass[class])
 	}
-	report.Summary = total.buildSummary(r.Duration)
+	report.Summary, report.PerShard = total.buildSummary(r.Duration), r.buildShardReports(byShard)
 }
 
 // addCosts adds the increase of the nodes' counters, over the whole load and in each second.
 func (r *Report) addCosts(counters map[string]uint64, countersBySecond map[int]map[string]uint64) {
 	r.Counters, r.Costs = counters, computeCosts(counters, r.PaymentCount-r.UnknownCount, r.DurationSeconds)
+	r.StageMeanMs = computeStageMeans(counters)
 	for index := range r.PerSecond {
 		second := &r.PerSecond[index]
 		second.Costs = computeCosts(countersBySecond[index], second.PaymentCount-second.UnknownCount, 1)
@@ -258,7 +262,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	for _, name := range r.classNames {
 		text += formatRow(name, r.PerClass[name])
 	}
-	text += formatRow("total", r.Summary)
+	text += formatRow("total", r.Summary) + r.formatWorstShards() + r.formatWorstNodes()
 	text += fmt.Sprintf("\nserver CPU\t%.1f µs per payment\nbetween regions\t%.1f bytes per payment, %.1f rights messages/s\n",
 		r.CPUMicrosecondsPerPayment, r.WANBytesPerPayment, r.RightsMessagesPerSecond)
 	if r.ConvergenceSeconds != nil {

@@ -8,11 +8,15 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 const (
 	heapGauge     = "heap_bytes"
 	residentGauge = "resident_bytes"
+	// machinePrefix marks the counters that a restart of the process does not reset.
+	machinePrefix = "machine_"
 )
 
 // isGauge tells a size, such as heap_bytes, from a total, such as wan_bytes_sent.
@@ -20,28 +24,77 @@ func isGauge(counterName string) bool { return strings.HasSuffix(counterName, "_
 
 // NodeUsage describes one node from its last sample before the load to its last sample during the load.
 type NodeUsage struct {
-	Name string `json:"name"`
-	// CPUShare is 1 for one busy core.
-	CPUShare           float64 `json:"cpu_share"`
-	FirstHeapBytes     uint64  `json:"first_heap_bytes"`
-	LastHeapBytes      uint64  `json:"last_heap_bytes"`
-	FirstResidentBytes uint64  `json:"first_resident_bytes"`
-	LastResidentBytes  uint64  `json:"last_resident_bytes"`
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	// LedShards lists the shards whose ShardReport names this node, and Summary describes their payments.
+	LedShards []int `json:"led_shards"`
+	Summary
+	NodeRates
+	FirstHeapBytes     uint64 `json:"first_heap_bytes"`
+	LastHeapBytes      uint64 `json:"last_heap_bytes"`
+	FirstResidentBytes uint64 `json:"first_resident_bytes"`
+	LastResidentBytes  uint64 `json:"last_resident_bytes"`
 
-	firstSampleAt   time.Duration
-	cpuMicroseconds uint64
+	firstSampleAt time.Duration
+	// increases holds the increase of each counter.
+	increases map[string]uint64
+	// leaderSampleCounts counts, by shard, the samples in which the node was its leader.
+	leaderSampleCounts map[int]int
 }
 
-func newNodeUsage(name string, counters map[string]uint64, now time.Duration) NodeUsage {
-	return NodeUsage{Name: name, FirstHeapBytes: counters[heapGauge], FirstResidentBytes: counters[residentGauge], firstSampleAt: now}
+// NodeRates is derived from one node's counters. A share is 1 for one core.
+type NodeRates struct {
+	CPUShare                 float64            `json:"cpu_share"`
+	MachineCPUShare          float64            `json:"machine_cpu_share"`
+	StolenCPUShare           float64            `json:"stolen_cpu_share"`
+	PacketsSentPerSecond     float64            `json:"packets_sent_per_second"`
+	PacketsReceivedPerSecond float64            `json:"packets_received_per_second"`
+	ContextSwitchesPerSecond float64            `json:"context_switches_per_second"`
+	SyncsPerSecond           float64            `json:"syncs_per_second"`
+	RoundsPerSecond          float64            `json:"rounds_per_second"`
+	StageMeanMs              map[string]float64 `json:"stage_mean_ms"`
 }
 
-func (u *NodeUsage) addSample(counters map[string]uint64, now time.Duration) {
-	u.LastHeapBytes, u.LastResidentBytes = counters[heapGauge], counters[residentGauge]
-	u.CPUShare = computeRatio(float64(u.cpuMicroseconds), float64((now - u.firstSampleAt).Microseconds()))
+func newNodeUsage(status *pb.NodeStatus, now time.Duration) NodeUsage {
+	return NodeUsage{
+		Name: status.GetName(), Region: status.GetRegion(), LedShards: []int{},
+		FirstHeapBytes: status.GetCounters()[heapGauge], FirstResidentBytes: status.GetCounters()[residentGauge],
+		firstSampleAt: now, increases: map[string]uint64{}, leaderSampleCounts: map[int]int{},
+	}
 }
 
-// UsageSummary holds the maximum of each field of NodeUsage over the nodes, and the mean CPU share.
+// addSample requires that increases includes status.
+func (u *NodeUsage) addSample(status *pb.NodeStatus, now time.Duration) {
+	u.LastHeapBytes, u.LastResidentBytes = status.GetCounters()[heapGauge], status.GetCounters()[residentGauge]
+	getRate := func(name string) float64 {
+		return computeRatio(float64(u.increases[name]), (now - u.firstSampleAt).Seconds())
+	}
+	u.NodeRates = NodeRates{
+		CPUShare: getRate(cpuCounter) / 1e6, MachineCPUShare: getRate("machine_cpu_microseconds") / 1e6,
+		StolenCPUShare: getRate("machine_stolen_microseconds") / 1e6, ContextSwitchesPerSecond: getRate("machine_context_switches"),
+		PacketsSentPerSecond: getRate("machine_packets_sent"), PacketsReceivedPerSecond: getRate("machine_packets_received"),
+		SyncsPerSecond: getRate("syncs"), RoundsPerSecond: getRate("entries_proposed"), StageMeanMs: computeStageMeans(u.increases),
+	}
+	for shard, leader := range status.GetShardLeaders() {
+		if leader == u.Name {
+			u.leaderSampleCounts[shard]++
+		}
+	}
+}
+
+// computeStageMeans divides each counter stage_NAME_microseconds by stage_NAME_count, and returns milliseconds by NAME.
+func computeStageMeans(counters map[string]uint64) map[string]float64 {
+	means := map[string]float64{}
+	for counterName, count := range counters {
+		stem, isCount := strings.CutSuffix(counterName, "_count")
+		if stage, isStage := strings.CutPrefix(stem, "stage_"); isCount && isStage && count > 0 {
+			means[stage] = float64(counters[stem+"_microseconds"]) / float64(count) / 1000
+		}
+	}
+	return means
+}
+
+// UsageSummary holds the maximum CPU share and memory sizes over the nodes, and the mean CPU share.
 type UsageSummary struct {
 	MeanNodeCPUShare      float64 `json:"mean_node_cpu_share"`
 	MaxNodeCPUShare       float64 `json:"max_node_cpu_share"`
@@ -52,13 +105,14 @@ type UsageSummary struct {
 }
 
 // addNodeUsage lists the nodes that answered, the busiest first. Polling must have stopped.
-func (r *Report) addNodeUsage(monitor *statusMonitor) {
+func (r *Report) addNodeUsage(monitor *statusMonitor, duration time.Duration) {
 	for _, node := range monitor.nodes {
 		if node.counters != nil {
 			r.PerNode = append(r.PerNode, node.usage)
 		}
 	}
 	slices.SortFunc(r.PerNode, func(a, b NodeUsage) int { return cmp.Compare(b.CPUShare, a.CPUShare) })
+	r.assignLeaders(duration)
 	for _, usage := range r.PerNode {
 		r.MeanNodeCPUShare += usage.CPUShare / float64(len(r.PerNode))
 		r.MaxNodeCPUShare = max(r.MaxNodeCPUShare, usage.CPUShare)

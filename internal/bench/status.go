@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
+	"strings"
 	"sync"
 	"time"
 
@@ -181,30 +183,55 @@ func (m *statusMonitor) waitForHistory(ctx context.Context, timeout time.Duratio
 	}
 }
 
-// addCounters treats a decrease of the CPU counter as a restart, after which every counter began at 0.
+// addCounters treats a decrease of the CPU counter as a restart, after which every counter of the process began at 0.
 func (m *statusMonitor) addCounters(node *monitoredNode, status *pb.NodeStatus, second int, now time.Duration) {
 	previous, counters := node.counters, status.GetCounters()
 	if node.counters = counters; previous == nil {
-		node.usage = newNodeUsage(status.GetName(), counters, now)
+		node.usage = newNodeUsage(status, now)
 		return
 	}
-	if counters[cpuCounter] < previous[cpuCounter] {
-		previous = nil
-	}
+	hasRestarted := counters[cpuCounter] < previous[cpuCounter]
+	// The first poll after the load also counts if the load was too short for any other.
+	isDuringLoad := now <= m.loadEnd || node.usage.increases[cpuCounter] == 0
 	if m.countersBySecond[second] == nil {
 		m.countersBySecond[second] = map[string]uint64{}
 	}
-	for name, value := range counters {
-		if !isGauge(name) {
-			increase := value - min(previous[name], value)
-			m.counters[name] += increase
-			m.countersBySecond[second][name] += increase
+	for name, increase := range counters {
+		if isGauge(name) {
+			continue
+		}
+		if !hasRestarted || strings.HasPrefix(name, machinePrefix) {
+			increase -= min(previous[name], increase)
+		}
+		m.counters[name] += increase
+		if m.countersBySecond[second][name] += increase; isDuringLoad {
+			node.usage.increases[name] += increase
 		}
 	}
-	// The first poll after the load also counts if the load was too short for any other.
-	if now <= m.loadEnd || node.usage.cpuMicroseconds == 0 {
-		node.usage.cpuMicroseconds += counters[cpuCounter] - previous[cpuCounter]
-		node.usage.addSample(counters, now)
+	if isDuringLoad {
+		node.usage.addSample(status, now)
+	}
+}
+
+// fetchShardCount asks the nodes for up to SettleTimeout.
+func (r *run) fetchShardCount(ctx context.Context) (int, error) {
+	for deadline := r.Now() + r.SettleTimeout; ; {
+		for _, regionClient := range r.cluster.clients {
+			pollCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+			reports := regionClient.GetStatus(pollCtx)
+			cancel()
+			for _, report := range reports {
+				if count := report.Status.GetShardCount(); count > 0 {
+					return int(count), nil
+				}
+			}
+		}
+		if !sleepFor(ctx, statusInterval) {
+			return 0, ctx.Err()
+		}
+		if r.Now() > deadline {
+			return 0, fmt.Errorf("no node has reported its shard_count within %v", r.SettleTimeout)
+		}
 	}
 }
 

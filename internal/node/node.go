@@ -182,6 +182,7 @@ func newEventLoop(ctx context.Context, options Options, id config.NodeID, direct
 	if runtime.NumCPU() == 1 {
 		tuning = turn.NewSingleCoreTuning()
 	}
+	var machine machineSampler
 	return &eventLoop{
 		directory: directory,
 		logger:    options.Logger,
@@ -189,6 +190,7 @@ func newEventLoop(ctx context.Context, options Options, id config.NodeID, direct
 			describePeerVersions(status, reloader.current.Load(), network)
 			counters := status.Counters
 			addProcessCounters(counters, ballast)
+			machine.addCounters(counters)
 			statistics := network.GetStatistics()
 			counters["wan_bytes_sent"], counters["lan_bytes_sent"] = statistics.WANBytesSent, statistics.LANBytesSent
 			counters["peer_messages_dropped"] = statistics.DroppedMessageCount + inbox.getDroppedFrameCount()

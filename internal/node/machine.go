@@ -1,0 +1,55 @@
+package node
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// machineSampleLifetime bounds the time that status requests and health probes make the event loop spend in /proc.
+const machineSampleLifetime = 100 * time.Millisecond
+
+// machineSampler caches the machine's counters. The zero value is ready, and safe for concurrent use.
+type machineSampler struct {
+	mutex      sync.Mutex
+	counters   map[string]uint64
+	sampleTime time.Time
+}
+
+func (s *machineSampler) addCounters(counters map[string]uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.sampleTime) >= machineSampleLifetime {
+		s.counters, s.sampleTime = map[string]uint64{}, time.Now()
+		addMachineCounters(s.counters, procfs.DefaultMountPoint)
+	}
+	maps.Copy(counters, s.counters)
+}
+
+// addMachineCounters sets the machine_* counters, which are totals since boot. Without procPath it sets none.
+func addMachineCounters(counters map[string]uint64, procPath string) {
+	proc, err := procfs.NewFS(procPath)
+	if err != nil {
+		return
+	}
+	if statistics, err := proc.Stat(); err == nil {
+		cpu := statistics.CPUTotal
+		counters["machine_cpu_microseconds"] = uint64((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ) * 1e6)
+		counters["machine_stolen_microseconds"] = uint64(cpu.Steal * 1e6)
+		counters["machine_context_switches"] = statistics.ContextSwitches
+	}
+	devices, err := proc.NetDev()
+	if err != nil {
+		return
+	}
+	// A sum over the interfaces would count a packet again in each tunnel, bond or traffic shaper.
+	var busiest procfs.NetDevLine
+	for name, device := range devices {
+		if name != "lo" && device.TxPackets+device.RxPackets > busiest.TxPackets+busiest.RxPackets {
+			busiest = device
+		}
+	}
+	counters["machine_packets_sent"], counters["machine_packets_received"] = busiest.TxPackets, busiest.RxPackets
+}

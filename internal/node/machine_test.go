@@ -1,0 +1,34 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/fstest"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestMachineCounters(t *testing.T) {
+	directory, counters := t.TempDir(), map[string]uint64{}
+	addMachineCounters(counters, filepath.Join(directory, "missing"))
+	require.Empty(t, counters)
+
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
+		"stat": {Data: []byte("cpu  100 200 300 9000 8000 400 500 50 0 0\nctxt 77\n")},
+		"net/dev": {Data: []byte("header\nheader\n" +
+			"lo: 0 900 0 0 0 0 0 0 0 900 0 0 0 0 0 0\neth0: 0 31 0 0 0 0 0 0 0 21 0 0 0 0 0 0\ntun0: 0 30 0 0 0 0 0 0 0 20 0 0 0 0 0 0\n")},
+	}))
+	addMachineCounters(counters, directory)
+	require.Equal(t, map[string]uint64{
+		"machine_cpu_microseconds": 15_000_000, "machine_stolen_microseconds": 500_000, "machine_context_switches": 77,
+		"machine_packets_sent": 21, "machine_packets_received": 31,
+	}, counters)
+}
+
+func BenchmarkMachineCounters(b *testing.B) {
+	for b.Loop() {
+		addMachineCounters(map[string]uint64{}, procfs.DefaultMountPoint)
+	}
+}
