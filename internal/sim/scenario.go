@@ -37,6 +37,9 @@ func drawScenario(random source, options Options) scenario {
 		}
 		s.cluster = newCluster(s.topology.Regions, cmp.Or(options.ShardCount, 4),
 			func() int { return cmp.Or(options.NodeCount, config.ReplicaCount) })
+		if options.IsSingleCore {
+			s.tuning = turn.NewSingleCoreTuning()
+		}
 		if options.NodeCount > config.ReplicaCount {
 			s.tuning.SegmentSize = smallSegmentSize
 		}
