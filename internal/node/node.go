@@ -153,7 +153,7 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 		api, err := server.Start(server.Options{
 			Cluster: options.Cluster, Node: id, Backend: loop.backend, ApplyCluster: reloader.applyCluster,
 			TLS: identity.NewAPIConfig(), Logger: options.Logger,
-			NodeTLS: identity.NewAPIClientConfig(),
+			NodeTLS: identity.NewAPIClientConfig(), BatchInterval: selectTuning().RoundInterval,
 		}, listeners[1], listeners[2])
 		if err != nil {
 			network.Close()
@@ -178,10 +178,7 @@ func newEventLoop(ctx context.Context, options Options, id config.NodeID, direct
 	network *transport.Transport, reloader *reloader,
 ) *eventLoop {
 	ballast, clock := configureGC(ctx), systemClock{startTime: time.Now()}
-	var tuning turn.Tuning
-	if runtime.NumCPU() == 1 {
-		tuning = turn.NewSingleCoreTuning()
-	}
+	tuning := selectTuning()
 	var machine machineSampler
 	return &eventLoop{
 		directory: directory,
@@ -239,3 +236,11 @@ type systemClock struct{ startTime time.Time }
 
 func (c systemClock) Elapsed() time.Duration { return time.Since(c.startTime) }
 func (systemClock) WallTime() int64          { return time.Now().UnixNano() }
+
+// selectTuning returns the settings in which this machine differs from the defaults.
+func selectTuning() turn.Tuning {
+	if runtime.NumCPU() == 1 {
+		return turn.NewSingleCoreTuning()
+	}
+	return turn.Tuning{}
+}
