@@ -107,24 +107,33 @@ func (h *Host) findShardLeader(shard uint32) *shard.Leader {
 
 // Receive processes a message from another node.
 func (h *Host) Receive(from config.NodeID, payload []byte) {
+	for _, proxied := range h.receiveEnvelope(from, payload).GetProxiedEnvelopes() {
+		if h.outbox.ReceiveProxied(from, proxied) {
+			h.receiveEnvelope(config.NodeID(proxied.Source), proxied.Payload)
+		}
+	}
+}
+
+// receiveEnvelope processes the messages of from in payload. It returns nil if it rejects the envelope.
+func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelope {
 	if h.Err != nil || h.disk.stalled || h.Cluster.GetNode(from) == nil {
-		return
+		return nil
 	}
 	h.Now = h.options.Clock.Elapsed()
 	envelope, err := h.fragments.DecodeEnvelope(h.Context, from, payload)
 	if err != nil {
 		h.RaiseAlarm(fmt.Sprintf("node %s sent a malformed message", h.Cluster.GetNode(from).Name))
-		return
+		return nil
 	}
 	if envelope.ClusterVersion > h.ClusterVersion {
 		if err := h.supportedVersions.Check("a peer's cluster version", envelope.ClusterVersion); err != nil {
 			h.RaiseAlarm(err.Error())
-			return
+			return nil
 		}
 		h.raiseClusterVersion(envelope.ClusterVersion)
 	}
 	if !h.exchangeConfiguration(from, envelope) {
-		return
+		return nil
 	}
 	h.WallTime.ObservePeer(from, envelope.WallTime, h.Now)
 	h.disk.witnessTable.Observe(from, envelope.Disk)
@@ -135,7 +144,9 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 			h.leaderEligibleUntil[from.Index()] = h.Now + fitnessLifetime
 		}
 	}
+	h.outbox.ObserveEnvelope(from, envelope)
 	h.dispatchEnvelope(from, envelope)
+	return envelope
 }
 
 // fitnessLifetime is how long a node's claim that it can lead holds. A follower renews it at every heartbeat.
