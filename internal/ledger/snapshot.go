@@ -46,6 +46,9 @@ func (l *Ledger) GetAccountAt(key AccountKey, snapshot *Snapshot) (Account, bool
 // recordReadCost is the cost of examining one posting, in units of visiting one account.
 const recordReadCost = 8
 
+// AuditStepSize is the budget of an Audit.RunStep that takes under half a millisecond.
+const AuditStepSize = 16384
+
 // Audit sums a shard's accounts in a snapshot. It runs in steps, between which the ledger may change.
 //
 // Each step first scans the new arrivals, which are still in memory, for postings that the snapshot does not cover.
@@ -85,11 +88,12 @@ func (l *Ledger) StartAudit(snapshot Snapshot) *Audit {
 	return audit
 }
 
-// RunStep visits about budget accounts, and the postings since the last step. It returns the result once the audit has
-// finished.
+// RunStep visits the postings since the last step, and about budget accounts, or more if those postings cost more. It returns
+// the result once the audit has finished.
 func (a *Audit) RunStep(budget int) (*wire.ShardAudit, error) {
 	arrivalCount := a.ledger.GetArrivalCount()
 	knownCount := cmp.Or(a.knownCount, arrivalCount)
+	budget = max(budget, int(arrivalCount-knownCount)*recordReadCost)
 	backlogCount := min(knownCount-a.examinedCount, uint64(budget/recordReadCost+1))
 	a.knownCount, budget = arrivalCount, budget-int(backlogCount)*recordReadCost
 	err := a.ledger.scanArrivals(a.examinedCount, backlogCount+arrivalCount-knownCount, a.examineRecord)

@@ -22,7 +22,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"link router shard/call shard/proposal",
 		"outbox turn",
 		"diskrepair raftgroup rights witness",
-		"ledger",
+		"background ledger",
 		"cut stream storage walltime",
 		"annotation api api/escrowdb/v1 codec config ids jsonerror money token version wire",
 	} {

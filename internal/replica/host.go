@@ -31,6 +31,7 @@ type Host struct {
 	startup    startup
 	membership membership
 	repair     repairState
+	activity   postingActivity
 	outbox     *outbox.Outbox
 	fragments  outbox.Assembler
 	router     *router.Router
@@ -75,6 +76,7 @@ func NewHost(options Options) (*Host, error) {
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
 	}
 	h.Now, h.outbox, h.directory = options.Clock.Elapsed(), outbox.New(h.Context, options.Network), shard.NewDirectory(h.Context, h.shards)
+	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
 	h.supportedVersions = version.GetSupported()
 	h.router, h.repair = router.New(h.Context, h.outbox), h.newRepairState()
 	var records map[uint32][][]byte
@@ -180,6 +182,8 @@ func (h *Host) Tick() {
 		replica.GetGroup().Tick(h.Now)
 		replica.Tick()
 	}
+	h.offerScrubStep()
+	h.runBackgroundSlice()
 	h.tickRepair()
 	for _, key := range h.disk.wal.GetStaleKeys() {
 		switch group := h.findGroup(key); {

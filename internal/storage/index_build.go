@@ -5,6 +5,8 @@ import "slices"
 const (
 	// stepsPerMemtable sizes the steps of a build: 4,096 entries by default.
 	stepsPerMemtable = 32
+	// stepsPerMemtableWhileBehind sizes the steps of a build that runs one per turn of the event loop.
+	stepsPerMemtableWhileBehind = 8
 	// syncIntervalEntries keeps a large merge from leaving a large write-back behind.
 	syncIntervalEntries = 256 << 10
 )
@@ -70,15 +72,24 @@ func (x *Index) HasPendingStep() bool {
 	return !x.isClosed && (x.remover.HasPendingStep() || slices.ContainsFunc(x.builds, x.canStartStep))
 }
 
-// StartStep schedules one short step of a removal, or else of the flush or merge whose last step is the oldest.
+// StartStep schedules one short step of the build on the lowest level, which is due first, or of a removal.
 func (x *Index) StartStep() {
-	if x.remover.HasPendingStep() {
-		x.remover.StartStep(x.fs, x.scheduler, LaneBulk)
-	} else if index := slices.IndexFunc(x.builds, x.canStartStep); index >= 0 {
-		build := x.builds[index]
-		x.builds = append(slices.Delete(x.builds, index, index+1), build)
-		x.scheduleBuild(build, func() error { return build.runStep(x.fs, divideRoundingUp(x.memtableEntries, stepsPerMemtable)) })
+	var next *runBuild
+	for _, build := range x.builds {
+		if x.canStartStep(build) && (next == nil || build.output.level < next.output.level) {
+			next = build
+		}
 	}
+	if x.remover.HasPendingStep() && (next == nil || len(next.inputs) > 0) {
+		x.remover.StartStep(x.fs, x.scheduler, LaneBulk)
+	} else if next != nil {
+		x.scheduleStep(next, stepsPerMemtable)
+	}
+}
+
+// scheduleStep schedules a step whose size is that of a memtable over divisor.
+func (x *Index) scheduleStep(build *runBuild, divisor int) {
+	x.scheduleBuild(build, func() error { return build.runStep(x.fs, divideRoundingUp(x.memtableEntries, divisor)) })
 }
 
 // canStartStep makes flushes finish in order, so that the runs cover a prefix of the values.
@@ -89,7 +100,7 @@ func (x *Index) canStartStep(build *runBuild) bool {
 // isBehind reports whether half of the input of the next build on the same level has arrived.
 func (x *Index) isBehind(build *runBuild) bool {
 	if len(build.inputs) == 0 {
-		return len(x.flushing) > 1 || len(x.active.entries) >= x.memtableEntries/2
+		return len(x.active.entries) >= x.memtableEntries/2
 	}
 	index := slices.Index(x.runs, build.inputs[0]) + len(build.inputs)*3/2 - 1
 	return index < len(x.runs) && x.runs[index].level == build.inputs[0].level
@@ -98,8 +109,12 @@ func (x *Index) isBehind(build *runBuild) bool {
 // continueUnpacedBuilds schedules the builds that must not wait for StartStep.
 func (x *Index) continueUnpacedBuilds() {
 	for _, build := range x.builds {
-		if x.canStartStep(build) && (!x.isPaced || x.isBehind(build)) {
+		switch {
+		case !x.canStartStep(build):
+		case !x.isPaced || len(x.flushing) > 1:
 			x.scheduleBuild(build, func() error { return build.runUntilSync(x.fs) })
+		case x.isBehind(build):
+			x.scheduleStep(build, stepsPerMemtableWhileBehind)
 		}
 	}
 }

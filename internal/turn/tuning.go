@@ -48,6 +48,8 @@ type Tuning struct {
 	SegmentSize int64
 	// ScrubInterval is the least time between two reads of the scrub, which have at most 256 KiB.
 	ScrubInterval time.Duration
+	// BackgroundShare is the fraction of its time that a node under load gives to background work.
+	BackgroundShare float64
 	// RightsPolicy overrides the policy of the cluster file.
 	RightsPolicy config.RightsPolicy
 }
@@ -55,7 +57,7 @@ type Tuning struct {
 // NewSingleCoreTuning returns the pacing for a machine with one core, on which the kernel's work for each message
 // competes with the node (journal/small-machines.md).
 func NewSingleCoreTuning() Tuning {
-	return Tuning{RoundInterval: 3 * time.Millisecond, SpacingPerPeer: 600 * time.Microsecond}
+	return Tuning{RoundInterval: 3 * time.Millisecond, SpacingPerPeer: 600 * time.Microsecond, BackgroundShare: 0.05}
 }
 
 // ApplyDefaults returns t with its zero fields set.
@@ -74,5 +76,6 @@ func (t Tuning) ApplyDefaults(shardCount int) Tuning {
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
 	t.ImageArrivals = cmp.Or(t.ImageArrivals, 4<<20)
 	t.ScrubInterval = cmp.Or(t.ScrubInterval, 100*time.Millisecond)
+	t.BackgroundShare = cmp.Or(t.BackgroundShare, 0.2)
 	return t
 }

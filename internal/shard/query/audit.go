@@ -8,14 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const (
-	// A shard audits in auditTickCount ticks, unless the number of accounts per tick would leave this range. Payments
-	// wait for each step, so a small shard takes small ones.
-	auditTickCount   = 256
-	minAuditStepSize = 2048
-	maxAuditStepSize = 32768
-	maxRunningAudits = 16
-)
+const maxRunningAudits = 16
 
 type runningAudit struct {
 	operation *call.Operation
@@ -35,19 +28,16 @@ func (r *Reader) StartAudit(operation *call.Operation) {
 }
 
 func (r *Reader) continueAudits() {
-	if len(r.audits) == 0 {
-		return
-	}
 	running := r.audits[0]
 	if !r.requireSnapshot(running.operation) {
 		r.audits = slices.Delete(r.audits, 0, 1)
 		return
 	}
-	result, err := running.audit.RunStep(min(max(r.ledger.CountAccounts()/auditTickCount, minAuditStepSize), maxAuditStepSize))
+	result, err := running.audit.RunStep(ledger.AuditStepSize)
 	if r.turn.RecordFailure(err); result != nil {
 		r.reply(running.operation, &wire.Response{ShardAudit: result})
 	}
-	if result != nil || running.operation.IsExpired(r.turn.Now) {
+	if result != nil || err != nil || running.operation.IsExpired(r.turn.Now) {
 		r.audits = slices.Delete(r.audits, 0, 1)
 	}
 }

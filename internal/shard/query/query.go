@@ -26,10 +26,20 @@ func NewReader(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc
 	return &Reader{turn: context, shard: state.GetShard(), ledger: state, reply: reply}
 }
 
-// Tick runs one step of a statement and one of an audit.
+// Tick offers the steps of statements and audits to the background budget.
 func (r *Reader) Tick() {
-	r.continueStatements()
-	r.continueAudits()
+	if len(r.statements) > 0 {
+		r.turn.Background.OfferStep(func() bool {
+			r.continueStatements()
+			return len(r.statements) > 0
+		})
+	}
+	if len(r.audits) > 0 {
+		r.turn.Background.OfferStep(func() bool {
+			r.continueAudits()
+			return len(r.audits) > 0
+		})
+	}
 }
 
 // ReplyWithAccount answers GET_ACCOUNT.

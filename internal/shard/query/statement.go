@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// statementStepSize is the budget of a statement's step, which takes a few milliseconds.
-	statementStepSize    = 20_000
+	// statementStepSize is the budget of a statement's step, which takes under a millisecond.
+	statementStepSize    = 4096
 	maxRunningStatements = 64
 )
 
@@ -22,7 +22,7 @@ type runningStatement struct {
 	query *wire.StatementQuery
 }
 
-// StartStatement serves a statement or a past balance. Those that need more than one step take turns, one per tick.
+// StartStatement serves a statement or a past balance. Those that need more than one step take turns in the background.
 func (r *Reader) StartStatement(operation *call.Operation) {
 	key, _ := r.ledger.FindAccount([]byte(operation.Account))
 	requested := operation.Statement
@@ -77,7 +77,7 @@ func (r *Reader) runStep(statement runningStatement) {
 	done, err := statement.RunStep(statementStepSize)
 	if r.turn.RecordFailure(err); done {
 		r.reply(statement.operation, &wire.Response{Statement: r.describeStatement(statement)})
-	} else {
+	} else if err == nil {
 		r.statements = append(r.statements, statement)
 	}
 }
