@@ -28,7 +28,7 @@ type Step func() (hasMore bool)
 //
 // At each tick, every task that has work offers a Step, and RunSlice calls those in turn until the accrued time is spent. A
 // step is charged its own duration, and that of the disk work that it schedules. Offers last for one tick, so a task that
-// ends needs no cancellation. A task whose backlog must stay bounded, such as an index flush, bypasses the Budget while it
+// ends needs no cancellation. A task that must keep up with its input or meet a deadline bypasses the Budget while it
 // is behind. journal/background-work.md has the measurements.
 //
 // The zero value has a clock that does not advance.

@@ -47,7 +47,7 @@ func (l *Ledger) GetAccountAt(key AccountKey, snapshot *Snapshot) (Account, bool
 const recordReadCost = 8
 
 // AuditStepSize is the budget of an Audit.RunStep that takes under half a millisecond.
-const AuditStepSize = 16384
+const AuditStepSize = 8192
 
 // Audit sums a shard's accounts in a snapshot. It runs in steps, between which the ledger may change.
 //
@@ -88,12 +88,16 @@ func (l *Ledger) StartAudit(snapshot Snapshot) *Audit {
 	return audit
 }
 
-// RunStep visits the postings since the last step, and about budget accounts, or more if those postings cost more. It returns
-// the result once the audit has finished.
+// GetProgress returns the fraction of the accounts that the audit has visited.
+func (a *Audit) GetProgress() float64 {
+	return float64(a.accountCount) / float64(max(1, a.ledger.CountAccounts()))
+}
+
+// RunStep visits about budget accounts, and the postings since the last step. It returns the result once the audit has
+// finished.
 func (a *Audit) RunStep(budget int) (*wire.ShardAudit, error) {
 	arrivalCount := a.ledger.GetArrivalCount()
 	knownCount := cmp.Or(a.knownCount, arrivalCount)
-	budget = max(budget, int(arrivalCount-knownCount)*recordReadCost)
 	backlogCount := min(knownCount-a.examinedCount, uint64(budget/recordReadCost+1))
 	a.knownCount, budget = arrivalCount, budget-int(backlogCount)*recordReadCost
 	err := a.ledger.scanArrivals(a.examinedCount, backlogCount+arrivalCount-knownCount, a.examineRecord)

@@ -11,7 +11,7 @@ import (
 const maxRunningAudits = 16
 
 type runningAudit struct {
-	operation *call.Operation
+	longRead
 	audit     *ledger.Audit
 }
 
@@ -23,7 +23,7 @@ func (r *Reader) StartAudit(operation *call.Operation) {
 	case len(r.audits) >= maxRunningAudits:
 		r.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d is running %d audits", r.shard, maxRunningAudits)
 	default:
-		r.audits = append(r.audits, runningAudit{operation, r.ledger.StartAudit(getSnapshot(operation))})
+		r.audits = append(r.audits, runningAudit{longRead{operation, r.turn.Now}, r.ledger.StartAudit(getSnapshot(operation))})
 	}
 }
 

@@ -26,22 +26,6 @@ func NewReader(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc
 	return &Reader{turn: context, shard: state.GetShard(), ledger: state, reply: reply}
 }
 
-// Tick offers the steps of statements and audits to the background budget.
-func (r *Reader) Tick() {
-	if len(r.statements) > 0 {
-		r.turn.Background.OfferStep(func() bool {
-			r.continueStatements()
-			return len(r.statements) > 0
-		})
-	}
-	if len(r.audits) > 0 {
-		r.turn.Background.OfferStep(func() bool {
-			r.continueAudits()
-			return len(r.audits) > 0
-		})
-	}
-}
-
 // ReplyWithAccount answers GET_ACCOUNT.
 func (r *Reader) ReplyWithAccount(operation *call.Operation, account *ledger.Account) {
 	r.reply(operation, &wire.Response{Accounts: []*wire.AccountState{r.describeAccount(operation.Account, account)}})

@@ -17,7 +17,7 @@ const (
 
 type runningStatement struct {
 	*ledger.Statement
-	operation *call.Operation
+	longRead
 	// query has all its defaults filled in.
 	query *wire.StatementQuery
 }
@@ -48,7 +48,7 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 		// One more entry tells where the next page starts.
 		query.Limit = int(operation.PageSize) + 1
 	}
-	r.runStep(runningStatement{r.ledger.StartStatement(query, &r.summaries), operation, requested})
+	r.runStep(runningStatement{r.ledger.StartStatement(query, &r.summaries), longRead{operation, r.turn.Now}, requested})
 }
 
 // fixPeriod returns the query of a statement's first page, with what must stay the same on later pages.
