@@ -12,7 +12,7 @@ const maxRunningAudits = 16
 
 type runningAudit struct {
 	longRead
-	audit     *ledger.Audit
+	audit *ledger.Audit
 }
 
 // StartAudit sums the accounts at the operation's cut, which must be applied.
