@@ -12,6 +12,8 @@ const (
 	maxFiringCount = 6
 	// phaseDuration keeps the load from ending, and disarming the triggers, before the events of a phase occur.
 	phaseDuration = 500 * time.Millisecond
+	// maxElectionTimeout exceeds the timeout to which a follower adapts after stalls.
+	maxElectionTimeout = 1800 * time.Millisecond
 )
 
 // protocolEvent is a step of a node that opens a window too short for faults at random times to hit.
@@ -136,7 +138,7 @@ func (i *injector) deposeLeader(home *region) {
 		return target.process == nil || !target.process.host.IsLeading()
 	})
 	if len(leaders) > 0 {
-		inject := drawElement(i.s.random, (*injector).restartProcess, (*injector).restartGracefully, (*injector).blockOutgoingLinks)
+		inject := drawElement(i.s.random, (*injector).restartProcess, (*injector).restartGracefully, (*injector).blockHeartbeats)
 		inject(i, drawElement(i.s.random, leaders...))
 	}
 	i.s.runFor(phaseDuration)
@@ -201,4 +203,10 @@ func (i *injector) stallPeer(target *node) {
 
 func (i *injector) blockOutgoingLinks(target *node) {
 	i.raiseCounts(i.s.listOutgoingLinks(target, i.s.regions[target.id.Region()].nodes), i.drawDuration(), getBlockedCount)
+}
+
+// blockHeartbeats blocks the outgoing links of leader for long enough to cause an election.
+func (i *injector) blockHeartbeats(leader *node) {
+	links := i.s.listOutgoingLinks(leader, i.s.regions[leader.id.Region()].nodes)
+	i.raiseCounts(links, max(maxElectionTimeout, i.drawDuration()), getBlockedCount)
 }
