@@ -42,9 +42,10 @@ func TestRunbookCoversEveryAlertAndAlarm(t *testing.T) {
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/alerts.yml"), -1) {
 		require.True(t, strings.Contains(runbook, "### "+match[1]+"\n"), "docs/operations.md has no entry for the alert %s", match[1])
 	}
-	alarmPattern, formatVerb := regexp.MustCompile(`raiseAlarm\((?:fmt\.Sprintf\()?\s*"([^"]+)"`), regexp.MustCompile(`%\w`)
+	alarmPattern := regexp.MustCompile(`(?:RaiseAlarm|countCondition)\((?:fmt\.Sprintf\()?\s*"([^"]+)"`)
+	formatVerb := regexp.MustCompile(`%\w`)
 	alarmCount := 0
-	require.NoError(t, fs.WalkDir(os.DirFS(moduleRoot), "internal/replica", func(path string, _ fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(os.DirFS(moduleRoot), "internal", func(path string, _ fs.DirEntry, err error) error {
 		if !strings.HasSuffix(path, ".go") {
 			return err
 		}
