@@ -138,8 +138,12 @@ type partialSocket struct {
 // assembleSocket returns the socket that stream completes, or nil. Only the first stream of a socket waits for the others,
 // so an abandoned dial occupies one handshake slot.
 func (a *socketAssembler) assembleSocket(ctx context.Context, stream *tcpStream) (*socket, error) {
-	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+	stopClose := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	preamble, err := stream.reader.Peek(preambleSize)
+	// A stream in a.partial must stay open, or another stream could complete a socket with it.
+	if !stopClose() && err == nil {
+		err = io.EOF
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -158,6 +162,9 @@ func (a *socketAssembler) assembleSocket(ctx context.Context, stream *tcpStream)
 	case <-ctx.Done():
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
+		if a.partial[id] != partial {
+			return nil, nil // Another stream has completed the socket, and owns it.
+		}
 		delete(a.partial, id)
 		_ = closeStreams(partial.streams[:])
 		return nil, io.EOF
