@@ -135,7 +135,7 @@ func (r *Replicator) continueNet(peer, origin int, budget *int) error {
 		if r.turn.Counters["nets_sent"]++; origin != r.turn.Region {
 			r.turn.Counters["nets_relayed"]++
 		} else {
-			r.markerTimestamp = r.ledger.GetClock()
+			r.markerTimestamp, r.needsReport = r.ledger.GetClock(), true
 		}
 	}
 	if !net.encoder.IsComplete {

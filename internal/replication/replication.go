@@ -46,6 +46,8 @@ type Replicator struct {
 	// markerTimestamp is the clock at the end of this region's last net change. The receiver can adopt that only with a
 	// marker that follows it, so reports ask for a cut even if no posting waits for one.
 	markerTimestamp uint64
+	// needsReport means that a net change of this region has started since the last TickResult.
+	needsReport bool
 }
 
 // linkFlow is the flow control of the link to one peer.
@@ -418,9 +420,9 @@ func (r *Replicator) Tick() TickResult {
 			r.incoming[origin].directTime = r.turn.Now
 		}
 	}
-	result, markerTimestamp := TickResult{IsTransferring: r.IsCatchingUp()}, r.markerTimestamp
+	result := TickResult{IsTransferring: r.IsCatchingUp()}
 	result.IsTransferring = r.continueNets() || result.IsTransferring
-	result.NeedsReport = r.markerTimestamp != markerTimestamp
+	result.NeedsReport, r.needsReport = r.needsReport, false
 	r.proposeCatchUp()
 	return result
 }
