@@ -542,3 +542,16 @@ A review of `10f9273` found no bug. The buffer is volatile, keeps its additions 
 once a tick's budget is spent, every range that a peer waits for grows its buffer to 768 KiB, and keeps it during the transfer. The new test covers `GrowBuffer`, but not its call.
 
 The other relayed catch-up runs, the gRPC token scopes and the fault suite were not repeated. [Still not covered](#still-not-covered) otherwise applies.
+
+## Review of the fault tests changed between `99caaee` and `325b591`
+
+The review was independent of the changes. It compared each test with its earlier version.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestCorruptDisk` | Inverts bytes instead of bits, which the write-ahead log now corrects | The assertions are the same, but the original damage no longer ran under load. `TestCorrectableDisk` now applies it, makes the region depend on that node, and forbids a quarantine. |
+| `TestDamagedFormatVersionIsCorruption` (newer than `99caaee`) | Flips two bits instead of one | The assertions are the same. One bit in that field was left to a random test; `TestFlippedBitInFormatVersionIsCorrected` now requires its correction. |
+| `TestDifferingReplicaRaisesAnAlarm` | Expects a rebuild | **Weaker, and fixed.** No test required a nonzero `replica_mismatches`, on which an alert depends. The test also corrupted the rebuilt replica, so a second rebuild went unnoticed. It now requires the gauge on all three nodes, and exactly one rebuild, of the outvoted replica. |
+| `TestSnapshotIsCopiedFromDamagedReplicas` (newer than `99caaee`) | Allows a minute for equal histories | Accepted, although that limit is looser. The copy never reads the follower's damage, and a minute is the scrub's documented period. The copy itself must now equal the bytes from before the damage, without a wait. |
+| `TestConcurrentFreezesResolveToTheLater` | Replaced, since an unfreeze now lifts only the freezes that it has seen | As strict. `TestUnfreezeLiftsOnlyTheFreezesThatItsRegionHasApplied` has both orders in both regions, also after a restart and a snapshot. `TestFreezesOfTheFirstReleaseKeepTheirMeaning` keeps the old rule for old entries. |
+| The witness wait in `check.py` | Applies only to a blocked link to a witness's region | Stricter: it allows the wait in a subset of the earlier cases. Its regions match `witness.Assignment.ListWitnesses`. No record was checked again. |

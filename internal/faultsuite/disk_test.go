@@ -70,22 +70,42 @@ func TestEmptiedDisk(t *testing.T) {
 	})
 }
 
+// corruptDisk inverts the bits of mask in every 5,000th byte of the first 64 KiB of each file of a node.
+func (c *testCluster) corruptDisk(name string, mask byte) {
+	paths, err := filepath.Glob(filepath.Join(c.getDiskPath(name), "*"))
+	require.NoError(c.t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		for offset := 5000; offset < min(len(content), 64<<10); offset += 5000 {
+			content[offset] ^= mask
+		}
+		require.NoError(c.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
 func TestCorruptDisk(t *testing.T) {
 	runScenario(t, "peak", bench.InterfaceSDK, func(c *testCluster) {
 		c.applyFaults("kill eu-2")
-		paths, err := filepath.Glob(filepath.Join(c.getDiskPath("eu-2"), "*"))
-		require.NoError(t, err)
-		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			for offset := 5000; offset < min(len(content), 64<<10); offset += 5000 {
-				content[offset] ^= 0xff // The write-ahead log corrects a single bit.
-			}
-			require.NoError(t, os.WriteFile(path, content, 0o600))
-		}
+		c.corruptDisk("eu-2", 0xff)
 		c.applyFaults("start eu-2")
 		c.waitForQuarantine("eu-2")
 		c.requireRebuiltReplica("eu", "eu-2", "eu-1")
+	})
+}
+
+// The write-ahead log corrects one bit per block, so the node keeps its disk, and the region can depend on it.
+func TestCorrectableDisk(t *testing.T) {
+	runScenario(t, "peak", bench.InterfaceSDK, func(c *testCluster) {
+		c.applyFaults("kill eu-2")
+		c.corruptDisk("eu-2", 0x10)
+		c.applyFaults("start eu-2")
+		c.waitForVoters("eu")
+		c.applyFaults("kill eu-1")
+		c.requireAvailable("eu")
+		time.Sleep(time.Second)
+		c.applyFaults("start eu-1")
+		require.NotContains(t, c.readLog("eu-2"), "quarantine_directory")
 	})
 }
 

@@ -27,6 +27,8 @@ type lockstepRegion struct {
 	inFlight  []func()
 	// corrupt, if set, rewrites the messages to a node.
 	corrupt func(to config.NodeID, payload []byte) []byte
+	// afterDelivery, if set, observes the hosts before their tick reacts to the messages.
+	afterDelivery func()
 }
 
 type lockstepPort struct {
@@ -68,6 +70,9 @@ func (r *lockstepRegion) runFor(duration time.Duration) {
 		for _, deliver := range deliveries {
 			deliver()
 		}
+		if r.afterDelivery != nil {
+			r.afterDelivery()
+		}
 		require.NoError(r.t, r.scheduler.RunAll())
 		for _, host := range r.hosts {
 			host.Tick()
@@ -108,11 +113,23 @@ func TestDifferingReplicaRaisesAnAlarm(t *testing.T) {
 		}
 		return bytes.ReplaceAll(payload, []byte("us.alice"), []byte("us.alicf"))
 	}
+	var maxMismatchCounts [3]uint64
+	region.afterDelivery = func() {
+		for node := range config.NodeID(3) {
+			maxMismatchCounts[node] = max(maxMismatchCounts[node], region.getStatus(node).Counters["replica_mismatches"])
+		}
+		if maxMismatchCounts[damaged] > 0 {
+			region.corrupt = nil // The rebuilt replica must get an intact copy.
+		}
+	}
 	region.openAccount("us.alice")
-	region.corrupt = nil
 	region.runFor(5 * time.Second)
+	region.afterDelivery = nil
+	require.Equal(t, [3]uint64{1, 1, 2}, maxMismatchCounts)
+	require.EqualValues(t, 1, region.getStatus(damaged).Counters["replicas_rebuilt"])
 	for node := range damaged {
 		require.Equal(t, []string{"shard 0: this replica differs from the one on node us-3"}, region.getStatus(node).Alarms)
+		require.Zero(t, region.getStatus(node).Counters["replicas_rebuilt"])
 	}
 	require.Len(t, region.getStatus(damaged).Alarms, 3)
 	require.Contains(t, region.getStatus(damaged).Alarms,

@@ -69,6 +69,15 @@ func TestDamagedFormatVersionIsCorruption(t *testing.T) {
 	require.NotErrorIs(t, err, version.ErrUnsupported)
 }
 
+func TestFlippedBitInFormatVersionIsCorrected(t *testing.T) {
+	for bit := range 8 {
+		fs, _ := createEditedWAL(t, walManifestName, func(content []byte) { content[len(content)-trailerSize] ^= 1 << bit })
+		_, records, err := OpenWAL(fs, new(InlineScheduler), WALOptions{})
+		require.NoError(t, err)
+		require.Equal(t, map[uint32][][]byte{1: {[]byte("record")}}, records)
+	}
+}
+
 func TestRejectedRecordsLeaveTornFrameUnchanged(t *testing.T) {
 	name, rejection := manifestEntry{id: 1}.getName(), errors.New("rejected")
 	fs, content := createEditedWAL(t, name, func(content []byte) { content[blockSize] = 2 })
