@@ -1,0 +1,80 @@
+package shardtest
+
+import (
+	"math"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// OpenLedger returns an empty ledger of another shard or region.
+func (s *Scenario) OpenLedger(region, shard int) *ledger.Ledger {
+	state, err := ledger.Open(ledger.Options{
+		Region: region, RegionCount: s.Turn.RegionCount, Shard: shard, ShardCount: s.Turn.ShardCount,
+		FS: memfs.New(), Scheduler: new(memfs.Scheduler),
+	}, nil, nil)
+	require.NoError(s.T, err)
+	return state
+}
+
+// GetWallTime returns the time of all regions.
+func (s *Scenario) GetWallTime() cut.Timestamp { return cut.Timestamp(time.Hour + s.Turn.Now) }
+
+// StartEntry returns an entry that sets the clock, for a test that applies commands without the proposer.
+func (s *Scenario) StartEntry() []byte { return ledger.AppendClock(nil, s.GetWallTime()) }
+
+// NewWrite returns the write with the account, payment ID and amount of request.
+func NewWrite(kind ledger.Kind, request *wire.Request) *ledger.Write {
+	_, name := ids.Split(request.PaymentId)
+	return &ledger.Write{Posting: ledger.Posting{
+		Kind: kind, AccountID: []byte(request.Account), PaymentName: ledger.NewName([]byte(name)), Amount: request.Amount,
+	}}
+}
+
+// OpenAccount applies an opening to state. shares is indexed by region.
+func (s *Scenario) OpenAccount(state *ledger.Ledger, accountID string, shares []int64) {
+	write := NewWrite(ledger.KindOpening, &wire.Request{Account: accountID})
+	for _, share := range shares {
+		write.Amount += share
+	}
+	write.Detail = ledger.AppendOpeningDetail(nil, money.PackCurrency("USD"), shares)
+	require.NoError(s.T, state.Apply(ledger.AppendWrite(s.StartEntry(), write)))
+}
+
+// GetAccountKey returns the key of an account that state must have.
+func (s *Scenario) GetAccountKey(state *ledger.Ledger, accountID string) ledger.AccountKey {
+	key, found := state.FindAccount([]byte(accountID))
+	require.True(s.T, found, "account %q does not exist", accountID)
+	return key
+}
+
+func (s *Scenario) replicatePostings(origin, receiver int) {
+	s.applyCut(origin)
+	start := s.Ledgers[receiver].GetReceiveCursor(origin)
+	span := s.Ledgers[origin].GetSpan(origin, start.Offset)
+	records, err := stream.ReadRecords(&span, start.Offset, math.MaxInt32)
+	require.NoError(s.T, err)
+	require.NoError(s.T, s.Ledgers[receiver].Apply(ledger.AppendReplicate(nil, origin, stream.Batch{Start: start, Records: records})))
+	s.applyCut(receiver)
+}
+
+// applyCut applies a cut that covers the postings of region, and every marker that it has received.
+func (s *Scenario) applyCut(region int) {
+	state := s.Ledgers[region]
+	next := *state.GetCut()
+	next.Number++
+	for origin := range s.Ledgers {
+		next.Vector[origin] = state.GetMarker(origin).Vector[origin]
+	}
+	next.Clock = max(s.GetWallTime(), state.GetClock())
+	next.Vector[region] = next.Clock
+	require.NoError(s.T, state.Apply(ledger.AppendCut(s.StartEntry(), &next, len(s.Ledgers))))
+}

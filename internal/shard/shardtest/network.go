@@ -1,0 +1,92 @@
+package shardtest
+
+import (
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/link"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// peer is the sender of another region's link statuses.
+type peer struct {
+	leader                 config.NodeID
+	term                   uint64
+	heardMask              uint32
+	isSilent, isLeaderless bool
+}
+
+func newPeer(region int) peer {
+	return peer{leader: config.NewNodeID(region, 0), term: 1, heardMask: (1<<len(RegionNames) - 1) &^ (1 << region)}
+}
+
+// configurePeer makes a region healthy, and then applies these options:
+//
+//	silent              none of its messages arrive
+//	leaderless          only its followers answer
+//	not-hearing=(R,...) it receives nothing from those regions
+//	term=N leader=I     its leader in term N is its node with index I
+func (s *Scenario) configurePeer() {
+	region := s.GetRegion("region")
+	next := newPeer(region)
+	next.isSilent, next.isLeaderless = s.Command.HasArg("silent"), s.Command.HasArg("leaderless")
+	if s.Command.HasArg("not-hearing") {
+		for _, name := range s.getValues("not-hearing") {
+			next.heardMask &^= 1 << s.parseRegion(name)
+		}
+	}
+	if s.Command.HasArg("term") {
+		next.term, next.leader = uint64(s.GetInteger("term")), config.NewNodeID(region, int(s.GetInteger("leader")))
+	}
+	s.peers[region-1] = next
+}
+
+func (s *Scenario) receiveStatuses() {
+	for _, sender := range s.peers {
+		if sender.isLeaderless {
+			s.Links.ReceiveFollowerAck(sender.leader.Region())
+		} else if !sender.isSilent {
+			s.Links.ReceiveStatus(sender.leader.Region(), &wire.LinkStatus{
+				Leader: uint32(sender.leader), Term: sender.term, Sequence: uint64(s.Turn.Now),
+				HeardMask: sender.heardMask, DirectMask: sender.heardMask, Cursors: slices.Repeat([]*wire.Cursor{{}}, len(RegionNames)),
+			})
+		}
+	}
+}
+
+func (s *Scenario) flushOutbox() { s.Outbox.Flush(func(config.NodeID, *wire.Envelope) {}) }
+
+// Send implements outbox.Network. It logs the messages to other regions.
+func (s *Scenario) Send(to config.NodeID, _ bool, payload []byte) {
+	var envelope wire.Envelope
+	require.NoError(s.T, envelope.UnmarshalVT(payload))
+	for _, message := range envelope.RegionMessages {
+		receiver := RegionNames[message.ToRegion]
+		if to.Region() != int(message.ToRegion) {
+			receiver += " via " + RegionNames[to.Region()]
+		}
+		if message.Status != nil && s.LogsStatuses {
+			s.LogEventf("to %s: status hearing=%v", s.Turn.Cluster.GetNode(to).Name, listRegions(message.Status.HeardMask))
+		}
+		if message.BarrierNonce != 0 {
+			s.LogEventf("to %s: barrier nonce=%d", receiver, s.getAlias(message.BarrierNonce))
+		}
+		for _, request := range message.BorrowRequests {
+			s.LogEventf("to %s: borrow amount=%d", receiver, request.Amount)
+		}
+		for _, sent := range message.Calls {
+			s.LogEventf("to %s: call=%d id=%s timeout=%dms", receiver, s.getAlias(sent.Id), sent.Request.PaymentId, sent.TimeoutMs)
+		}
+	}
+}
+
+func listRegions(mask uint32) (names []string) {
+	for region, name := range RegionNames {
+		if link.HasRegion(mask, region) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
