@@ -8,6 +8,7 @@
 package walltime
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -104,6 +105,8 @@ func (a *Agreement) UpdateTime(cluster *config.Cluster, wallTime int64, now time
 	known := slices.DeleteFunc(slices.Clone(a.regions), func(clock epoch) bool { return clock == 0 })
 	a.lowest = slices.Min(append(slices.Clone(known), a.lowest))
 	if a.floor, a.hasMajority = findQuorumTime(known, len(a.regions)/2+1); !a.hasMajority {
+		// The last agreed time continues unless the nearest known clock is behind it. After a pause that is this node's.
+		region = cmp.Or(region, own)
 		a.floor, a.disagreementTime = max(a.floor, min(a.agreed, region)), a.updateTime
 		return true
 	}

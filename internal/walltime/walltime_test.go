@@ -98,3 +98,15 @@ func TestFastMonotonicClockGainsAtMostTheTolerance(t *testing.T) {
 		require.LessOrEqual(t, reading.Timestamp, f.getTrueTime()-uint64(drift)+uint64(Tolerance))
 	}
 }
+
+// A follower that applies an old entry after a pause has lost the length of that pause from its ShardClock.
+func TestAgreedTimeContinuesAfterAPauseExpiresAllSamples(t *testing.T) {
+	f := newFixture()
+	f.runFor(time.Second, clockErrors{1: 0, 2: 0, remoteNode: 0})
+	committed := f.getTrueTime()
+	f.now += time.Hour
+	f.runFor(updateInterval, nil)
+	var clock ShardClock
+	clock.ObserveCommitted(committed, f.now)
+	require.Equal(t, f.getTrueTime(), clock.GetReading(f.Agreement, committed, true, f.now).Timestamp)
+}
