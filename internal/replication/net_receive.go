@@ -113,6 +113,13 @@ func (n *incomingNet) holdTail(batch stream.Batch) bool {
 	return true
 }
 
+// hasGapBeforeHeldTail reports whether another net change than the incoming one is staged, and its tail ends before the
+// batches that holdTail keeps.
+func (r *Replicator) hasGapBeforeHeldTail(origin int) bool {
+	_, isStaged := r.ledger.GetStagedNet(origin)
+	return isStaged && r.incoming[origin].proposed.Offset < r.incoming[origin].net.received.RangeEnd.Offset
+}
+
 // getStageAllowance returns the volume of net changes that the shard may propose now.
 func (r *Replicator) getStageAllowance() int {
 	r.stageTime = max(r.stageTime, r.turn.Now-maxStageCredit)

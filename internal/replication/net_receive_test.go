@@ -93,3 +93,20 @@ func TestPeersUnknownKindIsNotReportedAsFork(t *testing.T) {
 	require.Regexp(t, "posting kind 255 is not supported", r.turn.ListAlarms())
 	require.Zero(t, r.turn.Counters["stream_forks"])
 }
+
+// Without the report, the sender repeats the lost records only as probes, at 256 bytes per second.
+func TestGapInTheTailOfAStagedNetIsReportedDespiteASecondNet(t *testing.T) {
+	const origin = 1
+	r, trailer := newTestLeader(t), []byte{5, 0, 0, 0, 0, 0, 0, 0, 0, 0}
+	var first stream.Backlog
+	first.Append([]byte{1, 0, 0, 50, 0, 7, 50})
+	first.Append(trailer)
+	require.NoError(t, r.ledger.Apply(ledger.AppendNet(nil, origin, origin, first.Batch)))
+	r.followLedger(origin)
+	second := newNetHeader(stream.Cursor{})
+	second.Append(trailer)
+	require.NoError(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 9}, second.Batch))
+
+	r.ReceiveBatch(origin, &wire.StreamBatch{Origin: origin, Start: r.incoming[origin].net.received.RangeEnd.Encode(), Pass: 1})
+	require.Len(t, r.flows[origin].gaps, 1)
+}

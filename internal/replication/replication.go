@@ -352,6 +352,8 @@ func (r *Replicator) ReceiveBatch(peer int, encoded *wire.StreamBatch) {
 		err = r.receiveBackfillBatch(origin, batch)
 	case !r.incoming[origin].net.holdTail(batch):
 		err = r.receiveLiveBatch(origin, batch)
+	case r.hasGapBeforeHeldTail(origin):
+		err = stream.ErrGap
 	}
 	if errors.Is(err, stream.ErrGap) {
 		r.turn.Counters["stream_gaps"]++
