@@ -34,3 +34,6 @@ Simulated, so the same on any machine. Stream bytes from `us` to `eu`, for a bac
 | --- | --- | --- |
 | As backfill | 4,608 kB after 5 s, and nothing live had arrived | 924 kB in all; the lag stays under 4 s |
 | As plain records | 9,516 kB after 25 s, and nothing live had arrived | 936 kB in all |
+
+On a dev cluster of two regions, with 4 shards, 80 ms and 16 Mbit/s, one run on a busy machine: for a backlog of 30.9 MB, the nodes sent 33.3 MB
+between the regions in the whole run. Balances agreed 0.42 s after the heal, and the history after 22.6 s. The link alone needs 15.5 s.
