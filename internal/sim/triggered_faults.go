@@ -146,7 +146,14 @@ func (i *injector) deposeLeader(home *region) {
 
 // forceSnapshot keeps entries from a server, and blocks until it has had time to catch up.
 func (i *injector) forceSnapshot(home *region) {
-	target, duration := drawElement(i.s.random, home.servers...), i.drawLagDuration()
+	// The groups of a leader would spend most of the duration on an election, and compact too little of their logs.
+	candidates := slices.DeleteFunc(slices.Clone(home.servers), func(server *node) bool {
+		return server.process == nil || server.process.host.IsLeading()
+	})
+	if len(candidates) == 0 {
+		candidates = home.servers
+	}
+	target, duration := drawElement(i.s.random, candidates...), i.drawLagDuration()
 	for _, sender := range home.nodes {
 		i.raiseCounts(i.s.listOutgoingLinks(sender, []*node{target}), duration, getBlockedCount)
 	}
