@@ -57,7 +57,7 @@ type Tuning struct {
 // NewSingleCoreTuning returns the pacing for a machine with one core, on which the kernel's work for each message
 // competes with the node (journal/small-machines.md).
 func NewSingleCoreTuning() Tuning {
-	return Tuning{RoundInterval: 3 * time.Millisecond, SpacingPerPeer: 600 * time.Microsecond, BackgroundShare: 0.05}
+	return Tuning{RoundInterval: 3 * time.Millisecond, SpacingPerPeer: 600 * time.Microsecond, BackgroundShare: 0.05, UsesProxies: true}
 }
 
 // ApplyDefaults returns t with its zero fields set.
