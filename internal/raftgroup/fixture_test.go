@@ -124,6 +124,7 @@ func (n *testNode) runTurn() {
 		}
 	}
 	clear(n.outbox)
+	n.group.EndTurn()
 }
 
 func (n *testNode) GetEnvelope(to config.NodeID, _ bool) *wire.Envelope {

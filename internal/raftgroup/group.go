@@ -96,8 +96,9 @@ type Group struct {
 	applied uint64
 	// snapshotIndex is the index of the last snapshot that was installed since Start, or 0.
 	snapshotIndex uint64
-	// pendingApplies wait for machine.CanApply.
+	// pendingApplies wait for machine.CanApply, and for the end of applyDelay.
 	pendingApplies []*raftpb.Message
+	applyDelay     applyDelay
 
 	now           time.Duration
 	timers        timers
@@ -279,7 +280,9 @@ func (g *Group) persistAppend(message *raftpb.Message) {
 		g.stepRaft(message.Responses[last])
 		message.Responses = message.Responses[:last]
 	}
-	g.sendAfterSync(message.Responses)
+	if g.sendAfterSync(message.Responses); len(message.Entries) > 0 {
+		g.delayApplies()
+	}
 }
 
 func (g *Group) sendAfterSync(messages []*raftpb.Message) {
@@ -298,7 +301,7 @@ func (g *Group) sendMessages(messages []*raftpb.Message) {
 }
 
 func (g *Group) applyPending() (worked bool) {
-	for ; len(g.pendingApplies) > 0 && g.machine.CanApply(); worked = true {
+	for ; len(g.pendingApplies) > 0 && !g.applyDelay.isActive && g.machine.CanApply(); worked = true {
 		message := g.pendingApplies[0]
 		g.pendingApplies[0], g.pendingApplies = nil, g.pendingApplies[1:]
 		for _, entry := range message.Entries {

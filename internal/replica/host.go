@@ -217,10 +217,20 @@ func (h *Host) Flush() error {
 		if !worked && !h.outbox.HasLocal() && h.Err == nil {
 			h.disk.flush(h.Now)
 			h.outbox.Flush(h.fillHeader)
+			h.endGroupTurns()
 			break
 		}
 	}
 	return h.Err
+}
+
+// endGroupTurns asks the driver for another turn at once if a group has left work until after its messages.
+func (h *Host) endGroupTurns() {
+	for _, replica := range h.replicas {
+		if h.startup.running && replica.GetGroup().EndTurn() {
+			h.FlushTime = h.Now + time.Nanosecond
+		}
+	}
 }
 
 // Close answers every pending request. The Host must not be used afterwards.
