@@ -14,6 +14,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/rawio"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -154,7 +155,7 @@ func startServices(ctx context.Context, options Options, id config.NodeID, ident
 			Cluster: options.Cluster, Node: id, Backend: loop.backend, ApplyCluster: reloader.applyCluster,
 			TLS: identity.NewAPIConfig(), Logger: options.Logger,
 			NodeTLS: identity.NewAPIClientConfig(), BatchInterval: selectTuning().RoundInterval,
-		}, listeners[1], listeners[2])
+		}, listeners[1], rawio.WrapListener(listeners[2]))
 		if err != nil {
 			network.Close()
 			closeListeners(listeners)
