@@ -24,7 +24,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"diskrepair raftgroup rights witness",
 		"background ledger",
 		"cut stream storage walltime",
-		"annotation api api/escrowdb/v1 codec config ids jsonerror money rawio token version wire",
+		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan rawio token version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			layers[name] = layer
