@@ -96,11 +96,12 @@ func (g *Group) Tick(now time.Duration) {
 	}
 	g.now = now
 	g.announceID()
-	if g.checkpoints.appliedBytes >= g.CheckpointBytes {
-		g.StartCheckpoint()
-	}
+	// A transfer ends with a checkpoint of its own, which consecutive regular ones would starve.
 	if g.transfer.snapshot != nil {
 		g.continueTransfer()
+	}
+	if g.checkpoints.appliedBytes >= g.CheckpointBytes {
+		g.StartCheckpoint()
 	}
 	if g.IsRaftLeader() {
 		g.resetElectionTimer()
