@@ -152,11 +152,12 @@ func (a *Agreement) updateRegions(cluster *config.Cluster, now time.Duration) {
 	}
 }
 
-// HasAgreedTime reports whether the node knows the time. A majority that is behind this region's clock counts only
-// once it has outlasted the samples, because delayed messages look the same.
+// HasAgreedTime reports whether the node knows the time. A majority that differs from this node's clock, or is behind
+// this region's, counts only once it has outlasted the samples, because delayed messages look the same.
 func (a *Agreement) HasAgreedTime() bool {
 	region := a.regions[a.self.Region()]
-	return a.hasMajority && ((region != 0 && region <= a.agreed+Tolerance) || a.updateTime-a.disagreementTime > sampleLifetime)
+	isConfirmedLocally := region != 0 && region <= a.agreed+Tolerance && (a.own-a.agreed).Abs() <= Tolerance
+	return a.hasMajority && (isConfirmedLocally || a.updateTime-a.disagreementTime > sampleLifetime)
 }
 
 // findQuorumTime returns the latest time that quorum of the clocks have reached, or 0, and whether as many agree with it.

@@ -54,7 +54,7 @@ func TestNodesOfOneZoneHaveOneVote(t *testing.T) {
 
 func TestDelayedMessagesDoNotLowerTheAgreedTime(t *testing.T) {
 	f := newFixture()
-	f.runFor(time.Second, clockErrors{1: 0, 2: 0, remoteNode: 0})
+	f.runFor(sampleLifetime, clockErrors{1: 0, 2: 0, remoteNode: 0})
 	delayed := clockErrors{1: -time.Minute, 2: -time.Minute, remoteNode: -time.Minute}
 	f.runFor(backwardStepDelay, delayed)
 	require.Equal(t, f.getTrueTime(), f.readNewShardClock(false).Agreed)
@@ -109,4 +109,13 @@ func TestAgreedTimeContinuesAfterAPauseExpiresAllSamples(t *testing.T) {
 	var clock ShardClock
 	clock.ObserveCommitted(committed, f.now)
 	require.Equal(t, f.getTrueTime(), clock.GetReading(f.Agreement, committed, true, f.now).Timestamp)
+}
+
+// A node that has just started has no earlier sample that exposes the delay.
+func TestDelayedFirstMessagesGiveNoAgreedTime(t *testing.T) {
+	for _, ownError := range []time.Duration{0, -time.Hour} {
+		f := newFixture()
+		f.runFor(time.Second, clockErrors{0: ownError, 1: -time.Minute, 2: -time.Minute, remoteNode: -time.Minute})
+		require.Zero(t, f.readNewShardClock(false).Agreed, "own clock error %v", ownError)
+	}
 }
