@@ -20,8 +20,9 @@ const (
 type CongestionWindow struct {
 	size       float64
 	queueDelay time.Duration
-	// wasCongested ends the initial doubling.
-	wasCongested bool
+	// congestedSize is the size at which the link last had a queue. Above twice that, its bandwidth is unknown, as at the
+	// start, and the window doubles per round trip.
+	congestedSize int
 }
 
 // GetSize returns the limit in bytes.
@@ -34,13 +35,15 @@ func (w *CongestionWindow) GetSize() int {
 
 // ObserveQueueDelay records the receiver's newest measurement.
 func (w *CongestionWindow) ObserveQueueDelay(delay time.Duration) {
-	w.queueDelay, w.wasCongested = delay, w.wasCongested || delay > targetQueueDelay/2
+	if w.queueDelay = delay; delay > targetQueueDelay/2 {
+		w.congestedSize = w.GetSize()
+	}
 }
 
 // ObserveAcknowledgement adapts the window after size background bytes have left the link.
 func (w *CongestionWindow) ObserveAcknowledgement(size int) {
 	gain := 1.0
-	if w.wasCongested {
+	if w.GetSize() <= 2*w.congestedSize {
 		gain = max(-0.5, windowGain*float64(targetQueueDelay-w.queueDelay)/float64(targetQueueDelay))
 	}
 	w.size = min(max(float64(w.GetSize())+gain*float64(size), minWindowSize), MaxWindowSize)
