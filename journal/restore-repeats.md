@@ -49,6 +49,10 @@ therefore lists the period of possibly lost timestamps, and a read with a token 
 that period would let the operator's clock move the ledger's, so only the returned tokens are raised. The SDK reports the
 error once; a silent retry would hide the loss just as the 200 did.
 
+A restored region that reached no peer then dated new writes inside the period, 10 s early in the test. Its clocks now start at
+the end of the period, and the restore first waits until a peer's timestamps have passed it, so the operator's clock still moves
+nothing. When no region survives, nothing confirms that time, and only the tokens are raised.
+
 ## Results
 
 60 simulated restores made 197 credits, 138 debits, 36 openings, 18 holds, 34 advances, 15 voids and 105 releases, with 27

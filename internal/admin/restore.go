@@ -136,7 +136,7 @@ func (r *Restore) rebuildRegions(gatherer *backup.Gatherer) (*RestoreReport, err
 	report, scratchDirectory := &RestoreReport{Warnings: append([]string{}, gatherer.Warnings...)}, filepath.Join(r.OutputDirectory, ".scratch")
 	for _, region := range r.Regions {
 		r.Logger.Printf("Rebuilding %s from %d bytes of history", r.Cluster.Regions[region].Name, gatherer.Archive.GetSize())
-		regionReport, err := r.rebuildRegion(gatherer.Archive, region, scratchDirectory)
+		regionReport, err := r.rebuildRegion(gatherer, region, scratchDirectory)
 		if err := errors.Join(err, os.RemoveAll(scratchDirectory)); err != nil {
 			return nil, err
 		}
@@ -146,7 +146,7 @@ func (r *Restore) rebuildRegions(gatherer *backup.Gatherer) (*RestoreReport, err
 }
 
 // rebuildRegion replaces the data directories of an earlier call.
-func (r *Restore) rebuildRegion(merged *backup.Archive, region int, scratchDirectory string) (_ *backup.RegionReport, err error) {
+func (r *Restore) rebuildRegion(gatherer *backup.Gatherer, region int, scratchDirectory string) (_ *backup.RegionReport, err error) {
 	var disks []*storage.OSFS
 	defer func() {
 		for _, disk := range disks {
@@ -167,7 +167,8 @@ func (r *Restore) rebuildRegion(merged *backup.Archive, region int, scratchDirec
 	if err != nil {
 		return nil, err
 	}
-	return merged.Rebuild(r.Cluster, region, scratch, func(node config.NodeID) (storage.FS, error) {
+	resumeTimestamp := gatherer.GetResumeTimestamp(r.Cluster, region)
+	return gatherer.Archive.Rebuild(r.Cluster, region, resumeTimestamp, scratch, func(node config.NodeID) (storage.FS, error) {
 		return openDirectory(filepath.Join(r.OutputDirectory, r.Cluster.GetNode(node).Name))
 	})
 }

@@ -50,6 +50,9 @@ type Gatherer struct {
 
 	// fetched is, by shard and origin, the prefix of Archive that a peer has too. The rest is rewritten in each pass.
 	fetched map[[2]int]ledger.StreamSummary
+	// requiredTimestamp is the end of the lost periods, as far as it depends on this machine's clock. The restored regions
+	// continue from there, so the peers must reach it first.
+	requiredTimestamp cut.Timestamp
 }
 
 // GatherStreams makes one pass over all streams. Unless it returns an obstacle, no peer has more of a restored region.
@@ -74,7 +77,28 @@ func (g *Gatherer) GatherStreams() (obstacle string, err error) {
 			return "", err
 		}
 	}
+	if obstacle == "" && g.getPeerTimestamp() < g.requiredTimestamp {
+		obstacle = fmt.Sprintf("the timestamps of the other regions have not reached %v", convertTimestamp(g.requiredTimestamp))
+	}
 	return obstacle, nil
+}
+
+// getPeerTimestamp returns the newest timestamp that a surviving region has closed, or 0.
+func (g *Gatherer) getPeerTimestamp() (timestamp cut.Timestamp) {
+	for _, peer := range g.PeerRegions {
+		timestamp = max(timestamp, g.Archive.GetOldestMarker(peer).Vector[peer])
+	}
+	return timestamp
+}
+
+// GetResumeTimestamp returns the timestamp from which region continues under fence, a result of NewFence. It is 0 if no
+// peer can confirm the end of the lost period.
+func (g *Gatherer) GetResumeTimestamp(fence *config.Cluster, region int) cut.Timestamp {
+	if g.requiredTimestamp == 0 {
+		return 0
+	}
+	periods := fence.Regions[region].Restore.LostPeriods
+	return periods[len(periods)-1].Until
 }
 
 func (g *Gatherer) gatherStream(shard, origin int) (obstacle string, err error) {
@@ -220,6 +244,9 @@ func (g *Gatherer) NewFence(cluster *config.Cluster, regions []int, stopTime tim
 		restore := &next.Regions[region].Restore
 		restore.LostPeriods = append(slices.Clip(restore.LostPeriods), g.getLostPeriod(region, stopTime))
 	}
+	if peerTimestamp := g.getPeerTimestamp(); peerTimestamp >= cut.MinWallTimestamp {
+		g.requiredTimestamp = min(uint64(stopTime.UnixNano()), peerTimestamp+uint64(maxMarkerAge))
+	}
 	return next
 }
 
@@ -227,11 +254,7 @@ func (g *Gatherer) NewFence(cluster *config.Cluster, regions []int, stopTime tim
 // stopTime, which must precede the fetches, only as far as the peers' timestamps agree.
 func (g *Gatherer) getLostPeriod(region int, stopTime time.Time) config.LostPeriod {
 	period := config.LostPeriod{After: g.Archive.GetOldestMarker(region).Vector[region], Until: uint64(stopTime.UnixNano())}
-	var peerTimestamp cut.Timestamp
-	for _, peer := range g.PeerRegions {
-		peerTimestamp = max(peerTimestamp, g.Archive.GetOldestMarker(peer).Vector[peer])
-	}
-	if peerTimestamp > 0 {
+	if peerTimestamp := g.getPeerTimestamp(); peerTimestamp > 0 {
 		period.Until = min(max(period.Until, peerTimestamp), peerTimestamp+uint64(maxMarkerAge))
 	}
 	for _, shard := range g.Archive.Shards {

@@ -37,10 +37,12 @@ type SummarizedPeriod struct {
 }
 
 // Rebuild writes the disk of every node of a region, whose restore cluster must already record. It builds the shards
-// in scratch, which must be empty, and copies them to the empty disks that openDisk returns.
-func (a *Archive) Rebuild(cluster *config.Cluster, region int, scratch storage.FS, openDisk func(node config.NodeID) (storage.FS, error),
+// in scratch, which must be empty, and copies them to the empty disks that openDisk returns. Later writes are dated after
+// resumeTimestamp.
+func (a *Archive) Rebuild(cluster *config.Cluster, region int, resumeTimestamp cut.Timestamp, scratch storage.FS,
+	openDisk func(node config.NodeID) (storage.FS, error),
 ) (*RegionReport, error) {
-	report, checkpoints, err := a.buildShards(cluster, region, scratch)
+	report, checkpoints, err := a.buildShards(cluster, region, resumeTimestamp, scratch)
 	if err != nil {
 		return nil, fmt.Errorf("rebuild region %s: %w", cluster.Regions[region].Name, err)
 	}
@@ -65,7 +67,8 @@ func (a *Archive) Rebuild(cluster *config.Cluster, region int, scratch storage.F
 	return report, nil
 }
 
-func (a *Archive) buildShards(cluster *config.Cluster, region int, scratch storage.FS) (*RegionReport, []replica.Checkpoint, error) {
+func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimestamp cut.Timestamp, scratch storage.FS,
+) (*RegionReport, []replica.Checkpoint, error) {
 	scheduler, settings := new(storage.InlineScheduler), cluster.Regions[region]
 	rebuilder := &ledger.Rebuilder{
 		Floor: a.GetOldestMarker(region), RegionName: settings.Name, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
@@ -99,6 +102,7 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, scratch stora
 			SummarizedPeriod{Shard: period.Shard, After: convertTimestamp(period.After), Until: convertTimestamp(period.Until)})
 	}
 
+	rebuilder.RaiseClocks(resumeTimestamp)
 	checkpoints := make([]replica.Checkpoint, len(a.Shards)+1)
 	for shard, built := range rebuilder.Shards {
 		checkpoints[shard].State = built.EncodeState()

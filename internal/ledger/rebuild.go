@@ -117,6 +117,13 @@ func (r *Rebuilder) replayOwnPosting(l *Ledger, payload []byte) error {
 	return nil
 }
 
+// RaiseClocks makes every shard date its next posting after timestamp.
+func (r *Rebuilder) RaiseClocks(timestamp cut.Timestamp) {
+	for _, l := range r.Shards {
+		l.clock = max(l.clock, timestamp)
+	}
+}
+
 // GetLastCut returns the newest cut of any shard. After Repair, every shard has applied it.
 func (r *Rebuilder) GetLastCut() cut.Cut {
 	if len(r.cuts) == 0 {

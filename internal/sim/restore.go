@@ -84,7 +84,7 @@ func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup
 		s.runFor(10 * statusPollInterval)
 		obstacle, err := gatherer.GatherStreams()
 		if requireRestoreStep(err); obstacle == "" {
-			return s.rebuildRegion(merged, lost), gatherer.Warnings
+			return s.rebuildRegion(merged, lost, gatherer.GetResumeTimestamp(next, lost)), gatherer.Warnings
 		}
 		if s.counters["sim_restore_waits"]++; s.now > deadline {
 			failRun("restore: %v after the fence, %s", recoveryTimeout, obstacle)
@@ -92,8 +92,8 @@ func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup
 	}
 }
 
-func (s *simulation) rebuildRegion(merged *backup.Archive, region int) *backup.RegionReport {
-	report, err := merged.Rebuild(s.cluster, region, memfs.New(), func(id config.NodeID) (storage.FS, error) {
+func (s *simulation) rebuildRegion(merged *backup.Archive, region int, resumeTimestamp uint64) *backup.RegionReport {
+	report, err := merged.Rebuild(s.cluster, region, resumeTimestamp, memfs.New(), func(id config.NodeID) (storage.FS, error) {
 		target := s.regions[region].nodes[id.Index()]
 		target.replaceDisk(memfs.New())
 		target.cluster = s.cluster

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/backup"
 	"woodhaven.example/escrowdb/internal/checker"
 )
@@ -141,7 +142,7 @@ func TestRestoreOfEveryRegionReturnsToTheBackupCut(t *testing.T) {
 			target.cutPower()
 		}
 		for region := range r.regions {
-			require.Empty(r.t, r.rebuildRegion(trimmed, region).Repairs)
+			require.Empty(r.t, r.rebuildRegion(trimmed, region, 0).Repairs)
 		}
 		r.requireConsistency()
 	})
@@ -158,5 +159,21 @@ func TestRestoreFencesAnOldDisk(t *testing.T) {
 		target.disk, target.cluster = oldDisk, oldCluster
 		target.startProcess()
 		require.ErrorContains(r.t, r.catchFailure(func() { r.runFor(5 * time.Second) }), "it is fenced")
+	})
+}
+
+func TestRestoredRegionWithoutPeersDatesWritesAfterItsLostPeriod(t *testing.T) {
+	forEachRestoreSeed(t, func(r restoreRun) {
+		r.loseRegion()
+		r.client.isLoading = false
+		r.runFor(10 * time.Second)
+		r.restoreRegion(nil)
+		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, budgets: map[string]int64{}}}
+		loss.changeIsolation(1)
+		opening := loss.newOpening(0)
+		loss.runRound([]*repeatedWrite{opening})
+		page, err := blockingCluster{r.simulation}.ListEntries(0, &pb.ListEntriesRequest{AccountId: opening.id, PageSize: 1})
+		require.NoError(r.t, err)
+		require.Greater(r.t, uint64(page.GetEntries()[0].GetTime().AsTime().UnixNano()), r.cluster.Regions[0].Restore.LostPeriods[0].Until)
 	})
 }
