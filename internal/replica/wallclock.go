@@ -17,13 +17,17 @@ func (h *Host) updateWallTime() {
 	if h.WallTime.IsNodeAhead() {
 		h.Counters["clock_clamps"]++
 	}
-	var committed cut.Timestamp
+	for _, alarm := range h.WallTime.UpdateAlarms(h.Cluster, h.GetNewestTimestamp(), h.Now) {
+		h.RaiseAlarm(alarm)
+	}
+}
+
+// GetNewestTimestamp returns the highest hybrid logical clock of the node's shards.
+func (h *Host) GetNewestTimestamp() (committed cut.Timestamp) {
 	for _, shard := range h.shards {
 		if shard != nil {
 			committed = max(committed, shard.GetClock())
 		}
 	}
-	for _, alarm := range h.WallTime.UpdateAlarms(h.Cluster, committed, h.Now) {
-		h.RaiseAlarm(alarm)
-	}
+	return committed
 }

@@ -74,15 +74,36 @@ func (s *simulation) resolveOutcomes() *pb.Audit {
 	return s.waitForConvergence()
 }
 
+// requireTimelyConvergence runs at the heal. If a majority of the clocks was ahead, holds expire only once the true time
+// reaches the timestamps. The limit for the history then counts from those new postings, which change no balance.
+func (s *simulation) requireTimelyConvergence() {
+	startTime, newestDate := s.now, time.Duration(0)
+	requireWithinLimit := func(subject string) {
+		if elapsed := s.now - startTime; elapsed > convergenceLimit {
+			failRun("the %s converged after %v, the limit is %v", subject, elapsed, convergenceLimit)
+		}
+	}
+	for _, target := range s.nodes {
+		if target.process != nil {
+			newestDate = max(newestDate, time.Unix(0, int64(target.process.host.GetNewestTimestamp())).Sub(epoch))
+		}
+	}
+	s.client.waitForCalls()
+	hasLateExpiries := newestDate > startTime+maxTimeLead
+	if hasLateExpiries {
+		s.checker.WaitForEqualBalances(blockingCluster{s}, checker.VerifyOptions{})
+		requireWithinLimit("balances")
+	}
+	if s.waitForConvergence(); hasLateExpiries && newestDate < s.now {
+		startTime = newestDate
+	}
+	s.logger.Info("converged")
+	requireWithinLimit("regions")
+}
+
 // verifyCluster runs after the heal.
 func (s *simulation) verifyCluster() {
-	healedAt := s.now
-	s.client.waitForCalls()
-	s.waitForConvergence()
-	s.logger.Info("converged")
-	if elapsed := s.now - healedAt; elapsed > convergenceLimit {
-		failRun("the regions converged %v after the heal, the limit is %v", elapsed, convergenceLimit)
-	}
+	s.requireTimelyConvergence()
 	expected := s.resolveOutcomes()
 	s.operator.waitUntilIdle()
 	for range leaderRotationCount {
