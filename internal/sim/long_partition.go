@@ -27,6 +27,7 @@ func (i *injector) partitionForMinutes() {
 			i.raiseCounts(s.listLinksBetween(s.regions[first], s.regions[second]), duration, getBlockedCount)
 		}
 	}
+	remainingLoad := i.loadEnd - s.now
 	i.loadEnd += duration
 	for healTime := s.now + duration; s.now < healTime; {
 		s.client.suspendedUntil = min(s.now+drawLogUniform(s.random, 2*time.Second, 30*time.Second), healTime)
@@ -35,4 +36,6 @@ func (i *injector) partitionForMinutes() {
 		}
 		s.runFor(max(s.client.suspendedUntil-s.now, 0))
 	}
+	// A nested suspension has extended the load too, by time that overlaps the partition.
+	i.loadEnd = min(i.loadEnd, s.now+max(remainingLoad, restartServiceTime))
 }
