@@ -74,12 +74,13 @@ func (r *Replicator) sendBackfill(peer, origin, windowSize int) error {
 		*sender = stream.Sender{}
 		return nil
 	}
-	if r.IsCatchingUp() {
-		return nil
-	}
 	cursor := stream.DecodeCursor(status.MissingStart)
 	span := r.ledger.GetSpan(origin, cursor.Offset)
 	span.Truncate(stream.DecodeCursor(status.MissingEnd))
+	if r.IsCatchingUp() {
+		// The window would otherwise count the same bytes as acknowledged in every status.
+		return sender.Acknowledge(&span, cursor, r.turn.Now)
+	}
 	limits := replicationLimits
 	limits.WindowSize = min(windowSize, stream.MaxWindowSize/r.throttle.getDivisor())
 	limits.BatchSize = min(limits.WindowSize/4, maxBackfillBatchSize)
