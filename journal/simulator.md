@@ -134,3 +134,26 @@ So the simulator was changed, not the system: a heal now completes such operatio
 At `44fa3e9`, **all 10,000 seeds passed**. They made 145 million grants, installed 44,571 snapshots, detected 1,788 stale
 disks, applied 245,107 net changes and discarded 7,175. All passed again at `bede2be`, after the
 [changes for relays](catch-up.md#a-relay-that-restarts), with 144 million grants and 15,134 relayed net changes, and at `77f523b`, with 144 million grants.
+
+## With clock, disk, link and restore faults
+
+At `325b591`, five of about the first 1,700 seeds failed. At `27fb387`, with those fixed, nine of seeds 1 to 10,016 did. Of seeds 1 to 320
+with `--membership`, 300 were run there, and passed.
+
+| Seeds | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 159, 995, 1036, 1636 | Dates up to 12 minutes early | A pause expired every clock sample, and a follower then restarted its time from an old entry. | The last agreed time continues, bounded by the node's own clock. |
+| 499 | Converged in 5.17 s | The tail of a second net change hid a gap in that of the staged one, which then advanced only by probes. | The gap is reported. |
+| 2749, 5140, 6426, 6523, 6898, 7533 | Holds expired up to 4.5 minutes early | A restarted node took replayed messages for a majority's time. | A majority that differs from the node's clock counts only after 10 s. |
+| 9677 | A replica stayed `recovering` | On a slow disk, consecutive regular checkpoints starved the one that ends a snapshot transfer. | The transfer goes first. |
+| 6125 | History converged in 5.02 s | A paused backfill counted one acknowledgement three times, which shrank its window to 2 KiB. | It counts once: 3.98 s. |
+| 5096 | History converged in 6.05 s, balances in 2.2 s | The rule was unsound. Timestamps were ahead, so holds went on expiring between the audits of two regions. | In that case only, the history's 5 s count from when the true time reaches the timestamps. |
+
+The first guess for 6125 was that the window never doubles again after congestion. It now does above twice the congested size, which left
+that seed's time unchanged. Delayed messages that keep a majority for over 10 s would still pass for the time; excluding them needs an echo of
+the receiver's monotonic time in each envelope, which was not built.
+
+Seeds 5383, 5552 and 8940 had not ended when the sweep did, in processes of 18 and 24 GB. In the last two, a suspension inside a long partition had
+extended the load twice. They passed alone in over 3 minutes each. With one extension, all three pass in under 20 s.
+
+All 32 planted bugs were caught at `27fb387` and at `1ce37a6`: `answer_after_failed_read` by seed 63, the others by seed 11, and the five of CI by seed 9.
