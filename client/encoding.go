@@ -127,5 +127,5 @@ func (streamCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
-	return decodeResults(buffer.ReadOnlyData(), batch)
+	return batch.UnmarshalVT(buffer.ReadOnlyData())
 }

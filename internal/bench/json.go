@@ -21,7 +21,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/flatjson"
 )
 
 const (
@@ -162,18 +161,15 @@ func parseJSONResponse(statusCode int, content []byte, isRead bool) *pb.Result {
 		return newErrorResult(code, fmt.Errorf("HTTP %d: %s", statusCode, content))
 	}
 	result, decoder := &pb.Result{}, protojson.UnmarshalOptions{DiscardUnknown: true}
-	var message proto.Message
+	var err error
 	if isRead {
 		result.Response = &pb.Result_Account{Account: &pb.Account{}}
-		message = result.GetAccount()
+		err = decoder.Unmarshal(content, result.GetAccount())
 	} else {
 		result.Response = &pb.Result_Write{Write: &pb.WriteResponse{}}
-		message = result.GetWrite()
+		err = decoder.Unmarshal(content, result.GetWrite())
 	}
-	if flatjson.DecodeMessage(content, message, decoder) {
-		return result
-	}
-	if err := decoder.Unmarshal(content, message); err != nil {
+	if err != nil {
 		return newErrorResult(codes.Internal, err)
 	}
 	return result

@@ -50,12 +50,9 @@ type Scrubber struct {
 // NewScrubber returns a Scrubber that has read nothing.
 func NewScrubber(options ScrubberOptions) *Scrubber { return &Scrubber{options: options} }
 
-// IsDue reports whether HandleTick has work.
-func (s *Scrubber) IsDue(now time.Duration) bool { return !s.isReading && now >= s.stepTime }
-
 // HandleTick starts the next read if it is due.
 func (s *Scrubber) HandleTick(now time.Duration) {
-	if !s.IsDue(now) {
+	if s.isReading || now < s.stepTime {
 		return
 	}
 	s.stepTime = now + s.options.StepInterval

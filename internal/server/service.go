@@ -32,7 +32,6 @@ type service struct {
 	node         config.NodeID
 	startTime    time.Time
 	metrics      *requestMetrics
-	pacer        streamPacer
 	reportClient *http.Client
 
 	callCount, delayedRejectionCount atomic.Int64

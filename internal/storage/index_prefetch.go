@@ -14,9 +14,9 @@ func (m *memtable) prefetchSlots(hashes []uint64) {
 	if len(m.slots) == 0 {
 		return
 	}
-	var touched uint32
+	mask, touched := uint32(len(m.slots)-1), uint32(0)
 	for _, hash := range hashes {
-		touched |= m.slots[m.getHomeSlot(hash)]
+		touched |= m.slots[uint32(hash>>32)&mask]
 	}
 	runtime.KeepAlive(touched)
 }

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/background"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
@@ -39,9 +38,6 @@ type Context struct {
 	WallTime *walltime.Agreement
 	// ObservedClock is the highest clock of another shard that this node's proposals must be past.
 	ObservedClock cut.Timestamp
-
-	// Background takes offers during a tick.
-	Background background.Budget
 
 	// FlushTime is when something that this turn held back becomes due, or 0.
 	FlushTime time.Duration
