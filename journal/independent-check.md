@@ -555,3 +555,8 @@ The review was independent of the changes. It compared each test with its earlie
 | `TestSnapshotIsCopiedFromDamagedReplicas` (newer than `99caaee`) | Allows a minute for equal histories | Accepted, although that limit is looser. The copy never reads the follower's damage, and a minute is the scrub's documented period. The copy itself must now equal the bytes from before the damage, without a wait. |
 | `TestConcurrentFreezesResolveToTheLater` | Replaced, since an unfreeze now lifts only the freezes that it has seen | As strict. `TestUnfreezeLiftsOnlyTheFreezesThatItsRegionHasApplied` has both orders in both regions, also after a restart and a snapshot. `TestFreezesOfTheFirstReleaseKeepTheirMeaning` keeps the old rule for old entries. |
 | The witness wait in `check.py` | Applies only to a blocked link to a witness's region | Stricter: it allows the wait in a subset of the earlier cases. Its regions match `witness.Assignment.ListWitnesses`. No record was checked again. |
+
+## One run at `325b591`
+
+`record.py` with seed 15001 and 40 s of load recorded 51,971 calls, with kills, pauses, a wiped disk, partitions and restores. `check.py`, with the
+narrowed witness rule, found no violation. The other schedules and scripts were not repeated.

@@ -157,3 +157,5 @@ Seeds 5383, 5552 and 8940 had not ended when the sweep did, in processes of 18 a
 extended the load twice. They passed alone in over 3 minutes each. With one extension, all three pass in under 20 s.
 
 All 32 planted bugs were caught at `27fb387` and at `1ce37a6`: `answer_after_failed_read` by seed 63, the others by seed 11, and the five of CI by seed 9.
+
+At `997c5a4`, seeds 1 to 10,000 pass. With other timing, five of them fail: see [lean-leader.md](lean-leader.md#why-it-is-reverted).
