@@ -121,7 +121,7 @@ var plantedBugs = []plantedBug{
 		{"walltime/agreement.go", "len(a.regions)/2+1", "len(known)/2+1"},
 	}},
 	{"time_stops_without_agreement", "clock_partition", []substitution{
-		{"walltime/agreement.go", "max(a.floor, min(a.agreed, region))", "0"},
+		{"walltime/agreement.go", "max(a.floor, min(max(a.agreed, a.confirmed), nearest))", "0"},
 		{"walltime/shard_clock.go", "continued := c.timestamp + uint64(reading.Elapsed)", "continued := c.timestamp"},
 	}},
 	{"expire_without_postponement", "clock_partition", []substitution{

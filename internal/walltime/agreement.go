@@ -43,6 +43,8 @@ type Agreement struct {
 	self       config.NodeID
 	samples    map[config.NodeID]sample
 	updateTime time.Duration
+	// sampleTime is when own was read.
+	sampleTime time.Duration
 
 	own epoch
 	// regions holds each region's clock.
@@ -50,7 +52,9 @@ type Agreement struct {
 	// agreed is the last time on which a majority of the regions agreed, and hasMajority means that it still does.
 	agreed      epoch
 	hasMajority bool
-	// disagreementTime is the updateTime of the last update without a majority.
+	// confirmed is the last agreed time for which HasAgreedTime held.
+	confirmed epoch
+	// disagreementTime is the updateTime of the last update without a majority, or after a pause.
 	disagreementTime time.Duration
 	// floor is the latest time that is known not to be in the future, and lowest the earliest of any region.
 	floor, lowest epoch
@@ -99,15 +103,18 @@ func (a *Agreement) UpdateTime(cluster *config.Cluster, wallTime int64, now time
 	} else if now < a.updateTime {
 		return false
 	}
-	a.own, a.updateTime = own, now+updateInterval
+	if now-a.sampleTime > sampleLifetime {
+		a.disagreementTime = now + updateInterval
+	}
+	a.own, a.sampleTime, a.updateTime = own, now, now+updateInterval
 	a.updateRegions(cluster, now)
 	region := a.regions[a.self.Region()]
 	known := slices.DeleteFunc(slices.Clone(a.regions), func(clock epoch) bool { return clock == 0 })
 	a.lowest = slices.Min(append(slices.Clone(known), a.lowest))
+	// The last agreed time continues unless the nearest known clock is behind it. After a pause that is this node's.
+	nearest := cmp.Or(region, own)
 	if a.floor, a.hasMajority = findQuorumTime(known, len(a.regions)/2+1); !a.hasMajority {
-		// The last agreed time continues unless the nearest known clock is behind it. After a pause that is this node's.
-		region = cmp.Or(region, own)
-		a.floor, a.disagreementTime = max(a.floor, min(a.agreed, region)), a.updateTime
+		a.floor, a.disagreementTime = max(a.floor, min(max(a.agreed, a.confirmed), nearest)), a.updateTime
 		return true
 	}
 	// A nearby clock is more precise, since a sample is behind by the delay of its message.
@@ -117,7 +124,10 @@ func (a *Agreement) UpdateTime(cluster *config.Cluster, wallTime int64, now time
 			a.agreed = max(a.agreed, nearby)
 		}
 	}
-	a.floor = a.agreed
+	if a.HasAgreedTime() {
+		a.confirmed = a.agreed
+	}
+	a.floor = max(a.agreed, min(a.confirmed, nearest))
 	return true
 }
 

@@ -119,3 +119,13 @@ func TestDelayedFirstMessagesGiveNoAgreedTime(t *testing.T) {
 		require.Zero(t, f.readNewShardClock(false).Agreed, "own clock error %v", ownError)
 	}
 }
+
+func TestDelayedMajorityAfterAPauseKeepsTheLastAgreedTime(t *testing.T) {
+	f := newFixture()
+	f.runFor(2*sampleLifetime, clockErrors{1: 0, 2: 0, remoteNode: 0})
+	f.now += time.Hour
+	f.runFor(updateInterval, clockErrors{config.NewNodeID(1, 1): -time.Hour, otherRemoteNode: -time.Hour})
+	reading := f.readNewShardClock(true)
+	require.Equal(t, f.getTrueTime(), reading.Timestamp)
+	require.Zero(t, reading.Agreed)
+}
