@@ -1,17 +1,11 @@
 package replication
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	throttlePeriod = 100 * time.Millisecond
 	// A period is congested if its entries took maxCommitLatency on average, from their first command until applied.
 	maxCommitLatency = 20 * time.Millisecond
-	// A shard whose fastest commit is slow, as on a slow disk, may take baseLatencyFactor times that, or times
-	// maxCommitLatency if that is less.
-	baseLatencyFactor = 3
 	// maxBackfillDivisor lets the history complete on a shard that is slow for another reason, such as its disk.
 	maxBackfillDivisor = 12
 )
@@ -23,8 +17,6 @@ type backfillThrottle struct {
 	entryCount int
 	latencySum time.Duration
 	divisor    int
-	// baseLatency is the least latency in the term.
-	baseLatency time.Duration
 }
 
 // getDivisor returns the number by which the rate and the window of backfill are divided.
@@ -33,13 +25,12 @@ func (t *backfillThrottle) getDivisor() int { return max(t.divisor, 1) }
 func (t *backfillThrottle) observeCommit(latency, now time.Duration) {
 	t.entryCount++
 	t.latencySum += latency
-	t.baseLatency = min(cmp.Or(t.baseLatency, maxCommitLatency), max(latency, 1))
 	if now < t.periodEnd {
 		return
 	}
 	divisor := t.getDivisor() - 1
-	if t.latencySum >= time.Duration(t.entryCount)*max(maxCommitLatency, baseLatencyFactor*t.baseLatency) {
+	if t.latencySum >= time.Duration(t.entryCount)*maxCommitLatency {
 		divisor = min(2*t.getDivisor(), maxBackfillDivisor)
 	}
-	*t = backfillThrottle{periodEnd: now + throttlePeriod, divisor: divisor, baseLatency: t.baseLatency}
+	*t = backfillThrottle{periodEnd: now + throttlePeriod, divisor: divisor}
 }

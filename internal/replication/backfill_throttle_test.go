@@ -3,8 +3,6 @@ package replication
 import (
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
 
 func TestBackfillThrottleFollowsCommitLatency(t *testing.T) {
@@ -28,15 +26,4 @@ func TestBackfillThrottleFollowsCommitLatency(t *testing.T) {
 			t.Errorf("after %s: divisor = %d, expected %d", phase.name, divisor, phase.expectedDivisor)
 		}
 	}
-}
-
-func TestLatencyOfASlowDiskDoesNotThrottleBackfill(t *testing.T) {
-	var throttle backfillThrottle
-	throttle.observeCommit(15*time.Millisecond, 0)
-	for now := throttlePeriod; now < time.Second; now += throttlePeriod {
-		throttle.observeCommit(25*time.Millisecond, now)
-	}
-	require.Equal(t, 1, throttle.getDivisor())
-	throttle.observeCommit(100*time.Millisecond, 2*time.Second)
-	require.Equal(t, 2, throttle.getDivisor())
 }
