@@ -40,10 +40,11 @@ cannot reach 0.98 on that set.
 
 `997c5a4` passes seeds 1 to 10,000. `f89320a` fails five of them:
 
-| Seed | Failure |
-| --- | --- |
-| 3589, 5398, 5929, 9863 | The regions converged after 5.00, 5.17, 6.13 and 5.34 s |
-| 3726 | A hold was dated 68 s before it was sent |
+| Seed | Failure | Cause |
+| --- | --- | --- |
+| 5398, 5929, 9863 | Histories agreed after 5.17, 6.13 and 5.34 s, with a limit of 5 s. Balances last differed at 2.0 to 2.4 s. | Commits over 20 ms throttle backfill to a twelfth. That code is on main too. With `6169a63`, also reverted, 5929 takes 3.2 s and 5398 takes 4.95 s, but 9863 still fails. |
+| 3589 | Histories agreed after 5.004 s. Balances last differed at 3.7 s. | Unknown: `us` applied its net changes late. |
+| 3726 | A hold was dated 68 s before it was sent. | After a pause, delayed messages replaced the agreed time. Fixed in `4e38cc5`. |
 
 Two tests changed in the experiment, and a model that did not write the changes read them. `TestIncompleteHistoryNeverLooksComplete` is as strict.
 `TestBlockDamagedOnAllReplicasDiscardsNothing` is milder: for 1 s it retries the documented error for a history that is being backfilled.
