@@ -13,6 +13,7 @@ var earlierVersions = [...]struct {
 	lastKind    Kind
 }{
 	{version.Initial, commandPeerOffset, KindUnfreeze},
+	{version.Negotiated, commandElapsedTime, KindSummaryDebit},
 }
 
 // GetCommandVersion returns the cluster version from which a command of this type may be proposed.

@@ -72,7 +72,7 @@ func TestInitialDiskIsMigratedAtStart(t *testing.T) {
 	require.NoError(t, host.Flush())
 	require.NoError(t, cluster.scheduler.RunAll())
 	require.ErrorIs(t, checkStoredFormat(host, version.Initial), version.ErrUnsupported)
-	require.NoError(t, checkStoredFormat(host, version.Negotiated))
+	require.NoError(t, checkStoredFormat(host, version.Latest))
 }
 
 func TestClusterVersionSpreadsAndMigratesDisks(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/topology"
 	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // smallSegmentSize keeps the pre-written logs of a thousand nodes in memory.
@@ -90,7 +91,7 @@ func drawTuning(random source) turn.Tuning {
 
 // newCluster adds a witness to each region of exactly three nodes.
 func newCluster(regionNames []string, shardCount int, drawNodeCount func() int) *config.Cluster {
-	cluster := &config.Cluster{ID: "simulation", ShardCount: shardCount}
+	cluster := &config.Cluster{ID: "simulation", ClusterVersion: version.Latest, ShardCount: shardCount}
 	for _, name := range regionNames {
 		region, nodeCount := config.Region{Name: name}, drawNodeCount()
 		for index := range max(nodeCount, config.ReplicaCount+1) {

@@ -24,11 +24,13 @@ const (
 	Initial Number = 2
 	// Negotiated is the first version that supports rolling upgrades.
 	Negotiated Number = 3
+	// V4 is the second version with rolling upgrades. docs/upgrading.md lists what it enables.
+	V4 Number = 4
 
 	// Oldest is the lowest version at which this binary runs. It must not exceed the previous release's Latest.
 	Oldest = Negotiated
 	// Latest is the highest version at which this binary runs. docs/testing.md says when to raise it.
-	Latest = Negotiated
+	Latest = V4
 )
 
 // Range is the versions from Min to Max.

@@ -5,12 +5,13 @@ import (
 	"fmt"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // NewCluster returns a valid configuration with nodeCount nodes per region, assigned to zoneCount zones in rotation.
 // Its loopback addresses are placeholders: a test that opens sockets replaces them with its own listeners' addresses.
 func NewCluster(shardCount, nodeCount, zoneCount int, regionNames ...string) *config.Cluster {
-	cluster := &config.Cluster{ID: "test-cluster", ShardCount: shardCount}
+	cluster := &config.Cluster{ID: "test-cluster", ShardCount: shardCount, ClusterVersion: version.Latest}
 	port := 0
 	allocateAddress := func() string {
 		port++
