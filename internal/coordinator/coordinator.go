@@ -115,7 +115,9 @@ func (c *Replica) Flush() {
 	}
 	leader.reported, leader.planner.PacesBacklog = false, c.turn.Now < leader.pacingEnd
 	if next, due := leader.planner.PlanCut(c.GetLatest(), elapsed >= idleCutInterval); due {
-		leader.proposing, leader.proposeTime = c.group.Propose(wire.Marshal(next.Encode(c.turn.RegionCount))), c.turn.Now
+		isProposed, err := c.ProposeEntry(next.Encode(c.turn.RegionCount))
+		c.turn.RecordFailure(err)
+		leader.proposing, leader.proposeTime = isProposed, c.turn.Now
 	}
 }
 

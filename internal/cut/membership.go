@@ -9,12 +9,7 @@ import (
 // membershipField is the number of wire.Cut.Membership.
 const membershipField = 15
 
-// EncodeMembershipEntry returns the Raft entry that proposes a membership.
-func EncodeMembershipEntry(proposal *wire.Membership) []byte {
-	return wire.Marshal(&wire.Cut{Membership: proposal})
-}
-
-// IsMembershipEntry reports whether entry is a result of EncodeMembershipEntry.
+// IsMembershipEntry reports whether entry is an encoded wire.Cut that has only a Membership.
 func IsMembershipEntry(entry []byte) bool {
 	field, _, _ := protowire.ConsumeTag(entry)
 	return field == membershipField

@@ -1,37 +1,53 @@
 package ledger
 
 import (
+	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
-// earlierVersions lists the highest command type and posting kind of each version before version.Latest, oldest first.
-// What a released command does never changes, since replicas of different releases apply it: a change needs a new
-// command type or kind.
-var earlierVersions = [...]struct {
-	number      version.Number
-	lastCommand uint8
-	lastKind    Kind
-}{
-	{version.Initial, commandPeerOffset, KindUnfreeze},
-	{version.Negotiated, commandElapsedTime, KindSummaryDebit},
+// commandLimits holds the highest value of each enumeration that a command can contain.
+type commandLimits struct {
+	command      uint8
+	kind         Kind
+	nameEncoding nameEncoding
+	flags        uint8
+	role         RepairRole
+	reason       storedReason
 }
 
-// GetCommandVersion returns the cluster version from which a command of this type may be proposed.
-func GetCommandVersion(commandType uint8) version.Number {
+// earlierVersions lists the limits of each version from version.Oldest to before version.Latest, oldest first. What a
+// released command does never changes, since replicas of different releases apply it: a change needs a value above these.
+var earlierVersions = [...]struct {
+	number version.Number
+	limits commandLimits
+}{
+	{version.Negotiated, commandLimits{commandElapsedTime, KindSummaryDebit, nameRecent, flagRole<<1 - 1, RoleAdvance, reasonAmountExceedsPayment}},
+}
+
+func (used commandLimits) getVersion() version.Number {
 	for _, earlier := range earlierVersions {
-		if commandType <= earlier.lastCommand {
+		if limits := earlier.limits; used.command <= limits.command && used.kind <= limits.kind && used.flags <= limits.flags &&
+			used.nameEncoding <= limits.nameEncoding && used.role <= limits.role && used.reason <= limits.reason {
 			return earlier.number
 		}
 	}
 	return version.Latest
+}
+
+// GetCommandVersion returns the cluster version from which the encoded command may be proposed.
+func GetCommandVersion(command []byte) version.Number {
+	reader := codec.NewReader(command)
+	used := commandLimits{command: reader.ReadUint8()}
+	if used.command == commandWrite {
+		var posting Posting
+		if used.flags = posting.readFields(&reader, false); reader.Err() != nil {
+			return version.Latest
+		}
+		used.kind, used.nameEncoding = posting.Kind, nameEncoding(command[1]>>nameEncodingShift)
+		used.role, used.reason = posting.Role, toStoredReason(posting.Refusal)
+	}
+	return used.getVersion()
 }
 
 // GetVersion returns the cluster version from which a posting of kind k may be made.
-func (k Kind) GetVersion() version.Number {
-	for _, earlier := range earlierVersions {
-		if k <= earlier.lastKind {
-			return earlier.number
-		}
-	}
-	return version.Latest
-}
+func (k Kind) GetVersion() version.Number { return commandLimits{kind: k}.getVersion() }

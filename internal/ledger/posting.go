@@ -144,7 +144,7 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 }
 
 // readFields decodes what appendFields wrote, and fails the reader if it is malformed.
-func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
+func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) (flags uint8) {
 	*p = Posting{}
 	first := reader.ReadUint8()
 	if p.Kind = Kind(first & kindMask); hasTimestamp {
@@ -157,7 +157,6 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
 	p.Detail = reader.ReadBytes()
 	p.Account = AccountKey(reader.ReadUvarint(math.MaxUint32))
 	p.Amount = int64(reader.ReadUvarint(math.MaxInt64))
-	var flags uint8
 	if first&hasFlagsBit != 0 {
 		flags = reader.ReadUint8()
 	}
@@ -183,6 +182,7 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) {
 	if p.Kind <= KindMarker || (p.Kind == KindOpening && len(p.Detail) < currencySize) {
 		reader.Fail()
 	}
+	return flags
 }
 
 func readEscapedKind(reader *codec.Reader) Kind {

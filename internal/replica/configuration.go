@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -100,7 +99,13 @@ func (h *Host) isCoordinatorLeader() bool { return h.coordinator != nil && h.coo
 
 func (h *Host) receiveMembershipProposal(proposal *wire.Membership) {
 	if h.Err == nil && h.isCoordinatorLeader() && proposal.Version == h.getMembershipVersion()+1 {
-		h.coordinator.GetGroup().Propose(cut.EncodeMembershipEntry(proposal))
+		h.proposeMembershipEntry(proposal)
+	}
+}
+
+func (h *Host) proposeMembershipEntry(proposal *wire.Membership) {
+	if _, err := h.coordinator.ProposeEntry(&wire.Cut{Membership: proposal}); err != nil {
+		h.RaiseAlarm(fmt.Sprintf("configuration version %d is rejected: %v", proposal.ConfigurationVersion, err))
 	}
 }
 
@@ -111,7 +116,7 @@ func (h *Host) supersedeMembership(foreignVersion uint64) {
 	if h.isCoordinatorLeader() {
 		next := h.Cluster.NewRegionSuccessor(h.Region)
 		next.Version, next.Regions[h.Region].Version = max(next.Version, foreignVersion+1), foreignVersion+1
-		h.coordinator.GetGroup().Propose(cut.EncodeMembershipEntry(encodeMembership(next, h.Region)))
+		h.proposeMembershipEntry(encodeMembership(next, h.Region))
 	}
 }
 

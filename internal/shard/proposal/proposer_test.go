@@ -15,6 +15,8 @@ func TestClusterVersionGatesNewKindsAndCommands(t *testing.T) {
 	f := shardtest.NewFixture(t, 2, 1)
 	f.Turn.ClusterVersion = version.Latest - 1
 	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: ledger.Posting{Kind: math.MaxUint8}}), "escrowdb cluster upgrade")
+	newRole := ledger.Posting{Kind: ledger.KindDeposit, Role: ledger.RoleAdvance + 1}
+	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: newRole}), "escrowdb cluster upgrade")
 	require.Zero(t, f.Proposer.CountWrites())
 
 	open := f.Proposer.OpenCommand()
