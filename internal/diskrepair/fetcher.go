@@ -34,6 +34,8 @@ type damagedRange struct {
 	shard      int
 	name       string
 	start, end int64
+	// initialStart is start at the detection. A truncated file is reported again while it grows.
+	initialStart int64
 
 	detectionTime, requestTime time.Duration
 	isWriting                  bool
@@ -45,11 +47,11 @@ func NewFetcher(options FetcherOptions) *Fetcher { return &Fetcher{options: opti
 // AddDamage starts the repair of a history log of shard. It returns false if that is already in progress.
 func (f *Fetcher) AddDamage(shard int, damage *storage.DamageError, now time.Duration) bool {
 	if slices.ContainsFunc(f.pending, func(r *damagedRange) bool {
-		return r.name == damage.Name && r.start <= damage.Start && damage.End <= r.end
+		return r.name == damage.Name && r.initialStart <= damage.Start && damage.End <= r.end
 	}) {
 		return false
 	}
-	added := &damagedRange{shard: shard, name: damage.Name, start: damage.Start, end: damage.End, detectionTime: now}
+	added := &damagedRange{shard: shard, name: damage.Name, start: damage.Start, end: damage.End, initialStart: damage.Start, detectionTime: now}
 	if f.pending = append(f.pending, added); added.start == added.end {
 		f.writeBlocks(added, nil) // The file is missing, and was empty.
 	}

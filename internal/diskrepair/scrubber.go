@@ -16,6 +16,8 @@ const (
 	chunkSize = 256 << 10
 	// minPassSteps is the least duration of a pass in steps, so that a small disk is mostly idle.
 	minPassSteps = 600
+	// fileCheckInterval is how often all files are checked for deletion, replacement and truncation. A pass can take days.
+	fileCheckInterval = time.Second
 )
 
 // ScrubberOptions configures a Scrubber.
@@ -41,8 +43,8 @@ type Scrubber struct {
 	name   string
 	offset int64
 
-	isStarted, isReading bool
-	stepTime             time.Duration
+	isStarted, isReading, isChecking bool
+	stepTime, checkTime              time.Duration
 	// nextPassTime is the earliest start of the next pass, or 0 during the partial pass from the random byte.
 	nextPassTime time.Duration
 }
@@ -50,13 +52,18 @@ type Scrubber struct {
 // NewScrubber returns a Scrubber that has read nothing.
 func NewScrubber(options ScrubberOptions) *Scrubber { return &Scrubber{options: options} }
 
-// HandleTick starts the next read if it is due.
+// HandleTick starts the next check of all files and the next read, if they are due.
 func (s *Scrubber) HandleTick(now time.Duration) {
+	if !s.isChecking && now >= s.checkTime {
+		s.isChecking, s.checkTime = true, now+fileCheckInterval
+		files := slices.CompactFunc(s.options.ListRanges(), func(a, b storage.FileRange) bool { return a.Name == b.Name })
+		s.verifyRanges(files, storage.FileRange.CheckFile, func() { s.isChecking = false })
+	}
 	if s.isReading || now < s.stepTime {
 		return
 	}
 	s.stepTime = now + s.options.StepInterval
-	ranges := s.options.ListRanges()
+	ranges := slices.DeleteFunc(s.options.ListRanges(), func(r storage.FileRange) bool { return r.Start == r.End })
 	slices.SortFunc(ranges, func(a, b storage.FileRange) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Start, b.Start))
 	})
@@ -75,7 +82,11 @@ func (s *Scrubber) HandleTick(now time.Duration) {
 	}
 	chunk := next.GetChunk(max(s.offset, next.Start), chunkSize)
 	s.name, s.offset = chunk.Name, chunk.End
-	s.verifyChunk(chunk)
+	s.isReading = true
+	s.verifyRanges([]storage.FileRange{chunk}, func(r storage.FileRange, fs storage.FS) error { return s.verifier.VerifyRange(fs, r) }, func() {
+		s.isReading = false
+		s.options.Counters["scrubbed_bytes"] += uint64(chunk.End - chunk.Start)
+	})
 }
 
 func (s *Scrubber) seekToRandomByte(ranges []storage.FileRange) {
@@ -96,21 +107,24 @@ func (s *Scrubber) finishPass() {
 	s.nextPassTime = s.stepTime + minPassSteps*s.options.StepInterval
 }
 
-func (s *Scrubber) verifyChunk(chunk storage.FileRange) {
-	s.isReading = true
-	var damage *storage.DamageError
+// verifyRanges calls verify with each range on LaneBulk. It then calls done, and reports the damage.
+func (s *Scrubber) verifyRanges(ranges []storage.FileRange, verify func(storage.FileRange, storage.FS) error, done func()) {
+	damages := make([]*storage.DamageError, len(ranges))
 	s.options.Scheduler.Schedule(storage.LaneBulk, func() error {
-		err := s.verifier.VerifyRange(s.options.FS, chunk)
-		if damage = storage.FindDamage(err); damage != nil {
-			return nil
+		for index, r := range ranges {
+			err := verify(r, s.options.FS)
+			if damages[index] = storage.FindDamage(err); err != nil && damages[index] == nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	}, func() {
-		s.isReading = false
-		s.options.Counters["scrubbed_bytes"] += uint64(chunk.End - chunk.Start)
-		// The file may have been removed or recycled during the read.
-		if damage != nil && slices.ContainsFunc(s.options.ListRanges(), func(r storage.FileRange) bool { return r.Covers(chunk) }) {
-			s.options.OnDamage(damage)
+		done()
+		for index, damage := range damages {
+			// The file may have been removed or recycled meanwhile.
+			if damage != nil && slices.ContainsFunc(s.options.ListRanges(), func(r storage.FileRange) bool { return r.Covers(ranges[index]) }) {
+				s.options.OnDamage(damage)
+			}
 		}
 	})
 }

@@ -57,12 +57,20 @@ func (l *Ledger) DiscardImage() {
 	}
 }
 
-// CopyBlocks is storage.Log.CopyBlocks for the history log in the file name. Any other name has no blocks.
-func (l *Ledger) CopyBlocks(name string, start, end int64) ([]byte, error) {
+// FindHistoryLog returns the history log in the file name, or nil.
+func (l *Ledger) FindHistoryLog(name string) *storage.Log {
 	for index := range l.countLogs() {
 		if name == l.getFileName(l.getLogName(index)) {
-			return l.getLog(index).file.CopyBlocks(start, end)
+			return l.getLog(index).file
 		}
+	}
+	return nil
+}
+
+// CopyBlocks is storage.Log.CopyBlocks for the history log in the file name. Any other name has no blocks.
+func (l *Ledger) CopyBlocks(name string, start, end int64) ([]byte, error) {
+	if log := l.FindHistoryLog(name); log != nil {
+		return log.CopyBlocks(start, end)
 	}
 	return nil, nil
 }

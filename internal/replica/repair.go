@@ -80,6 +80,11 @@ func (h *Host) logDamage(damage *storage.DamageError) {
 	h.Logger.Error("found damaged data; repairing", "error", damage)
 }
 
+func (h *Host) logRepair(counter string, damage *storage.DamageError) {
+	h.Counters[counter]++
+	h.Logger.Info("repaired a file locally", "file", damage.Name)
+}
+
 func (h *Host) logCorrectedBits() {
 	if count := uint64(h.disk.wal.CountCorrectedBits()); count > 0 {
 		h.Counters["disk_damages"] += count
@@ -91,8 +96,9 @@ func (h *Host) logCorrectedBits() {
 // repairInPlace handles damage that has interrupted no work of its replica.
 func (h *Host) repairInPlace(damage *storage.DamageError) {
 	switch shard, kind, _ := ledger.ParseFileName(damage.Name); {
-	case h.disk.wal.SupersedeFile(damage.Name):
-		h.Counters["wal_repairs"]++
+	case h.disk.wal.SupersedeFile(damage.Name, func() { h.logRepair("wal_repairs", damage) }):
+	case kind == ledger.FileHistory && damage.IsUnlinked():
+		h.shards[shard].FindHistoryLog(damage.Name).RestoreFile(func() { h.logRepair("history_repairs", damage) })
 	case kind == ledger.FileHistory:
 		if !h.repair.fetcher.AddDamage(shard, damage, h.Now) {
 			return

@@ -20,6 +20,15 @@ func (e *DamageError) Error() string {
 
 func (e *DamageError) Unwrap() error { return ErrCorrupt }
 
+var errUnlinked = errors.New("it has been deleted or replaced while open")
+
+// IsUnlinked reports whether Name no longer refers to the open file, which may be intact.
+func (e *DamageError) IsUnlinked() bool { return errors.Is(e.cause, errUnlinked) }
+
+func newTruncationError(name string, size, minSize int64) error {
+	return &DamageError{name, size - size%blockSize, minSize, fmt.Errorf("it has only %d bytes", size)}
+}
+
 // FindDamage returns the DamageError that err wraps, or nil.
 func FindDamage(err error) *DamageError {
 	damage, _ := errors.AsType[*DamageError](err)

@@ -84,7 +84,7 @@ func openRequired(fs FS, name string, minimumSize int64) (File, int64, error) {
 	}
 	size, err := file.Size()
 	if err == nil && size < minimumSize {
-		err = &DamageError{name, size - size%blockSize, minimumSize, fmt.Errorf("it has only %d bytes", size)}
+		err = newTruncationError(name, size, minimumSize)
 	}
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())

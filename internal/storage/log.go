@@ -33,6 +33,7 @@ type Log struct {
 	name      string
 	seed      uint32
 	file      File   // set by LaneHistory for a new log; the event loop uses it only after a write has finished
+	laneFile  File   // the file of LaneHistory, which RestoreFile replaces earlier than file
 	blocks    []byte // encoding buffer, owned by LaneHistory
 
 	active extent   // the chunk that Append fills
@@ -46,6 +47,7 @@ type Log struct {
 	syncedLength      uint64 // bytes that a scheduled sync covers
 	isDirectorySynced bool
 	isClosed          bool
+	isRestoring       bool
 }
 
 // extent is a range of the log's content.
@@ -83,6 +85,7 @@ func OpenLog(fs FS, s Scheduler, name string, state LogState) (*Log, error) {
 	if state.Length == 0 {
 		s.Schedule(LaneHistory, func() (err error) {
 			l.file, err = fs.Create(name)
+			l.laneFile = l.file
 			return err
 		}, nil)
 		return l, nil
@@ -97,7 +100,7 @@ func OpenLog(fs FS, s Scheduler, name string, state LogState) (*Log, error) {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
-	l.file, l.isDirectorySynced = file, true
+	l.file, l.laneFile, l.isDirectorySynced = file, file, true
 	l.Append(state.Tail)
 	return l, nil
 }
@@ -149,7 +152,7 @@ func (l *Log) writeBlocks(firstBlock uint64, data []byte) error {
 		copy(block[:logBlockPayloadSize], data[index*logBlockPayloadSize:])
 		putTrailer(block, l.seed+uint32(firstBlock)+uint32(index))
 	}
-	_, err := l.file.WriteAt(l.blocks, int64(firstBlock)*blockSize)
+	_, err := l.laneFile.WriteAt(l.blocks, int64(firstBlock)*blockSize)
 	return err
 }
 
@@ -173,7 +176,7 @@ func (l *Log) Sync(done func(LogState)) {
 	l.syncedLength, l.isDirectorySynced = l.scheduledLength, true
 	l.scheduler.Schedule(LaneHistory, func() error {
 		if needsFileSync {
-			if err := l.file.Sync(); err != nil {
+			if err := l.laneFile.Sync(); err != nil {
 				return err
 			}
 		}
@@ -188,7 +191,7 @@ func (l *Log) Sync(done func(LogState)) {
 func (l *Log) Close() {
 	if !l.isClosed {
 		l.isClosed = true
-		l.scheduler.Schedule(LaneHistory, func() error { return l.file.Close() }, nil)
+		l.scheduler.Schedule(LaneHistory, func() error { return l.laneFile.Close() }, nil)
 	}
 }
 

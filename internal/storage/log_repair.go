@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 )
 
@@ -73,4 +74,43 @@ func ReplaceLogBlocks(fs FS, name string, start int64, blocks []byte) error {
 		return err
 	}
 	return errors.Join(writeDurably(file, blocks, start), file.Close(), fs.SyncDirectory())
+}
+
+// restoreStepSize bounds the time for which RestoreFile delays the other work of LaneHistory.
+const restoreStepSize = 1 << 20
+
+// RestoreFile copies the log's open file, which has been deleted or replaced, to its name. The log stays usable meanwhile,
+// continues in the copy, and then calls done. It needs no peer, since the open file may be the last copy.
+func (l *Log) RestoreFile(done func()) {
+	if !l.isRestoring {
+		l.isRestoring = true
+		l.scheduleRestoreStep(0, done)
+	}
+}
+
+func (l *Log) scheduleRestoreStep(offset int64, done func()) {
+	var restored File
+	l.scheduler.Schedule(LaneHistory, func() error {
+		buffer := make([]byte, restoreStepSize)
+		count, err := l.laneFile.ReadAt(buffer, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if err := ReplaceLogBlocks(l.fs, l.name, offset, buffer[:count]); err != nil || count == len(buffer) {
+			return err
+		}
+		if restored, err = l.fs.Open(l.name); err == nil {
+			l.laneFile = restored
+		}
+		return err
+	}, func() {
+		switch {
+		case restored != nil:
+			l.scheduler.Schedule(LaneHistory, l.file.Close, nil)
+			l.file, l.isRestoring = restored, false
+			done()
+		case !l.isClosed:
+			l.scheduleRestoreStep(offset+restoreStepSize, done)
+		}
+	})
 }

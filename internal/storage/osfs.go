@@ -72,15 +72,30 @@ func (fs *OSFS) openFile(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	info, err := handle.Stat()
+	if err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if fs.files == nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", name, os.ErrClosed), handle.Close())
 	}
-	file := &osFile{File: handle, fs: fs, writesThrough: flags&syscall.O_DSYNC != 0}
+	file := &osFile{File: handle, fs: fs, id: getFileID(info), writesThrough: flags&syscall.O_DSYNC != 0}
 	fs.files[file] = struct{}{}
 	return file, nil
 }
+
+// Stat implements FS.
+func (fs *OSFS) Stat(name string) (FileInfo, error) {
+	info, err := os.Stat(fs.getPath(name))
+	if err != nil {
+		return FileInfo{}, err
+	}
+	return FileInfo{getFileID(info), info.Size()}, nil
+}
+
+func getFileID(info os.FileInfo) FileID { return info.Sys().(*syscall.Stat_t).Ino }
 
 // Rename implements FS.
 func (fs *OSFS) Rename(oldName, newName string) error {
@@ -134,6 +149,7 @@ func (fs *OSFS) getPath(name string) string {
 type osFile struct {
 	*os.File
 	fs            *OSFS
+	id            FileID
 	writesThrough bool // opened with O_DSYNC: every write is durable when it returns
 
 	mutex   sync.RWMutex // keeps Close from unmapping during a read
@@ -204,6 +220,8 @@ func (file *osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+func (file *osFile) GetID() FileID { return file.id }
 
 func (file *osFile) Close() error {
 	file.fs.mutex.Lock()

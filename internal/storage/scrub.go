@@ -4,21 +4,48 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 )
 
-// FileRange is a written range of a file, in checksummed blocks of one size.
+// FileRange is a written range of a file, in checksummed blocks of one size. It is empty for a file without data.
 type FileRange struct {
 	Name       string
 	Start, End int64
-	// blockSize is 0 for a file of WriteFile, which is verified as a whole.
+	// blockSize is 0 for a file of WriteFile, which must hold content.
 	blockSize int64
-	// generation is comparable. It changes whenever bytes of the range may have been overwritten or removed.
-	generation any
+	content   string
+	// fileID identifies the open file, which has at least minSize bytes.
+	fileID  FileID
+	minSize int64
+	// firstSequence is, for a WAL segment, that of its first frame. It exposes the frames of an older copy of the file.
+	firstSequence uint64
+	// owner is the Log or run that has the file open.
+	owner any
 }
 
 // Covers reports whether r, which was listed after earlier, still holds the bytes that earlier did.
 func (r FileRange) Covers(earlier FileRange) bool {
-	return r.Name == earlier.Name && r.generation == earlier.generation && r.Start <= earlier.Start && earlier.End <= r.End
+	return r.Name == earlier.Name && r.fileID == earlier.fileID && r.owner == earlier.owner && r.content == earlier.content &&
+		r.firstSequence == earlier.firstSequence && r.Start <= earlier.Start && earlier.End <= r.End
+}
+
+// CheckFile returns a DamageError if the file of r has been deleted, replaced or truncated. It reads no block. It blocks.
+func (r FileRange) CheckFile(fs FS) error {
+	if r.blockSize == 0 {
+		content, err := ReadFile(fs, r.Name)
+		if errors.Is(err, os.ErrNotExist) || err == nil && string(content) != r.content {
+			err = newCorruptError("it has been deleted or replaced")
+		}
+		return locateReadError(err, r.Name, r.Start, r.End)
+	}
+	switch info, err := fs.Stat(r.Name); {
+	case errors.Is(err, os.ErrNotExist), err == nil && info.ID != r.fileID:
+		return &DamageError{r.Name, 0, r.minSize, errUnlinked}
+	case err == nil && info.Size < r.minSize:
+		return newTruncationError(r.Name, info.Size, r.minSize)
+	default:
+		return err
+	}
 }
 
 // GetChunk returns the part of r in the chunk of the file that contains offset. chunkSize is a multiple of 4 KiB.
@@ -33,6 +60,9 @@ type RangeVerifier struct{ buffer []byte }
 
 // VerifyRange returns a DamageError if r is damaged. It blocks.
 func (v *RangeVerifier) VerifyRange(fs FS, r FileRange) error {
+	if err := r.CheckFile(fs); err != nil || r.blockSize == 0 {
+		return err
+	}
 	err := v.readAndVerify(fs, r)
 	switch {
 	case err == nil || FindDamage(err) != nil:
@@ -44,20 +74,11 @@ func (v *RangeVerifier) VerifyRange(fs FS, r FileRange) error {
 }
 
 func (v *RangeVerifier) readAndVerify(fs FS, r FileRange) (err error) {
-	if r.blockSize == 0 {
-		_, err := ReadFile(fs, r.Name)
-		return err
-	}
 	file, err := fs.OpenDirect(r.Name)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if size, err := file.Size(); err != nil {
-		return err
-	} else if size < r.End {
-		return io.EOF
-	}
 	start := r.Start - r.Start%blockSize
 	length := int(divideRoundingUp(r.End, blockSize)*blockSize - start)
 	if len(v.buffer) < length {
@@ -67,34 +88,48 @@ func (v *RangeVerifier) readAndVerify(fs FS, r FileRange) (err error) {
 	if count, err := file.ReadAt(v.buffer[:length], start); int64(count) < r.End-start {
 		return err
 	}
-	return verifyBlocks(r.Name, getNameSeed(r.Name), v.buffer[r.Start-start:r.End-start], uint64(r.Start/r.blockSize), int(r.blockSize))
+	blocks := v.buffer[r.Start-start : r.End-start]
+	err = verifyBlocks(r.Name, getNameSeed(r.Name), blocks, uint64(r.Start/r.blockSize), int(r.blockSize))
+	for ; err == nil && r.firstSequence > 0 && len(blocks) > 0; blocks = blocks[blockSize:] {
+		if header, _ := decodeFrameHeader(blocks); header.sequence < r.firstSequence {
+			err = newCorruptError("it has frame %d, expected frames from %d on", header.sequence, r.firstSequence)
+		}
+	}
+	return err
 }
 
-// AppendRanges appends the written part of the log.
+// AppendRanges appends the written part of the log, unless RestoreFile is in progress.
 func (l *Log) AppendRanges(ranges []FileRange) []FileRange {
-	if l.writtenLength == 0 {
+	if l.writtenLength == 0 || l.isRestoring {
 		return ranges
 	}
-	return append(ranges, FileRange{l.name, 0, getLogFileSize(l.writtenLength), blockSize, l})
+	size := getLogFileSize(l.writtenLength)
+	return append(ranges, FileRange{Name: l.name, End: size, blockSize: blockSize, fileID: l.file.GetID(), minSize: size, owner: l})
 }
 
 // AppendRanges appends the filter and the entries of each durable run.
 func (x *Index) AppendRanges(ranges []FileRange) []FileRange {
 	for _, r := range x.runs {
-		entriesStart := int64(r.getFilterBlockCount()) * runBlockSize
-		ranges = append(ranges,
-			FileRange{r.name, 0, int64(r.getHomeBlockCount()) * filterLineSize, filterLineSize, r},
-			FileRange{r.name, entriesStart, entriesStart + int64(r.blockCount)*runBlockSize, runBlockSize, r})
+		size := int64(r.getFilterBlockCount()+r.blockCount) * runBlockSize
+		filter := FileRange{Name: r.name, fileID: r.file.GetID(), minSize: size, owner: r}
+		entries := filter
+		filter.End, filter.blockSize = int64(r.getHomeBlockCount())*filterLineSize, filterLineSize
+		entries.Start, entries.End, entries.blockSize = int64(r.getFilterBlockCount())*runBlockSize, size, runBlockSize
+		ranges = append(ranges, filter, entries)
 	}
 	return ranges
 }
 
-// AppendRanges appends the manifest and the durable frames of the live segments. They must be verified on LaneBulk.
+// AppendRanges appends the manifest and the durable frames of each segment that is not being superseded. Their
+// verification must be scheduled on LaneBulk before the WAL's next call.
 func (w *WAL) AppendRanges(ranges []FileRange) []FileRange {
-	for _, s := range w.live {
-		if s.scrubStart < s.scrubEnd {
-			ranges = append(ranges, FileRange{s.getName(), s.scrubStart, s.scrubEnd, blockSize, s.recycleCount})
+	for _, s := range slices.Concat(w.live, w.spares) {
+		if !s.isDamaged() {
+			ranges = append(ranges, FileRange{
+				Name: s.getName(), End: s.durableOffset, blockSize: blockSize,
+				fileID: s.file.GetID(), minSize: s.durableSize, firstSequence: s.firstSequence,
+			})
 		}
 	}
-	return append(ranges, FileRange{Name: walManifestName, End: 1})
+	return append(ranges, FileRange{Name: walManifestName, End: 1, content: string(encodeManifest(w.manifest))})
 }

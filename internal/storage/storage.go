@@ -50,10 +50,21 @@ type FS interface {
 	Rename(oldName, newName string) error
 	// Remove deletes name. Open handles stay usable.
 	Remove(name string) error
+	// Stat describes the file that has the name now.
+	Stat(name string) (FileInfo, error)
 	// List returns all file names, sorted.
 	List() ([]string, error)
 	// SyncDirectory makes all earlier changes of names durable.
 	SyncDirectory() error
+}
+
+// FileID is comparable, and identifies an inode for as long as it is open.
+type FileID any
+
+// FileInfo is the result of FS.Stat.
+type FileInfo struct {
+	ID   FileID
+	Size int64
 }
 
 // File is an open file. Writes and truncations are durable only after Sync.
@@ -64,6 +75,8 @@ type File interface {
 	Sync() error
 	Truncate(size int64) error
 	Size() (int64, error)
+	// GetID does no I/O.
+	GetID() FileID
 }
 
 // prefixMapper is a File that can serve reads of its first length bytes, which must exist, from a memory mapping.

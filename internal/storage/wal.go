@@ -54,7 +54,6 @@ type WAL struct {
 	nextSegmentID uint64
 	isPreparing   bool
 
-	damagedSequence   uint64 // last frame that may be damaged, or 0 if recovery needs no such frame
 	correctedBitCount int
 }
 
@@ -128,7 +127,7 @@ func (w *WAL) Flush() {
 		if cap(payload) <= maxRetainedBufferSize {
 			w.idlePayload = payload[:0]
 		}
-		target.scrubEnd = target.writeOffset
+		target.durableOffset, target.durableSize = target.writeOffset, target.size
 		w.finishCommit(header)
 	})
 }
@@ -145,9 +144,6 @@ func (w *WAL) getBlocks(size int) []byte {
 
 func (w *WAL) finishCommit(header frameHeader) {
 	w.sequence, w.isSyncing = header.sequence, false
-	if header.firstSequence > w.damagedSequence {
-		w.damagedSequence = 0
-	}
 	w.recycleSegments(header.firstSequence)
 	w.prepareSpare()
 	// Waiters stay queued until all have run, so one that a callback adds runs after them.

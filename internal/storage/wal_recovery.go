@@ -124,7 +124,8 @@ func (w *WAL) loadSegment(entry manifestEntry, frames map[uint64]frame) ([]byte,
 		return nil, err
 	}
 	loaded := newSegment(entry)
-	loaded.size, loaded.correctedBits = int64(len(content)), correctFrames(content, loaded.seed)
+	loaded.size, loaded.durableSize = int64(len(content)), int64(len(content))
+	loaded.correctedBits = correctFrames(content, loaded.seed)
 	w.correctedBitCount += len(loaded.correctedBits)
 	found, highestSequence, err := scanFrames(content, loaded.seed)
 	if err != nil {
@@ -132,9 +133,9 @@ func (w *WAL) loadSegment(entry manifestEntry, frames map[uint64]frame) ([]byte,
 	}
 	w.sequence = max(w.sequence, highestSequence)
 	for _, f := range found {
-		frames[f.sequence] = f
+		frames[f.sequence], loaded.firstSequence = f, found[0].sequence
 		if f.sequence > loaded.lastSequence {
-			loaded.lastSequence, loaded.writeOffset, loaded.scrubEnd = f.sequence, f.endOffset, f.endOffset
+			loaded.lastSequence, loaded.writeOffset, loaded.durableOffset = f.sequence, f.endOffset, f.endOffset
 		}
 	}
 	w.live = append(w.live, loaded)

@@ -111,29 +111,41 @@ func readCorrectedManifest(fs FS) ([]byte, error) {
 // CountCorrectedBits returns the number of flipped bits that OpenWAL has corrected in the segments.
 func (w *WAL) CountCorrectedBits() int { return w.correctedBitCount }
 
-// SupersedeFile makes recovery independent of what the damaged file name holds now, and reports whether it is a file of
-// the WAL. For a segment, that takes effect once the caller has acted on GetStaleKeys.
-func (w *WAL) SupersedeFile(name string) bool {
-	if name == walManifestName {
+// SupersedeFile makes recovery independent of the damaged file name, and then calls done. It returns false if that is no
+// file of the WAL. A damaged segment gets a successor, and is removed once the caller has acted on GetStaleKeys. It is
+// never recreated, since recovery would take an empty newest segment for a shorter log.
+func (w *WAL) SupersedeFile(name string, done func()) bool {
+	hasName := func(s *segment) bool { return s.getName() == name }
+	switch liveIndex, spareIndex := slices.IndexFunc(w.live, hasName), slices.IndexFunc(w.spares, hasName); {
+	case name == walManifestName:
 		manifest := encodeManifest(w.manifest)
-		w.scheduler.Schedule(LaneBulk, func() error { return WriteFile(w.fs, walManifestName, manifest) }, nil)
-		return true
+		w.scheduler.Schedule(LaneBulk, func() error { return WriteFile(w.fs, walManifestName, manifest) }, done)
+	case liveIndex >= 0:
+		w.live[liveIndex].onSuperseded = done
+	case spareIndex >= 0:
+		w.spares[spareIndex].onSuperseded = done
+		w.removeSegment(w.spares[spareIndex])
+		w.spares = slices.Delete(w.spares, spareIndex, spareIndex+1)
+	default:
+		return false
 	}
-	index := slices.IndexFunc(w.live, func(s *segment) bool { return s.getName() == name })
-	if index >= 0 {
-		damaged := w.live[index]
-		damaged.scrubStart, w.damagedSequence = damaged.writeOffset, max(w.damagedSequence, damaged.lastSequence)
-	}
-	return index >= 0
+	w.prepareSpare()
+	return true
 }
 
-// listDamagedKeys returns, sorted, the keys whose recovery needs a damaged frame.
+// listDamagedKeys returns, sorted, the keys whose recovery needs a damaged segment, once an intact one can take their records.
 func (w *WAL) listDamagedKeys() (keys []uint32) {
-	if w.damagedSequence == 0 {
+	var damagedSequence uint64
+	for _, s := range w.live {
+		if s.isDamaged() {
+			damagedSequence = s.lastSequence
+		}
+	}
+	if damagedSequence == 0 || w.live[len(w.live)-1].isDamaged() && len(w.spares) == 0 {
 		return nil
 	}
 	for key, base := range w.bases {
-		if base.sequence <= w.damagedSequence {
+		if base.sequence <= damagedSequence {
 			keys = append(keys, key)
 		}
 	}

@@ -56,22 +56,25 @@ func decodeManifest(data []byte) ([]manifestEntry, error) {
 
 type segment struct {
 	manifestEntry
-	file         File
-	seed         uint32
-	size         int64
-	writeOffset  int64
-	lastSequence uint64
-
-	// scrubStart and scrubEnd delimit the durable frames that have not been superseded because of damage.
-	scrubStart, scrubEnd int64
-	recycleCount         int
+	file        File
+	seed        uint32
+	size        int64
+	writeOffset int64
+	// firstSequence and lastSequence are those of the frames since the segment was last recycled.
+	firstSequence, lastSequence uint64
+	// durableOffset and durableSize are writeOffset and size as of the last finished commit.
+	durableOffset, durableSize int64
+	// onSuperseded is set for a damaged segment, and is called once the manifest no longer lists it.
+	onSuperseded func()
 	// correctedBits lists the bits that recovery has corrected.
 	correctedBits []int
 }
 
 func newSegment(entry manifestEntry) *segment {
-	return &segment{manifestEntry: entry, seed: getNameSeed(entry.getName()), size: entry.preparedSize}
+	return &segment{manifestEntry: entry, seed: getNameSeed(entry.getName()), size: entry.preparedSize, durableSize: entry.preparedSize}
 }
+
+func (s *segment) isDamaged() bool { return s.onSuperseded != nil }
 
 // create writes the segment's file full of zeros, leaves it open, and then stores manifest, which lists it.
 func (s *segment) create(fs FS, manifest []byte) error {
@@ -102,24 +105,27 @@ func (s *segment) create(fs FS, manifest []byte) error {
 }
 
 // allocateFrame reserves size bytes for a frame. If they do not fit and no spare is ready, the current segment grows.
+// Otherwise its last block stays unused, so that no write gives a truncated file its full size again.
 func (w *WAL) allocateFrame(sequence uint64, size int64) (target *segment, offset int64) {
 	target = w.live[len(w.live)-1]
-	if target.writeOffset+size > target.size && target.writeOffset > 0 && len(w.spares) > 0 {
+	if isFull := target.writeOffset+size >= target.size && target.writeOffset > 0; (isFull || target.isDamaged()) && len(w.spares) > 0 {
 		target = w.spares[0]
 		w.spares = slices.Delete(w.spares, 0, 1)
 		w.live = append(w.live, target)
 	}
-	offset = target.writeOffset
+	if offset = target.writeOffset; offset == 0 {
+		target.firstSequence = sequence
+	}
 	target.writeOffset += size
 	target.size = max(target.size, target.writeOffset)
 	target.lastSequence = sequence
 	return target, offset
 }
 
-// prepareSpare starts to create a segment once the current one is half full and has no successor.
+// prepareSpare starts to create a segment once the current one is half full or damaged, and has no successor.
 func (w *WAL) prepareSpare() {
 	current := w.live[len(w.live)-1]
-	if w.isPreparing || len(w.spares) > 0 || 2*current.writeOffset < current.size {
+	if w.isPreparing || len(w.spares) > 0 || 2*current.writeOffset < current.size && !current.isDamaged() {
 		return
 	}
 	spare := newSegment(manifestEntry{w.nextSegmentID, w.segmentSize})
@@ -138,9 +144,9 @@ func (w *WAL) recycleSegments(firstSequence uint64) {
 	for len(w.live) > 1 && w.live[0].lastSequence < firstSequence {
 		unused := w.live[0]
 		w.live = slices.Delete(w.live, 0, 1)
-		if len(w.spares) < maxSpareCount && unused.size >= w.segmentSize && unused.size <= maxRecycledGrowth*w.segmentSize {
-			unused.writeOffset, unused.scrubStart, unused.scrubEnd = 0, 0, 0
-			unused.recycleCount++
+		isReusable := !unused.isDamaged() && unused.size >= w.segmentSize && unused.size <= maxRecycledGrowth*w.segmentSize
+		if isReusable && len(w.spares) < maxSpareCount {
+			unused.writeOffset, unused.durableOffset, unused.firstSequence = 0, 0, 0
 			w.spares = append(w.spares, unused)
 		} else {
 			w.removeSegment(unused)
@@ -155,6 +161,6 @@ func (w *WAL) removeSegment(unused *segment) {
 		if err := WriteFile(w.fs, walManifestName, manifest); err != nil {
 			return err
 		}
-		return errors.Join(unused.file.Close(), w.fs.Remove(unused.getName()))
-	}, nil)
+		return errors.Join(unused.file.Close(), removeIfPresent(w.fs, unused.getName()))
+	}, unused.onSuperseded)
 }

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+
+	"woodhaven.example/escrowdb/internal/storage"
 )
 
 const sectorSize = 512
@@ -135,6 +137,8 @@ func (f *file) Sync() error {
 func (f *file) Size() (int64, error) {
 	return int64(len(f.node.data)), f.checkOpen()
 }
+
+func (f *file) GetID() storage.FileID { return f.node }
 
 func (f *file) Close() error {
 	err := f.checkOpen()

@@ -72,6 +72,15 @@ func (fs *FS) OpenDirect(name string) (storage.File, error) {
 	return fs.Open(name)
 }
 
+// Stat implements storage.FS.
+func (fs *FS) Stat(name string) (storage.FileInfo, error) {
+	node, exists := fs.entries[name]
+	if !exists {
+		return storage.FileInfo{}, &os.PathError{Op: "stat", Path: name, Err: os.ErrNotExist}
+	}
+	return storage.FileInfo{ID: node, Size: int64(len(node.data))}, nil
+}
+
 // Rename implements storage.FS.
 func (fs *FS) Rename(oldName, newName string) error {
 	return fs.unlinkName("rename", oldName, newName)

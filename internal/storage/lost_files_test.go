@@ -1,0 +1,174 @@
+package storage_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+)
+
+// fileLoss damages the open file name. olderContent is what it held earlier.
+type fileLoss func(t *testing.T, fs storage.FS, name string, olderContent []byte)
+
+func deleteFile(t *testing.T, fs storage.FS, name string, _ []byte) {
+	require.NoError(t, fs.Remove(name))
+}
+
+func overwriteFile(t *testing.T, fs storage.FS, name string, content []byte) {
+	file, err := fs.Create(name)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	writeAt(t, fs, name, content, 0)
+}
+
+func replaceFile(t *testing.T, fs storage.FS, name string, content []byte) {
+	overwriteFile(t, fs, "copy", content)
+	require.NoError(t, fs.Rename("copy", name))
+}
+
+var fileLosses = map[string]fileLoss{
+	"delete": deleteFile, "replace": replaceFile, "overwrite": overwriteFile,
+	"truncate": func(t *testing.T, fs storage.FS, name string, _ []byte) { truncateFile(t, fs, name, 0) },
+}
+
+// runLosses runs test with each loss, in memory and on the operating system's file system.
+func runLosses(t *testing.T, losses map[string]fileLoss, test func(t *testing.T, fs storage.FS, loss fileLoss)) {
+	for name, loss := range losses {
+		t.Run(name+" in memfs", func(t *testing.T) { test(t, memfs.New(), loss) })
+		t.Run(name+" in OSFS", func(t *testing.T) { test(t, createOSFS(t), loss) })
+	}
+}
+
+func readWholeFile(t *testing.T, fs storage.FS, name string) []byte {
+	info, err := fs.Stat(name)
+	require.NoError(t, err)
+	return readAt(t, fs, name, int(info.Size), 0)
+}
+
+// listDamages does what the scrub does with ranges.
+func listDamages(t *testing.T, fs storage.FS, ranges []storage.FileRange) (damages []*storage.DamageError) {
+	for _, r := range ranges {
+		err := r.CheckFile(fs)
+		if err == nil && r.Start < r.End {
+			err = new(storage.RangeVerifier).VerifyRange(fs, r)
+		}
+		if err != nil {
+			require.NotNil(t, storage.FindDamage(err), err)
+			damages = append(damages, storage.FindDamage(err))
+		}
+	}
+	return damages
+}
+
+// Each seed loses a random subset of the manifest and the current, older and spare segments.
+func TestWALSupersedesLostFiles(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, random *rand.Rand) {
+		seed := random.Uint64()
+		runLosses(t, fileLosses, func(t *testing.T, fs storage.FS, loss fileLoss) {
+			random, scheduler, expected := rand.New(rand.NewPCG(seed, 0)), new(memfs.Scheduler), map[uint32][][]byte{}
+			require.NoError(t, storage.FormatWAL(fs, smallWALOptions))
+			wal, _, err := storage.OpenWAL(fs, scheduler, smallWALOptions)
+			require.NoError(t, err)
+			commitRecords := func(commitCount int) {
+				for range commitCount {
+					for _, key := range append(wal.GetStaleKeys(), random.Uint32N(10)) {
+						expected[key] = [][]byte{generateBytes(random, 100)}
+						wal.Append(key, true, expected[key][0])
+					}
+					wal.Flush()
+					require.NoError(t, scheduler.RunAll())
+				}
+			}
+			commitRecords(20)
+			olderContents := map[string][]byte{}
+			for _, name := range listFiles(t, fs) {
+				olderContents[name] = readWholeFile(t, fs, name)
+			}
+			commitRecords(50 + random.IntN(20))
+			require.Empty(t, listDamages(t, fs, wal.AppendRanges(nil)))
+			for _, name := range listFiles(t, fs) {
+				if random.IntN(3) > 0 {
+					loss(t, fs, name, olderContents[name])
+				}
+			}
+			commitRecords(random.IntN(3))
+			pendingCount := 0
+			for _, damage := range listDamages(t, fs, wal.AppendRanges(nil)) {
+				pendingCount++
+				require.True(t, wal.SupersedeFile(damage.Name, func() { pendingCount-- }))
+			}
+			commitRecords(2)
+			require.Zero(t, pendingCount)
+			require.Empty(t, listDamages(t, fs, wal.AppendRanges(nil)))
+			_, recovered, err := storage.OpenWAL(fs, scheduler, smallWALOptions)
+			require.NoError(t, err)
+			require.Equal(t, expected, recovered)
+		})
+	})
+}
+
+func TestLogContinuesInRestoredFile(t *testing.T) {
+	runLosses(t, map[string]fileLoss{"delete": deleteFile, "replace": replaceFile}, func(t *testing.T, fs storage.FS, loss fileLoss) {
+		random, scheduler := rand.New(rand.NewPCG(1, 1)), newConcurrentScheduler(t)
+		log, err := storage.OpenLog(fs, scheduler, "log", storage.LogState{})
+		require.NoError(t, err)
+		var expected []byte
+		var state storage.LogState
+		appendBytes := func(length int) {
+			expected = append(expected, generateBytes(random, length)...)
+			log.Append(expected[log.GetLength():])
+			log.Sync(func(synced storage.LogState) { state = synced })
+		}
+		appendBytes(3 << 20)
+		scheduler.runUntilPending(0)
+		loss(t, fs, "log", readWholeFile(t, fs, "log"))
+		require.True(t, listDamages(t, fs, log.AppendRanges(nil))[0].IsUnlinked())
+		isRestored := false
+		log.RestoreFile(func() { isRestored = true })
+		for range 20 {
+			appendBytes(50_000)
+			offset := random.IntN(len(expected))
+			actual, err := log.Read(uint64(offset), 1)
+			require.NoError(t, err)
+			require.Equal(t, expected[offset], actual[0])
+			scheduler.runUntilPending(2)
+		}
+		scheduler.runUntilPending(0)
+		require.True(t, isRestored)
+		require.Empty(t, listDamages(t, fs, log.AppendRanges(nil)))
+		log, err = storage.OpenLog(fs, scheduler, "log", state)
+		require.NoError(t, err)
+		actual, err := log.Read(0, len(expected))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual))
+	})
+}
+
+func TestLostRunsAndLogsAreFoundWithoutReadingBlocks(t *testing.T) {
+	runLosses(t, fileLosses, func(t *testing.T, fs storage.FS, loss fileLoss) {
+		scheduler := new(memfs.Scheduler)
+		log, err := storage.OpenLog(fs, scheduler, "log", storage.LogState{})
+		require.NoError(t, err)
+		log.Append(make([]byte, 2*blockSize))
+		log.Sync(func(storage.LogState) {})
+		index, err := storage.OpenIndex(fs, scheduler, "index", nil, storage.IndexOptions{MemtableEntries: 1})
+		require.NoError(t, err)
+		index.Insert(storage.IndexKey{Hash: 1 << 60}, 1)
+		index.Insert(storage.IndexKey{Hash: 2 << 60}, 2)
+		require.NoError(t, scheduler.RunAll())
+		ranges := slices.Concat(log.AppendRanges(nil), index.AppendRanges(nil))
+		require.Len(t, ranges, 3)
+		require.Empty(t, listDamages(t, fs, ranges))
+		for _, name := range listFiles(t, fs) {
+			loss(t, fs, name, nil)
+		}
+		for _, r := range ranges {
+			require.ErrorIs(t, r.CheckFile(fs), storage.ErrCorrupt, r.Name)
+		}
+	})
+}
