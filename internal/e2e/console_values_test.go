@@ -8,9 +8,11 @@ import (
 	_ "embed"
 	"encoding/base64"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 
@@ -39,8 +41,16 @@ func (b *browser) showAccount(accountID string) {
 }
 
 // saveScreenshot writes a file that `go test -artifacts` keeps.
-func (b *browser) saveScreenshot() {
-	require.NoError(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), "console.png"), runInBrowser(b, chromedp.FullScreenshot(100)), 0o600))
+func (b *browser) saveScreenshot(name string) {
+	require.NoError(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), runInBrowser(b, chromedp.FullScreenshot(100)), 0o600))
+}
+
+// listClippedTexts returns the texts of the elements that extend beyond the right edge of their scroll container or card.
+func (b *browser) listClippedTexts(selector string) []string {
+	return runInBrowser(b, chromedp.Evaluate[[]string](fmt.Sprintf(`[...document.querySelectorAll(%q)].filter((element) => {
+		const container = element.closest('.scroll, .card');
+		return element.getBoundingClientRect().right > container.getBoundingClientRect().left + container.clientWidth + 1;
+	}).map((element) => element.textContent)`, selector)))
 }
 
 func getRegionCell(region, column string) string {
@@ -89,6 +99,26 @@ func TestConsoleOverTLS(t *testing.T) {
 		}
 	})
 
+	t.Run("long IDs do not clip numbers", func(t *testing.T) {
+		b, payerID, payeeID := openTLSConsole(t, d), "us."+strings.Repeat("M", 64), "us."+strings.Repeat("W", 64)
+		for _, id := range []string{payerID, payeeID} {
+			_, err := ledger.CreateAccount(newContext(t), id, "USD", math.MaxInt64)
+			require.NoError(t, err)
+		}
+		b.showAccount(payerID)
+		for _, width := range []int64{1280, 960, 375} {
+			runInBrowser(b, chromedp.EmulateViewport(width, 900))
+			waitUntil(t, "the payer is listed as hot", func() bool {
+				_, err := ledger.Transfer(newContext(t), payerID, payeeID, 123450, client.WithReference("Invoice 17"))
+				require.NoError(t, err)
+				return b.countElements("#hot-accounts [data-account]") > 0
+			})
+			b.waitForText("#entries .number", `^-\$1,234\.50$`)
+			b.saveScreenshot(fmt.Sprint("console-", width))
+			require.Empty(t, b.listClippedTexts("#account .number, #hot-accounts .number"), "width %d", width)
+		}
+	})
+
 	t.Run("pending lookup", func(t *testing.T) {
 		b, firstID, delayedID := openTLSConsole(t, d), openAccount(t, "USD", 100), openAccount(t, "USD", 200)
 		b.showAccount(firstID)
@@ -108,7 +138,7 @@ func TestConsoleOverTLS(t *testing.T) {
 		require.NoError(t, err)
 		b.showAccount(id)
 		b.waitForText("#account-frozen", "Frozen")
-		b.saveScreenshot()
+		b.saveScreenshot("console")
 		_, err = ledger.UnfreezeAccount(newContext(t), id)
 		require.NoError(t, err)
 		waitUntil(t, "the account is shown as not frozen", func() bool { return b.isVisible("#account") && !b.isVisible("#account-frozen") })
@@ -149,7 +179,7 @@ func TestConsoleOverTLS(t *testing.T) {
 			b.waitForText("#account-message", "^Stale: last updated .* ago")
 			b.waitForText("#health", "No answer")
 			b.waitForText("#figure-confirmed", "^–$")
-			b.saveScreenshot()
+			b.saveScreenshot("console")
 			b.runScript("removeFaults()")
 			b.waitForText("#health", "Healthy")
 			waitUntil(t, "nothing is marked as stale", func() bool { return b.countElements(".stale") == 0 })
@@ -196,17 +226,24 @@ func TestConsoleSeparatesOutcomesByRegion(t *testing.T) {
 			}
 		}
 	}
-	b.saveScreenshot()
+	b.saveScreenshot("console")
 	stopLoad()
 
 	cluster.applyFault(t, "kill us-1")
 	b.waitForText(getRegionCell("us", "state"), "^No answer$")
 	b.waitForText(getRegionCell("us", "failed"), "^–$")
+	b.saveScreenshot("region-down")
+	b.waitForText("#health.bad", "^No answer in us$")
+	b.waitForText("#figure-failed.bad", "^Unknown$")
+	b.waitForText("#figure-on-time", "^–$")
+	b.waitForText("#figures-warning", "^Incomplete: no answer from us-1, us-2, us-3$")
 	cluster.applyFault(t, "start us-1")
 	cluster.applyFault(t, "start us-2")
 	b.waitForText(getRegionCell("us", "state"), "^Degraded$")
 	cluster.applyFault(t, "start us-3")
 	b.waitForText("#health", "Healthy")
+	b.waitForText("#figure-failed", `^\d`)
+	require.False(t, b.isVisible("#figures-warning"))
 	cluster.waitForConvergence(t)
 	require.Empty(t, b.listProblems())
 }

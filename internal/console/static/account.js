@@ -130,7 +130,7 @@ function createEntryRow(entry, currency) {
   return createElement('tr', {title: entry.payment_id},
     createElement('td', {class: 'muted'}, entry.time.slice(0, 19).replace('T', ' ')),
     createElement('td', {}, entry.kind),
-    createElement('td', {}, entry.counterparty),
+    createElement('td', {class: 'text'}, entry.counterparty),
     createElement('td', {class: 'text'}, `${entry.reference ?? ''} `, createElement('span', {class: 'muted'}, metadata)),
     createElement('td', {class: entry.amount.startsWith('-') ? 'number' : 'number good'}, formatMoney(entry.amount, currency)));
 }

@@ -4,7 +4,7 @@ import {callApi, describeError, hasStatus, hasToken, setToken, takeTokenFromUrl}
 import {renderChart} from './chart.js';
 import {createElement, getElement, getInput, getRegionColor, updateChildren} from './dom.js';
 import {describeStaleness, formatDuration, formatNumber, formatPercent} from './format.js';
-import {describeLag, getRegionState} from './regions.js';
+import {describeLag, getRegionState, stateSeverities} from './regions.js';
 import {computeQuantile, computeRate, computeSample, computeSum, listRegions, outcomes} from './samples.js';
 import {renderHotAccounts, renderRegionRates, renderShards} from './tables.js';
 import {renderTopology} from './topology.js';
@@ -42,14 +42,17 @@ function renderHealth(report) {
   const readyCount = report.nodes.filter((node) => node.report?.status.ready).length;
   const peers = report.nodes.flatMap((node) => node.report?.status.peers ?? []);
   const regions = listRegions(report);
-  const regionsWithoutMajority = regions.filter((region) => getRegionState(report, region) === 'No majority');
-  if (regionsWithoutMajority.length > 0) setHealth(`No majority in ${regionsWithoutMajority.join(', ')}`, 'bad');
+  const outages = [...Map.groupBy(regions, (region) => getRegionState(report, region))]
+    .filter(([state]) => stateSeverities[state] === 'bad').map(([state, names]) => `${state} in ${names.join(', ')}`);
+  if (outages.length > 0) setHealth(outages.join('; '), 'bad');
   else if (alarms.length > 0) setHealth('Alarm', 'bad');
   else if (peers.some((peer) => peer.link === 'unreachable')) setHealth('Partitioned', 'warning');
   else if (readyCount < report.nodes.length || peers.some((peer) => peer.link !== 'direct')) setHealth('Degraded', 'warning');
   else if (regions.some((region) => describeLag(report, region))) setHealth('Lagging', 'warning');
   else setHealth('Healthy', 'good');
   getElement('summary').textContent = `${readyCount} of ${report.nodes.length} nodes ready`;
+  const unreachableNodes = report.nodes.filter((node) => !node.report).map((node) => node.name);
+  getElement('figures-warning').textContent = unreachableNodes.length > 0 ? `Incomplete: no answer from ${unreachableNodes.join(', ')}` : '';
 }
 
 /** @type {(windowMs: number) => Sample[]} */
@@ -58,12 +61,16 @@ const listRecentSamples = (windowMs) => samples.filter((sample) => Date.now() - 
 /** @type {(regions: string[], recent: Sample[]) => void} */
 function renderFigures(regions, recent) {
   for (const outcome of outcomes) getElement(`figure-${outcome}`).textContent = formatNumber(computeRate(recent, outcome, regions));
-  getElement('figure-failed').classList.toggle('bad', computeRate(recent, 'failed', regions) > 0);
+  // No node counts the failed writes of a region that has no rates, so the sum of the other regions would hide its outage.
+  const measuredRegionCount = recent.at(-1)?.regionRates.size ?? 0;
+  const isRegionMissing = measuredRegionCount > 0 && measuredRegionCount < regions.length;
+  if (isRegionMissing) getElement('figure-failed').textContent = 'Unknown';
+  getElement('figure-failed').classList.toggle('bad', isRegionMissing || computeRate(recent, 'failed', regions) > 0);
   const allRates = recent.flatMap((sample) => [...sample.regionRates.values()]);
   const [confirmed, refused, failed] = outcomes.map((outcome) => computeSum(allRates.map((rates) => rates[outcome])));
   /** @type {(field: 'onTime' | 'crossRegion') => number} */
   const sumField = (field) => computeSum(recent.map((sample) => sample[field]));
-  getElement('figure-on-time').textContent = formatPercent(sumField('onTime') / (confirmed + failed));
+  getElement('figure-on-time').textContent = formatPercent(isRegionMissing ? NaN : sumField('onTime') / (confirmed + failed));
   getElement('figure-latency').textContent = formatDuration(computeQuantile(recent, 0.99));
   getElement('figure-cross-region').textContent = formatPercent(sumField('crossRegion') / (confirmed + refused));
 }
@@ -108,7 +115,7 @@ function renderStaleness() {
   getElement('staleness').textContent = staleness;
   if (staleness === '') return;
   setHealth('No answer', 'bad');
-  getElement('summary').textContent = '';
+  getElement('summary').textContent = getElement('figures-warning').textContent = '';
   renderFigures([], []);
 }
 

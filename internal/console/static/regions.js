@@ -8,6 +8,8 @@ import {listNodes, listRegions} from './samples.js';
 /** @typedef {'Ready' | 'Degraded' | 'No leader' | 'No majority' | 'No answer'} RegionState */
 
 export const replicaCount = 3;
+/** @type {Record<RegionState, 'good' | 'warning' | 'bad'>} */
+export const stateSeverities = {'Ready': 'good', 'Degraded': 'warning', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad'};
 const nonVotingRoles = ['learner', 'recovering'];
 /** An idle region's lag reaches 1 s, and connected regions converge within 5 s. */
 const maxLagSeconds = 5;

@@ -1,7 +1,7 @@
 // @ts-check
 import {createBar, createElement, getElement, getRegionColor, updateChildren} from './dom.js';
 import {formatNumber} from './format.js';
-import {countReadyNodes, describeLag, getRegionState, groupReplicas, listGroups, replicaCount} from './regions.js';
+import {countReadyNodes, describeLag, getRegionState, groupReplicas, listGroups, replicaCount, stateSeverities} from './regions.js';
 import {computeRate, computeSum, listNodes, listRegions, outcomes} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
@@ -9,8 +9,6 @@ import {computeRate, computeSum, listNodes, listRegions, outcomes} from './sampl
 /** @typedef {import('./regions.js').PlacedReplica} PlacedReplica */
 
 const hotAccountCount = 6;
-/** @type {Record<import('./regions.js').RegionState, string>} */
-const stateSeverities = {'Ready': 'good', 'Degraded': 'warning', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad'};
 
 /** @type {(report: ClusterReport, samples: Sample[]) => void} */
 export function renderRegionRates(report, samples) {
@@ -69,7 +67,7 @@ export function renderHotAccounts(report) {
     .sort((first, second) => second.total - first.total)
     .slice(0, hotAccountCount);
   const rows = accounts.map(({id, total, debits_per_second}) => createElement('tr', {},
-    createElement('td', {}, createElement('button', {class: 'link', type: 'button', 'data-account': id}, id)),
+    createElement('td', {class: 'text'}, createElement('button', {class: 'link', type: 'button', 'data-account': id}, id)),
     createElement('td', {}, createBar(debits_per_second.map((rate, region) =>
       ({fraction: rate / accounts[0].total, color: getRegionColor(region)})))),
     createElement('td', {class: 'number'}, formatNumber(total))));
