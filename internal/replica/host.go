@@ -126,7 +126,9 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 	if !h.exchangeConfiguration(from, envelope) {
 		return
 	}
-	h.WallTime.ObservePeer(from, envelope.WallTime, h.Now)
+	if h.WallTime.ObserveEnvelope(from, envelope, h.Now) {
+		h.outbox.GetEnvelope(from, false)
+	}
 	h.disk.witnessTable.Observe(from, envelope.Disk)
 	h.receiveWitnessMessages(from, envelope)
 	if from.Region() == h.Region {
@@ -153,7 +155,6 @@ func (h *Host) Tick() {
 		h.RaiseAlarm("the disk is stalled")
 		return
 	}
-	h.updateWallTime()
 	h.raiseClusterVersion(h.Cluster.GetClusterVersion())
 	h.tickStartup()
 	if !h.startup.running {
@@ -188,7 +189,8 @@ func (h *Host) Tick() {
 
 // Flush ends a turn: it proposes, applies, starts a sync and sends. After an error the Host must be closed.
 func (h *Host) Flush() error {
-	h.Now, h.FlushTime = h.options.Clock.Elapsed(), 0
+	h.updateWallTime()
+	h.FlushTime = 0
 	for worked := h.startup.running; h.recoverFromDamage(); worked = false {
 		if local := h.outbox.TakeLocal(); local != nil {
 			h.dispatchEnvelope(h.Node, local)
@@ -273,8 +275,11 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 }
 
 // fillHeader sets the fields of an outgoing envelope that describe this node.
-func (h *Host) fillHeader(to config.NodeID, envelope *wire.Envelope) {
-	envelope.WallTime, envelope.CanLead = h.WallTime.GetReportedTime(to, h.Now), h.canLead()
+func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) {
+	if !bulk {
+		h.WallTime.FillEnvelope(to, envelope, h.Now)
+	}
+	envelope.CanLead = h.canLead()
 	if !h.startup.check.IsAwaitingAnswer(to) {
 		envelope.Disk = h.getDiskPosition()
 	}

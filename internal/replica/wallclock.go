@@ -4,7 +4,8 @@ import (
 	"woodhaven.example/escrowdb/internal/cut"
 )
 
-// updateWallTime runs the agreement on the time, and raises its alarms.
+// updateWallTime sets Now, runs the agreement on the time, and raises its alarms. It precedes every proposal, so that
+// none uses an agreement from before a pause.
 func (h *Host) updateWallTime() {
 	// In this order, a pause between the two readings cannot make the wall clock seem ahead.
 	wallTime := h.options.Clock.WallTime()

@@ -11,11 +11,11 @@ import (
 
 const (
 	// maxNodeError is the error of this node's clock that raises an alarm.
-	maxNodeError = 2 * Tolerance
-	// maxRegionError applies to another region's clock and to timestamps, which a slow link or an election also delays.
+	maxNodeError = maxUncertainty + maxLead
+	// maxRegionError applies to another region's clock and to timestamps, which an election also delays.
 	maxRegionError = 5 * time.Second
 	// An alarm needs an error that outlasts the samples.
-	alarmUpdateCount = int((sampleLifetime + backwardStepDelay) / updateInterval)
+	alarmUpdateCount = int((sampleLifetime + 2*time.Second) / updateInterval)
 )
 
 // alarmTable holds the number of consecutive updates at which each alarm's condition has held.
@@ -23,7 +23,7 @@ type alarmTable map[string]int
 
 // getNodeError returns how far this node's wall clock is ahead of the last agreed time, or else of its region's clock.
 func (a *Agreement) getNodeError() time.Duration {
-	return a.own - cmp.Or(a.agreed, a.regions[a.self.Region()], a.own)
+	return a.own - cmp.Or(a.agreed, a.getRegionClock(), a.own)
 }
 
 // IsNodeAhead reports whether this node's wall clock is ignored for being ahead.
@@ -44,9 +44,9 @@ func (a *Agreement) UpdateAlarms(cluster *config.Cluster, committed cut.Timestam
 	} else if a.getNodeError() < -maxNodeError {
 		countCondition("the wall clock is behind the other nodes")
 	}
-	region := a.regions[a.self.Region()]
+	region := a.getRegionClock()
 	for index, clock := range a.regions {
-		if region != 0 && clock != 0 && (clock-region).Abs() > maxRegionError {
+		if region != 0 && clock.isKnown() && (clock.low-region).Abs() > maxRegionError {
 			countCondition(fmt.Sprintf("the clock of region %s differs from this region's", cluster.Regions[index].Name))
 		}
 	}

@@ -9,6 +9,9 @@ import (
 // firstWriteDelay is how long after its start a shard that has no time yet makes writes wait for an agreed one.
 const firstWriteDelay = 1500 * time.Millisecond
 
+// maxTimestampLead is how far timestamps may be ahead of the agreed time before they slow down.
+const maxTimestampLead = 500 * time.Millisecond
+
 // Reading is the time that a shard's leader puts into an entry.
 type Reading struct {
 	// Timestamp raises the shard's hybrid logical clock. It is 0 while a new cluster has no time.
@@ -58,7 +61,7 @@ func (c *ShardClock) GetReading(agreement *Agreement, committed cut.Timestamp, h
 	continued := c.timestamp + uint64(reading.Elapsed)
 	if agreement.hasMajority {
 		// Timestamps that are ahead slow down and do not stop, since intervals and rates are measured in them.
-		continued = max(min(continued, reading.Timestamp+uint64(Tolerance)), c.timestamp+uint64(reading.Elapsed/2))
+		continued = max(min(continued, reading.Timestamp+uint64(maxTimestampLead)), c.timestamp+uint64(reading.Elapsed/2))
 	}
 	reading.Timestamp = max(reading.Timestamp, continued, committed)
 	return reading

@@ -1,12 +1,15 @@
 package walltime
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const trueEpoch = 500_000 * time.Hour
@@ -16,6 +19,8 @@ type fixture struct {
 	*Agreement
 	cluster config.Cluster
 	now     time.Duration
+	// delay is that of the messages from the peers.
+	delay time.Duration
 }
 
 func newFixture() *fixture {
@@ -32,8 +37,9 @@ func (f *fixture) runFor(duration time.Duration, errors clockErrors) {
 	for range duration / updateInterval {
 		f.now += updateInterval
 		for peer, clockError := range errors {
-			if peer != f.self {
-				f.ObservePeer(peer, int64(trueEpoch+f.now+clockError), f.now)
+			if sendTime := f.now - f.delay; peer != f.self {
+				exchange := &wire.ClockExchange{EchoTime: f.origin + uint64(sendTime)}
+				f.ObserveEnvelope(peer, &wire.Envelope{WallTime: int64(trueEpoch + sendTime + clockError), Clock: exchange}, f.now)
 			}
 		}
 		f.UpdateTime(&f.cluster, int64(trueEpoch+f.now+errors[f.self]), f.now)
@@ -49,25 +55,9 @@ func (f *fixture) readNewShardClock(hasWrites bool) Reading {
 func TestNodesOfOneZoneHaveOneVote(t *testing.T) {
 	f := newFixture()
 	f.runFor(time.Second, clockErrors{0: time.Hour, 1: 0, 2: 0, 3: time.Hour, 4: time.Hour})
-	require.EqualValues(t, f.getTrueTime(), f.GetReportedTime(remoteNode, f.now))
-}
-
-func TestDelayedMessagesDoNotLowerTheAgreedTime(t *testing.T) {
-	f := newFixture()
-	f.runFor(sampleLifetime, clockErrors{1: 0, 2: 0, remoteNode: 0})
-	delayed := clockErrors{1: -time.Minute, 2: -time.Minute, remoteNode: -time.Minute}
-	f.runFor(backwardStepDelay, delayed)
-	require.Equal(t, f.getTrueTime(), f.readNewShardClock(false).Agreed)
-	f.runFor(updateInterval, delayed)
-	require.Equal(t, f.getTrueTime()-uint64(time.Minute), f.readNewShardClock(false).Agreed)
-}
-
-func TestMajorityBehindTheRegionCountsOnlyIfItLasts(t *testing.T) {
-	f, errors := newFixture(), clockErrors{1: 0, remoteNode: -time.Hour, otherRemoteNode: -time.Hour}
-	f.runFor(time.Second, errors)
-	require.Zero(t, f.readNewShardClock(false).Agreed)
-	f.runFor(sampleLifetime, errors)
-	require.Equal(t, f.getTrueTime()-uint64(time.Hour), f.readNewShardClock(false).Agreed)
+	var envelope wire.Envelope
+	f.FillEnvelope(remoteNode, &envelope, f.now)
+	require.EqualValues(t, f.getTrueTime(), envelope.WallTime)
 }
 
 func TestStepOfTheOwnClockDiscardsTheSamples(t *testing.T) {
@@ -87,7 +77,7 @@ func TestFirstWriteWithoutAgreementTakesTheEarliestClock(t *testing.T) {
 	require.Equal(t, f.getTrueTime(), f.readNewShardClock(true).Timestamp)
 }
 
-func TestFastMonotonicClockGainsAtMostTheTolerance(t *testing.T) {
+func TestFastMonotonicClockGainsAtMostMaxTimestampLead(t *testing.T) {
 	f := newFixture()
 	var clock ShardClock
 	for range 1000 {
@@ -95,7 +85,7 @@ func TestFastMonotonicClockGainsAtMostTheTolerance(t *testing.T) {
 		f.runFor(updateInterval, clockErrors{1: -drift, 2: -drift, remoteNode: -drift})
 		reading := clock.GetReading(f.Agreement, clock.timestamp, false, f.now)
 		clock.ObserveProposed(reading, f.now)
-		require.LessOrEqual(t, reading.Timestamp, f.getTrueTime()-uint64(drift)+uint64(Tolerance))
+		require.LessOrEqual(t, reading.Timestamp, f.getTrueTime()-uint64(drift)+uint64(maxTimestampLead))
 	}
 }
 
@@ -111,21 +101,51 @@ func TestAgreedTimeContinuesAfterAPauseExpiresAllSamples(t *testing.T) {
 	require.Equal(t, f.getTrueTime(), clock.GetReading(f.Agreement, committed, true, f.now).Timestamp)
 }
 
-// A node that has just started has no earlier sample that exposes the delay.
-func TestDelayedFirstMessagesGiveNoAgreedTime(t *testing.T) {
+func TestDelayedMessagesGiveNoAgreedTime(t *testing.T) {
 	for _, ownError := range []time.Duration{0, -time.Hour} {
 		f := newFixture()
-		f.runFor(time.Second, clockErrors{0: ownError, 1: -time.Minute, 2: -time.Minute, remoteNode: -time.Minute})
+		f.delay = 5 * time.Second
+		f.runFor(3*sampleLifetime, clockErrors{0: ownError, 1: 0, 2: 0, remoteNode: 0, otherRemoteNode: 0})
 		require.Zero(t, f.readNewShardClock(false).Agreed, "own clock error %v", ownError)
 	}
 }
 
-func TestDelayedMajorityAfterAPauseKeepsTheLastAgreedTime(t *testing.T) {
+func TestDelayedMessagesDoNotLowerTheAgreedTime(t *testing.T) {
+	f, errors := newFixture(), clockErrors{1: 0, 2: 0, remoteNode: 0, otherRemoteNode: 0}
+	f.runFor(time.Second, errors)
+	f.delay = 5 * time.Second
+	f.runFor(sampleLifetime-time.Second, errors)
+	require.Equal(t, f.getTrueTime(), f.readNewShardClock(false).Agreed)
+	f.runFor(2*time.Second, errors)
+	require.False(t, f.HasAgreedTime())
+	require.Equal(t, f.getTrueTime(), new(ShardClock).GetReading(f.Agreement, cut.MinWallTimestamp, false, f.now).Timestamp)
+}
+
+func TestMajorityBehindTheRegionSetsTheTime(t *testing.T) {
 	f := newFixture()
-	f.runFor(2*sampleLifetime, clockErrors{1: 0, 2: 0, remoteNode: 0})
-	f.now += time.Hour
-	f.runFor(updateInterval, clockErrors{config.NewNodeID(1, 1): -time.Hour, otherRemoteNode: -time.Hour})
-	reading := f.readNewShardClock(true)
-	require.Equal(t, f.getTrueTime(), reading.Timestamp)
-	require.Zero(t, reading.Agreed)
+	f.runFor(time.Second, clockErrors{1: 0, remoteNode: -time.Hour, otherRemoteNode: -time.Hour})
+	require.Equal(t, f.getTrueTime()-uint64(time.Hour), f.readNewShardClock(false).Agreed)
+}
+
+func TestAgreedTimeIsWithinItsBoundsWithOneWrongRegion(t *testing.T) {
+	random, agreedCount := rand.New(rand.NewPCG(1, 0)), 0
+	drawError := func() time.Duration {
+		return time.Duration(random.Int64N(int64(3*time.Second))) - 1500*time.Millisecond
+	}
+	for range 2000 {
+		f, errors := newFixture(), clockErrors{0: 0, 1: 0, remoteNode: 0}
+		if wrong := drawError(); random.IntN(2) == 0 {
+			errors[0], errors[1] = wrong, wrong+drawError()/2
+		} else {
+			errors[remoteNode], errors[config.NodeID(random.IntN(2))] = wrong, drawError()
+		}
+		f.delay = drawError().Abs() / 3
+		f.runFor(time.Second, errors)
+		if agreed := f.readNewShardClock(false).Agreed; agreed != 0 {
+			agreedCount++
+			require.LessOrEqual(t, agreed, f.getTrueTime()+uint64(maxLead), "errors %v, delay %v", errors, f.delay)
+			require.GreaterOrEqual(t, agreed, f.getTrueTime()-uint64(maxUncertainty), "errors %v, delay %v", errors, f.delay)
+		}
+	}
+	require.Greater(t, agreedCount, 200)
 }

@@ -25,8 +25,11 @@ const (
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent until the sender has been vouched for.
-	Disk     *DiskPosition `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
-	WallTime int64         `protobuf:"fixed64,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	Disk *DiskPosition `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	// A lower bound on the sender's time, or for another region on its region's. It is 0 if that is unknown.
+	WallTime int64 `protobuf:"fixed64,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// Accompanies wall_time in some envelopes.
+	Clock *ClockExchange `protobuf:"bytes,26,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The sender is healthy enough to take over leadership.
 	CanLead              bool             `protobuf:"varint,3,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	RaftMessages         []*RaftMessage   `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
@@ -103,6 +106,13 @@ func (x *Envelope) GetWallTime() int64 {
 		return x.WallTime
 	}
 	return 0
+}
+
+func (x *Envelope) GetClock() *ClockExchange {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
 }
 
 func (x *Envelope) GetCanLead() bool {
@@ -280,6 +290,70 @@ func (x *Envelope) GetClusterVersion() uint32 {
 	return 0
 }
 
+// ClockExchange bounds the delay of an envelope's wall_time. Times are in nanoseconds, and wrap around.
+type ClockExchange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's monotonic time, from an origin that differs between its starts.
+	SendTime uint64 `protobuf:"fixed64,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The last send_time from the receiver, plus the time since it arrived, or 0.
+	EchoTime uint64 `protobuf:"fixed64,2,opt,name=echo_time,json=echoTime,proto3" json:"echo_time,omitempty"`
+	// How far the time that the sender reports can be above wall_time.
+	Uncertainty   uint32 `protobuf:"varint,3,opt,name=uncertainty,proto3" json:"uncertainty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockExchange) Reset() {
+	*x = ClockExchange{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockExchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockExchange) ProtoMessage() {}
+
+func (x *ClockExchange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
+func (*ClockExchange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockExchange) GetSendTime() uint64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetEchoTime() uint64 {
+	if x != nil {
+		return x.EchoTime
+	}
+	return 0
+}
+
+func (x *ClockExchange) GetUncertainty() uint32 {
+	if x != nil {
+		return x.Uncertainty
+	}
+	return 0
+}
+
 // Fragment is a range of one encoded field of an Envelope, tag included, that exceeds the size limit by itself.
 type Fragment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -293,7 +367,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +379,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +392,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Fragment) GetFieldHash() uint64 {
@@ -365,7 +439,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +451,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +464,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fingerprint) GetShard() uint32 {
@@ -452,7 +526,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +538,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +551,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -591,7 +665,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +677,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +690,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -661,7 +735,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +747,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +760,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -737,7 +811,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +823,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +836,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Call) GetId() uint64 {
@@ -803,7 +877,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +889,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +902,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -856,7 +930,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +942,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +955,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -911,7 +985,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +997,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1010,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -988,7 +1062,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1074,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1087,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -1067,7 +1141,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1153,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1166,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1177,7 +1251,7 @@ type StagedNetReport struct {
 
 func (x *StagedNetReport) Reset() {
 	*x = StagedNetReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1263,7 @@ func (x *StagedNetReport) String() string {
 func (*StagedNetReport) ProtoMessage() {}
 
 func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1276,7 @@ func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
 func (*StagedNetReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StagedNetReport) GetOrigin() uint32 {
@@ -1236,7 +1310,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1322,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1335,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -1306,7 +1380,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1392,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1405,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -1462,7 +1536,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1548,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1561,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -1592,7 +1666,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1678,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1691,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -1686,7 +1760,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1772,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1785,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -1774,7 +1848,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1860,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1873,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -1828,7 +1902,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1914,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1927,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -1889,7 +1963,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1975,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1988,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -1942,7 +2016,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2028,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2041,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -1988,10 +2062,11 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xe0\v\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x94\f\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
-	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x12\x19\n" +
+	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
+	"\x05clock\x18\x1a \x01(\v2\x1c.escrowdb.wire.ClockExchangeR\x05clock\x12\x19\n" +
 	"\bcan_lead\x18\x03 \x01(\bR\acanLead\x12?\n" +
 	"\rraft_messages\x18\x04 \x03(\v2\x1a.escrowdb.wire.RaftMessageR\fraftMessages\x12)\n" +
 	"\x05calls\x18\x05 \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
@@ -2020,7 +2095,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12@\n" +
 	"\x0eblock_requests\x182 \x03(\v2\x19.escrowdb.wire.BlockRangeR\rblockRequests\x12>\n" +
 	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12'\n" +
-	"\x0fcluster_version\x18\x19 \x01(\rR\x0eclusterVersion\"t\n" +
+	"\x0fcluster_version\x18\x19 \x01(\rR\x0eclusterVersion\"k\n" +
+	"\rClockExchange\x12\x1b\n" +
+	"\tsend_time\x18\x01 \x01(\x06R\bsendTime\x12\x1b\n" +
+	"\techo_time\x18\x02 \x01(\x06R\bechoTime\x12 \n" +
+	"\vuncertainty\x18\x03 \x01(\rR\vuncertainty\"t\n" +
 	"\bFragment\x12\x1d\n" +
 	"\n" +
 	"field_hash\x18\x01 \x01(\x06R\tfieldHash\x12\x1d\n" +
@@ -2189,91 +2268,93 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
-	(*Fragment)(nil),        // 1: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),     // 2: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),     // 3: escrowdb.wire.RaftMessage
-	(*LogChunk)(nil),        // 4: escrowdb.wire.LogChunk
-	(*BlockRange)(nil),      // 5: escrowdb.wire.BlockRange
-	(*Call)(nil),            // 6: escrowdb.wire.Call
-	(*Reply)(nil),           // 7: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),    // 8: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),     // 9: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),       // 10: escrowdb.wire.CreditAck
-	(*ShardReport)(nil),     // 11: escrowdb.wire.ShardReport
-	(*StagedNetReport)(nil), // 12: escrowdb.wire.StagedNetReport
-	(*CutBatch)(nil),        // 13: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),   // 14: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),      // 15: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),   // 16: escrowdb.wire.CatchUpStatus
-	(*StreamBatch)(nil),     // 17: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 18: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 19: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 20: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 21: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 22: escrowdb.wire.DiskPosition
-	(*Membership)(nil),      // 23: escrowdb.wire.Membership
-	(*RaftEntry)(nil),       // 24: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 25: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),         // 26: escrowdb.wire.Request
-	(*Response)(nil),        // 27: escrowdb.wire.Response
-	(*Cursor)(nil),          // 28: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 29: escrowdb.wire.Cut
-	(*Hint)(nil),            // 30: escrowdb.wire.Hint
+	(*ClockExchange)(nil),   // 1: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),        // 2: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),     // 3: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),     // 4: escrowdb.wire.RaftMessage
+	(*LogChunk)(nil),        // 5: escrowdb.wire.LogChunk
+	(*BlockRange)(nil),      // 6: escrowdb.wire.BlockRange
+	(*Call)(nil),            // 7: escrowdb.wire.Call
+	(*Reply)(nil),           // 8: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),    // 9: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),     // 10: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),       // 11: escrowdb.wire.CreditAck
+	(*ShardReport)(nil),     // 12: escrowdb.wire.ShardReport
+	(*StagedNetReport)(nil), // 13: escrowdb.wire.StagedNetReport
+	(*CutBatch)(nil),        // 14: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),   // 15: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),      // 16: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),   // 17: escrowdb.wire.CatchUpStatus
+	(*StreamBatch)(nil),     // 18: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 19: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 20: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 21: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 22: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 23: escrowdb.wire.DiskPosition
+	(*Membership)(nil),      // 24: escrowdb.wire.Membership
+	(*RaftEntry)(nil),       // 25: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 26: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),         // 27: escrowdb.wire.Request
+	(*Response)(nil),        // 28: escrowdb.wire.Response
+	(*Cursor)(nil),          // 29: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 30: escrowdb.wire.Cut
+	(*Hint)(nil),            // 31: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	22, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	3,  // 1: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	6,  // 2: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	7,  // 3: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	8,  // 4: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	9,  // 5: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	10, // 6: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	11, // 7: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	13, // 8: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	14, // 9: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	4,  // 10: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	4,  // 11: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	20, // 12: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	21, // 13: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	2,  // 14: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	23, // 15: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	1,  // 16: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	5,  // 17: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	5,  // 18: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	24, // 19: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	25, // 20: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	26, // 21: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	27, // 22: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	28, // 23: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	28, // 24: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	29, // 25: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	12, // 26: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	29, // 27: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	29, // 28: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	15, // 29: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	17, // 30: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	18, // 31: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	19, // 32: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	6,  // 33: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	7,  // 34: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	30, // 35: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	17, // 36: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	28, // 37: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	16, // 38: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	28, // 39: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	28, // 40: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	28, // 41: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	28, // 42: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	28, // 43: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	22, // 44: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	23, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	1,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
+	4,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	7,  // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	8,  // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	9,  // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	10, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	11, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	12, // 8: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	14, // 9: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	15, // 10: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	5,  // 11: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	5,  // 12: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	21, // 13: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	22, // 14: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	3,  // 15: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	24, // 16: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	2,  // 17: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	6,  // 18: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	6,  // 19: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	25, // 20: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	26, // 21: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	27, // 22: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	28, // 23: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	29, // 24: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	29, // 25: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	30, // 26: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	13, // 27: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	30, // 28: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	30, // 29: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	16, // 30: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	18, // 31: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	19, // 32: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	20, // 33: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	7,  // 34: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	8,  // 35: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	31, // 36: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	18, // 37: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	29, // 38: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	17, // 39: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	29, // 40: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	29, // 41: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	29, // 42: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	29, // 43: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	29, // 44: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	23, // 45: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -2283,14 +2364,14 @@ func file_internal_wire_peer_proto_init() {
 	}
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

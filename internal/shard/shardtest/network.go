@@ -56,7 +56,7 @@ func (s *Scenario) receiveStatuses() {
 	}
 }
 
-func (s *Scenario) flushOutbox() { s.Outbox.Flush(func(config.NodeID, *wire.Envelope) {}) }
+func (s *Scenario) flushOutbox() { s.Outbox.Flush(func(config.NodeID, bool, *wire.Envelope) {}) }
 
 // Send implements outbox.Network. It logs the messages to other regions.
 func (s *Scenario) Send(to config.NodeID, _ bool, payload []byte) {
