@@ -121,8 +121,11 @@ var plantedBugs = []plantedBug{
 		{"walltime/agreement.go", "len(a.regions)/2+1", "len(known)/2+1"},
 	}},
 	{"time_stops_without_agreement", "clock_partition", []substitution{
-		{"walltime/agreement.go", "max(a.floor, min(max(a.agreed, a.confirmed), nearest))", "0"},
+		{"walltime/agreement.go", "max(a.floor, majority.low)", "0"},
 		{"walltime/shard_clock.go", "continued := c.timestamp + uint64(reading.Elapsed)", "continued := c.timestamp"},
+	}},
+	{"ignore_round_trip", "link_delay", []substitution{
+		{"walltime/exchange.go", "time.Duration(a.origin+uint64(now)-exchange.EchoTime).Abs()", "time.Duration(0)"},
 	}},
 	{"expire_without_postponement", "clock_partition", []substitution{
 		{"ledger/hold.go", "		l.expiry.observeHold(open)\n", ""},

@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	// maxTimeLead is how far clock errors that count as agreement can move a date or an expiry ahead.
-	maxTimeLead = 1500 * time.Millisecond
-	// maxDateLag is how far delayed messages can hold a healthy region's dates back.
-	maxDateLag = 10 * time.Second
+	// maxTimeError is the promised limit on a date that is ahead and on an early expiry. It also bounds the lag of the
+	// dates of a region with right clocks, once its processes have had an agreed time.
+	maxTimeError = time.Second
 	// restartServiceTime lets a region that restarts in a partition take payments before the heal.
 	restartServiceTime = 3 * time.Second
 )
@@ -108,18 +107,39 @@ func (s *simulation) checkTimes(changes []*pb.Payment) {
 			s.counters["sim_times_checked_with_wrong_region"]++
 		}
 		date := change.GetTime().AsTime().Sub(epoch)
-		if date > s.now+maxTimeLead {
+		if date > s.now+maxTimeError {
 			failRun("{%v} is dated %v ahead", change, date-s.now)
 		}
 		hold := m.writes[change.GetRelatedId()]
-		if remaining := hold.sentAt + hold.timeout - s.now; change.GetKind() == pb.PaymentKind_hold_expiry && remaining > maxTimeLead {
+		if remaining := hold.sentAt + hold.timeout - s.now; change.GetKind() == pb.PaymentKind_hold_expiry && remaining > maxTimeError {
 			failRun("hold %s expired at least %v early", change.GetRelatedId(), remaining)
 		}
-		if write := m.writes[change.GetId()]; write.processes != nil && date < write.sentAt-maxDateLag {
+		if write := m.writes[change.GetId()]; write.processes != nil && date < write.sentAt-maxTimeError {
 			home := s.regions[s.getOwner(change.GetId())]
 			if m.countSteppedServers(home) == 0 && slices.Equal(write.processes, listInformedProcesses(home)) {
 				failRun("{%v} is dated %v before it was sent", change, write.sentAt-date)
 			}
 		}
 	}
+}
+
+// findLastLateExpiry returns the latest due time, up to limit, of an expired hold that was dated ahead, or 0.
+func (s *simulation) findLastLateExpiry(limit time.Duration) (lastDueTime time.Duration) {
+	for _, feed := range s.client.feedReaders {
+		feed.readToEnd()
+		dates := map[string]time.Duration{}
+		for _, change := range feed.changes {
+			holdID := change.GetRelatedId()
+			switch hold := s.clockMonitor.writes[holdID]; change.GetKind() {
+			case pb.PaymentKind_hold:
+				dates[change.GetId()] = change.GetTime().AsTime().Sub(epoch)
+			case pb.PaymentKind_hold_expiry:
+				if dueTime := dates[holdID] + hold.timeout; dates[holdID] > hold.sentAt+maxTimeError && dueTime <= limit {
+					lastDueTime = max(lastDueTime, dueTime)
+				}
+			default:
+			}
+		}
+	}
+	return lastDueTime
 }

@@ -41,6 +41,7 @@ var faultKinds = []faultKind{
 	{"restore", 3, func(i *injector) { i.losesRegion = true }},
 	{"slow_syncs", 4, (*injector).overlapSlowSyncs},
 	{"triggered", 14, (*injector).armTriggers},
+	{"link_delay", 4, (*injector).delayLinks},
 }
 
 // ListFaults returns the names of all kinds of fault.

@@ -12,9 +12,8 @@ func (i *injector) delayLocalLinks() {
 		for _, from := range home.nodes {
 			for _, to := range home.nodes {
 				if path := &s.network.links[from.index][to.index]; from != to && s.random.drawChance(0.15) {
-					path.delay += delay
-					// New messages overtake those in flight, which would otherwise prolong the fault past the heal.
-					i.undoAfter(duration, func() { path.delay, path.lastArrivals = path.delay-delay, [2]time.Duration{} })
+					path.addDelay(delay)
+					i.undoAfter(duration, func() { path.addDelay(-delay) })
 				}
 			}
 		}

@@ -112,7 +112,7 @@ func (r *repairRun) hasEqualHistory() bool {
 		expected := r.servers[2].disk.GetContent(name)
 		for _, target := range r.servers[:2] {
 			actual, isDerived := target.disk.GetContent(name), strings.Contains(name, ".index") || strings.Contains(name, ".image")
-			if length := min(len(actual), len(expected)); !isDerived && !bytes.Equal(expected[:length], actual[:length]) {
+			if !isDerived && !bytes.Equal(expected, actual) {
 				return false
 			}
 		}

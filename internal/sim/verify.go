@@ -75,11 +75,11 @@ func (s *simulation) resolveOutcomes() *pb.Audit {
 }
 
 // requireTimelyConvergence runs at the heal. If a majority of the clocks was ahead, holds expire only once the true time
-// reaches the timestamps. The limit for the history then counts from those new postings, which change no balance.
+// reaches their dates. If one did, the limit for the history counts from that new posting, which changes no balance.
 func (s *simulation) requireTimelyConvergence() {
 	startTime, newestDate := s.now, time.Duration(0)
-	requireWithinLimit := func(subject string) {
-		if elapsed := s.now - startTime; elapsed > convergenceLimit {
+	requireWithinLimit := func(subject string, endTime time.Duration) {
+		if elapsed := endTime - startTime; elapsed > convergenceLimit {
 			failRun("the %s converged after %v, the limit is %v", subject, elapsed, convergenceLimit)
 		}
 	}
@@ -89,16 +89,19 @@ func (s *simulation) requireTimelyConvergence() {
 		}
 	}
 	s.client.waitForCalls()
-	hasLateExpiries := newestDate > startTime+maxTimeLead
-	if hasLateExpiries {
+	hasDatesAhead := newestDate > startTime+maxTimeError
+	if hasDatesAhead {
 		s.checker.WaitForEqualBalances(blockingCluster{s}, checker.VerifyOptions{})
-		requireWithinLimit("balances")
+		requireWithinLimit("balances", s.now)
 	}
-	if s.waitForConvergence(); hasLateExpiries && newestDate < s.now {
-		startTime = newestDate
-	}
+	s.waitForConvergence()
 	s.logger.Info("converged")
-	requireWithinLimit("regions")
+	endTime := s.now
+	if hasDatesAhead && endTime-startTime > convergenceLimit {
+		startTime = max(startTime, min(newestDate, s.findLastLateExpiry(endTime)))
+		s.counters["sim_late_expiries"]++
+	}
+	requireWithinLimit("regions", endTime)
 }
 
 // verifyCluster runs after the heal.
