@@ -29,7 +29,7 @@ func newBackupCommand() *cobra.Command {
 		if err := s.Backup(ctx, archive, region); err != nil {
 			return err
 		}
-		if err := errors.Join(archive.Verify(), s.Cluster.Save(archive.GetConfigPath())); err != nil {
+		if err := errors.Join(archive.Verify(), storeArchiveConfiguration(archive, s.Cluster)); err != nil {
 			return err
 		}
 		s.logger.Printf("%s has %d bytes, and every write of %s until %s.", arguments[0], archive.GetSize(), s.region,

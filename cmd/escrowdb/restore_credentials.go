@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"woodhaven.example/escrowdb/internal/backup"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/devcluster"
 	"woodhaven.example/escrowdb/internal/provision"
@@ -23,7 +24,18 @@ func (r *restoreCommand) replacesCredentials() bool {
 	return r.Peers == nil && r.dataDirectory == "" && !r.keepCredentials
 }
 
-// applyRevocations adds the revocations of --config and the backups to r.Cluster, since a region may have made them
+// storeArchiveConfiguration saves cluster in archive, together with the revocations that archive already has.
+func storeArchiveConfiguration(archive *backup.Archive, cluster *config.Cluster) error {
+	stored, err := config.Load(archive.GetConfigPath())
+	if err == nil {
+		cluster = cluster.MergeCredentials(stored)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return cluster.Save(archive.GetConfigPath())
+}
+
+// applyRevocations adds the revocations of --config and the archives to r.Cluster, since a region may have made them
 // while it was cut off. If the credentials are replaced, it revokes every token.
 func (r *restoreCommand) applyRevocations() error {
 	mergeCredentials := func(stored *config.Cluster, err error) error {
@@ -41,7 +53,7 @@ func (r *restoreCommand) applyRevocations() error {
 		}
 	}
 	for _, source := range r.Sources {
-		// A salvaged archive has no configuration.
+		// Earlier releases stored no configuration in a salvaged archive.
 		if err := mergeCredentials(config.Load(source.GetConfigPath())); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("archive %s: %w", source.Directory, err)
 		}
@@ -53,9 +65,14 @@ func (r *restoreCommand) applyRevocations() error {
 	return nil
 }
 
-// writeNewCredentials completes the output directory, if the credentials are replaced.
+// writeNewCredentials completes the output directory, if the credentials are replaced. Otherwise it lists the tokens.
 func (r *restoreCommand) writeNewCredentials() error {
 	if !r.replacesCredentials() {
+		var names []string
+		for _, token := range r.Cluster.Tokens {
+			names = append(names, token.Name)
+		}
+		r.Logger.Printf("The valid tokens are %q. Repeat any revocation that no other region, archive or --config had.", names)
 		return nil
 	}
 	adminToken, err := provision.ReplaceCredentials(r.OutputDirectory, r.Cluster)

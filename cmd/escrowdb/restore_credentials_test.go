@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -64,4 +65,23 @@ func TestRestoreWithKeptCredentialsAppliesTheRevocationsOfItsBackups(t *testing.
 	require.True(t, acceptsInitialToken(t, restored, config.ScopeAdmin))
 	_, err := credentials.Load("cluster/credentials", restored, 0)
 	require.NoError(t, err)
+}
+
+// The disk has no history, so the revocation is all that its archive contributes.
+func TestRestoreAppliesTheRevocationsOfSalvagedNodes(t *testing.T) {
+	t.Chdir(t.TempDir())
+	original := initializeCluster(t)
+	next := original.NewSuccessor()
+	next.Tokens, next.RevokedCertificates = next.Tokens[1:], []string{strings.Repeat("a", 40)}
+	require.NoError(t, next.Save("node.json"))
+	_, err := runCommandLine(t, "node --config cluster/cluster.json --name us-1 --data-dir disk --format")
+	require.NoError(t, err)
+	for _, configPath := range []string{"node.json", "cluster/cluster.json"} {
+		_, err = runCommandLine(t, "salvage disk salvaged --config "+configPath)
+		require.ErrorContains(t, err, "has no history")
+	}
+	restored := restoreFromBackup(t, original, "--from salvaged --config cluster/cluster.json --keep-credentials")
+	require.False(t, acceptsInitialToken(t, restored, config.ScopeRead))
+	require.True(t, acceptsInitialToken(t, restored, config.ScopeAdmin))
+	require.Equal(t, next.RevokedCertificates, restored.RevokedCertificates)
 }

@@ -40,7 +40,7 @@ func newSalvageCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "the cluster.json `file`")
+	command.Flags().StringVar(&configPath, "config", "", "the node's own cluster.json `file`, whose revocations the archive keeps")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
@@ -53,7 +53,7 @@ func salvageDisk(cluster *config.Cluster, dataDirectory, archiveDirectory string
 			return err
 		}
 		initialSize := archive.GetSize()
-		err = archive.Salvage(disk, cluster)
+		err = errors.Join(storeArchiveConfiguration(archive, cluster), archive.Salvage(disk, cluster))
 		size = archive.GetSize() - initialSize
 		return errors.Join(err, archive.Close())
 	})
