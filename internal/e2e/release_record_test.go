@@ -138,7 +138,10 @@ func (c *devCluster) recordAnswers(t *testing.T, writes []scriptedWrite) (answer
 // removeRuntimeFiles leaves the disks, the configuration and the API tokens.
 func removeRuntimeFiles(t *testing.T, dataDirectory string) {
 	require.NoError(t, os.Remove(devcluster.GetEndpointsPath(dataDirectory)))
-	for _, pattern := range []string{"*.log", "dev.lock", "control.json", "console.html", "credentials/*"} {
+	for _, pattern := range []string{
+		"*.log", "dev.lock", "control.json", "console.html", "application-endpoints.json", "credentials/*",
+		"*.config/credentials",
+	} {
 		paths, err := filepath.Glob(filepath.Join(dataDirectory, pattern))
 		require.NoError(t, err)
 		for _, path := range paths {
