@@ -20,6 +20,8 @@ type operator struct {
 	// isTokenValid is the expected state of each token, by hash.
 	isTokenValid        map[string]bool
 	revokedCertificates []string
+	// isUpgrading means that the cluster version has yet to be raised.
+	isUpgrading bool
 }
 
 type membershipKey struct {
@@ -71,8 +73,7 @@ func (o *operator) observeCluster(cluster *config.Cluster) {
 	}
 }
 
-// changeCredentials creates a token, and revokes another and a certificate, on one node. Like the API, it stores the
-// node's file.
+// changeCredentials creates a token, and revokes another and a certificate, on one node.
 func (o *operator) changeCredentials(target *node) {
 	p := target.process
 	if p == nil {
@@ -89,11 +90,16 @@ func (o *operator) changeCredentials(target *node) {
 		next.Tokens = append(next.Tokens, config.Token{Name: fmt.Sprint(number), Scope: config.ScopeWrite, SHA256: hash})
 		next.RevokedCertificates = append(next.RevokedCertificates, serialNumber)
 		o.isTokenValid[hash], o.revokedCertificates = true, append(o.revokedCertificates, serialNumber)
-		p.host.SetCluster(next)
-		target.cluster = next
-		o.observeCluster(next)
+		o.applySettings(p, next)
 		o.s.counters["sim_credential_changes"]++
 	})
+}
+
+// applySettings must be called in a turn of p. Like the API, it stores the node's file.
+func (o *operator) applySettings(p *process, next *config.Cluster) {
+	p.host.SetCluster(next)
+	p.cluster = next
+	o.observeCluster(next)
 }
 
 // proposeMembership sends a change of a region's membership to one of its nodes, once.
@@ -145,6 +151,9 @@ func (o *operator) findObstacle() string {
 		if region.obstacle != "" {
 			return region.obstacle
 		}
+	}
+	if o.isUpgrading {
+		return "no node has stored the new cluster version"
 	}
 	digest := o.s.cluster.ComputeDigest()
 	for _, target := range o.s.nodes {

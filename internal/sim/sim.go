@@ -141,6 +141,7 @@ func (s *simulation) runPhases() {
 	s.scenario = drawScenario(s.random, s.options)
 	s.scenario.tuning.EnvelopeSize = s.options.EnvelopeSize
 	hasStaticRights := s.useStaticRights()
+	s.selectClusterVersion()
 	s.logger.Info("scenario", "value", s.scenario.String())
 	injector := newInjector(s)
 	s.startCluster()
@@ -155,6 +156,7 @@ func (s *simulation) runPhases() {
 	s.client.openAccounts(traffic.listOpenings())
 	s.client.isLoading = true
 	traffic.startLoad()
+	s.operator.scheduleUpgrade()
 	var meter *usageMeter
 	if s.options.Workload != nil && len(s.options.Faults) == 0 && !s.options.ChangeMembership {
 		meter = startUsageMeter(s)
