@@ -1,0 +1,88 @@
+//go:build external
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/version"
+)
+
+// previousRelease is the commit of the newest release.
+const previousRelease = "72d9fb2"
+
+// buildCommit builds the binary of a commit from the Git history.
+func buildCommit(t *testing.T, commit string) string {
+	directory := t.TempDir()
+	for _, arguments := range [][]string{
+		{"git", "-C", moduleRoot, "archive", "--output", filepath.Join(directory, "source.tar"), commit},
+		{"tar", "-C", directory, "-xf", filepath.Join(directory, "source.tar")},
+		{"go", "-C", directory, "build", "-buildvcs=false", "-o", "escrowdb", "./cmd/escrowdb"},
+	} {
+		output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput()
+		require.NoError(t, err, "building %s needs a clone with the whole history; %v: %s", commit, arguments, output)
+	}
+	return filepath.Join(directory, "escrowdb")
+}
+
+// TestUpgradeFromPreviousRelease follows docs/upgrading.md under load.
+func TestUpgradeFromPreviousRelease(t *testing.T) {
+	currentPath, err := buildBinary()
+	require.NoError(t, err)
+	previousPath := buildCommit(t, previousRelease)
+	directory, cluster := newReleaseCluster(t)
+	cluster.executable = filepath.Join(directory, "escrowdb")
+	cluster.installBinary(t, previousPath)
+	require.NoError(t, os.Mkdir(cluster.directory, 0o700))
+	cluster.startProcesses(t, "--shards", "2")
+	cluster.executeWrites(t, writesBeforeBackup)
+	backupArguments := []string{"backup", "--region", "us", filepath.Join(directory, releaseBackupName), "--data-dir", cluster.directory}
+	load := startLoad(t, cluster)
+	load.waitForProgress(t)
+	requirePreviousBackup := func() {
+		output, err := exec.Command(previousPath, backupArguments...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	requirePreviousBackup()
+
+	cluster.installBinary(t, currentPath)
+	cluster.requireSuccess(t, "cluster", "restart", "--region", "eu")
+	cluster.applyFault(t, "stop us-1")
+	cluster.applyFault(t, "start us-1")
+	load.waitForProgress(t)
+	// Freezes, holds and refunds cross between the releases. Three of these writes count as payments.
+	cluster.requireNewWrites(t)
+	load.initialCount += 3
+	cluster.waitForOutput(t, `outdated nodes \[us-2 us-3 `, "cluster", "upgrade")
+	for _, region := range regions {
+		cluster.requireSuccess(t, "cluster", "restart", "--region", region)
+		load.waitForProgress(t)
+	}
+	cluster.requireSuccess(t, backupArguments...)
+	requirePreviousBackup()
+
+	cluster.waitForOutput(t, fmt.Sprintf("The cluster version is %d", version.Latest), "cluster", "upgrade")
+	cluster.waitForOutput(t, fmt.Sprintf(`(?s)(cluster version %d.*){%d}`, version.Latest, 3*len(regions)), "status")
+	load.waitForProgress(t)
+	cluster.requireSuccess(t, "cluster", "restart", "--region", "us")
+	load.waitForProgress(t)
+	load.verifyLedger(t)
+
+	output, err := exec.Command(previousPath, backupArguments...).CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), version.ErrUnsupported.Error())
+	cluster.requireSuccess(t, backupArguments...)
+	logPaths, err := filepath.Glob(filepath.Join(cluster.directory, "*.log"))
+	require.NoError(t, err)
+	for _, path := range logPaths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NotRegexp(t, `exit status|quarantine|is rejected|differ`, string(content), path)
+	}
+}
