@@ -24,6 +24,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has found damaged data on its disk since it started."
+      - alert: EscrowDBDiskQuarantined
+        expr: escrowdb_quarantined_disks > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has quarantined an unusable disk, and restarted with an empty one."
       - alert: EscrowDBAuditMissing
         expr: sum by (region) (increase(escrowdb_audits_completed_total[1h])) == 0
         for: 10m

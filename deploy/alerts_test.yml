@@ -14,6 +14,8 @@ tests:
       - {series: 'escrowdb_replica_mismatches{region="bad"}', values: 2x90}
       - {series: 'escrowdb_disk_damages_total{region="good"}', values: 0x90}
       - {series: 'escrowdb_disk_damages_total{region="bad"}', values: 1x90}
+      - {series: 'escrowdb_quarantined_disks{region="good"}', values: 0x90}
+      - {series: 'escrowdb_quarantined_disks{region="bad"}', values: 1x90}
       - {series: 'escrowdb_alarms{region="good"}', values: 0x90}
       - {series: 'escrowdb_alarms{region="bad"}', values: 1x90}
       - {series: 'escrowdb_audits_completed_total{region="good"}', values: 0+1x90}
@@ -56,6 +58,7 @@ tests:
           - {labels: '{alertname="EscrowDBReplicasDiffer", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBAlarm", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBDiskDamaged", region="bad"}', value: 1}
+          - {labels: '{alertname="EscrowDBDiskQuarantined", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBAuditMissing", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBRegionNotReady", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBNodeDown", region="bad"}', value: 1}

@@ -43,6 +43,41 @@ One direct read of 256 KiB per 100 ms. `BenchmarkScrubStep`, three runs on a bus
 421 µs of elapsed time per read, so under 0.2% of a core. It was not measured on a one-core machine. It starts at a random byte, which
 needs no stored position.
 
+## Deleted, replaced and truncated files
+
+At 72d9fb2, a lost segment was treated like a flipped bit: new base records went into the same unlinked file, and the manifest still
+listed it. The next start failed with `wal.000001 ... is missing`. A deleted history log was fetched from a peer into a new inode, while
+the log appended to the old one. Spare segments were not scrubbed, and nothing was noticed before the scrub's pass came to the file.
+Now one `stat` per file and second compares the inode and the size with those of the open file.
+
+| Option | Verdict |
+| --- | --- |
+| Recreate a lost segment under its name | Rejected. After a crash, an empty newest segment reads as a shorter log, where a missing one is detected. |
+| Retire any damaged segment: switch to a spare, write base records, drop it from the manifest | Chosen. It replaces the partial scrub ranges. `wal_repairs` counts it only once the manifest is durable. |
+| Reopen a deleted history log, and fetch it from a peer | Rejected. If it is deleted on all three replicas, closing it destroys the last copy. |
+| Copy it from the open file, in steps of 1 MiB between the appends | Chosen. A truncated log still needs a peer. |
+
+A frame that ended exactly at the end of a truncated segment would restore its size, so the last block stays unused while a spare is ready.
+An older copy written over a segment or the manifest has valid checksums, so the scrub also compares frame sequences and the manifest's content.
+
+The alarm for a quarantined disk is derived from the `quarantine-*` directories. A counter would not survive the restart, and a record
+in the new write-ahead log would need a command to clear it.
+
+## Salvage
+
+At 72d9fb2, the first error ended `salvage`. Now each shard is salvaged by itself, from as much as remains:
+
+| Damage | Result |
+| --- | --- |
+| Index or image | Rebuilt; nothing is lost |
+| One bit per block of history | Corrected from the CRC32C. The trailer's version field and the stream's running hash confirm it. |
+| More of a stream | The bytes after it are kept as fragments, and a restore fills the gap from another copy. A prefix alone would drop the unreplicated end because of an old block that every peer has. |
+| History that the replay needs | The entries from the first that fails are lost. The replay restarts, since that entry may be half applied. |
+| Frames or files of the write-ahead log | Each key's last intact base record, with its records up to the next lost frame. Later ones could follow entries that the lost frame overwrote. The streams then continue with the full blocks in their files. |
+
+Opening a log truncates it to its checkpoint, which would destroy intact history if that checkpoint is an older one. So salvage keeps
+its writes to history in memory.
+
 ## What the tests showed
 
 - 150 seeds with only `bit_flips`: 9,586 flipped bits, 2,660 history repairs, 849 index rebuilds, 358 image rebuilds, 2,728 repairs of the

@@ -30,6 +30,7 @@ type backend struct {
 	describeProcess func(status *pb.NodeStatus)
 	reloader        *reloader
 	auditor         auditor
+	quarantineAlarm quarantineAlarm
 	// unavailableReason is non-nil while there is no host.
 	unavailableReason atomic.Pointer[string]
 
@@ -99,6 +100,7 @@ func (s *submission) answerRequest(index int, response *wire.Response) {
 		}
 		s.backend.describeProcess(status)
 		s.backend.auditor.describeAudits(status)
+		s.backend.quarantineAlarm.describeQuarantines(status)
 		if alarm := s.backend.reloader.alarm.Load(); alarm != nil {
 			status.Alarms = append(status.Alarms, *alarm)
 		}

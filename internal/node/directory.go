@@ -12,9 +12,12 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 )
 
+// quarantinePrefix starts the name of each subdirectory with the files of an unusable disk.
+const quarantinePrefix = "quarantine-"
+
 // incompleteQuarantineName is the subdirectory that files are moved into. It gets its final name once it holds all
 // of them, so a crash in between cannot leave a subset of the files looking like a whole disk.
-const incompleteQuarantineName = "quarantine-incomplete"
+const incompleteQuarantineName = quarantinePrefix + "incomplete"
 
 // dataDirectory is a node's data directory, locked against other processes.
 type dataDirectory struct {
@@ -70,7 +73,7 @@ func (d *dataDirectory) quarantineFiles() (string, error) {
 	if err := errors.Join(config.SyncDirectory(incompletePath), d.handle.Sync()); err != nil {
 		return "", err
 	}
-	finalPath := filepath.Join(d.path, "quarantine-"+time.Now().UTC().Format("20060102T150405.000000Z"))
+	finalPath := filepath.Join(d.path, quarantinePrefix+time.Now().UTC().Format("20060102T150405.000000Z"))
 	if err := os.Rename(incompletePath, finalPath); err != nil {
 		return "", err
 	}

@@ -200,3 +200,30 @@ func TestFatalFailureEndsTheLoop(t *testing.T) {
 func TestProfilesAreServedOnLoopbackOnly(t *testing.T) {
 	require.ErrorContains(t, serveProfiles(t.Context(), ":0", slog.New(slog.DiscardHandler)), "expected a loopback")
 }
+
+func TestQuarantineRaisesAlarmUntilItsDirectoryIsDeleted(t *testing.T) {
+	path, hasFailed := t.TempDir(), atomic.Bool{}
+	waitForQuarantineCount := func(t *testing.T, loop *eventLoop, expectedCount int) {
+		require.Eventually(t, func() bool {
+			status := (<-submitRequests(loop.backend, 1, testTimeout)).Status
+			count, found := status.GetCounters()["quarantined_disks"]
+			return found && count == uint64(expectedCount) && len(status.GetAlarms()) == expectedCount
+		}, testTimeout, time.Millisecond)
+	}
+	openOnce := func() error {
+		if hasFailed.Swap(true) {
+			return nil
+		}
+		return storage.ErrCorrupt
+	}
+	t.Run("first process", func(t *testing.T) {
+		loop, _ := startLoop(t, path, openOnce, succeed)
+		waitForQuarantineCount(t, loop, 1)
+	})
+	loop, _ := startLoop(t, path, succeed, succeed)
+	waitForQuarantineCount(t, loop, 1)
+	matches, err := filepath.Glob(filepath.Join(path, "quarantine-*"))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(matches[0]))
+	waitForQuarantineCount(t, loop, 0)
+}

@@ -24,6 +24,7 @@ const (
 var gaugeHelpTexts = map[string]string{
 	"configuration_digest": "Hash of the running configuration.",
 	"pending_repairs":      "Number of damaged ranges of history that no other replica has supplied yet.",
+	"quarantined_disks":    "Number of quarantine-* subdirectories of the data directory.",
 	"heap_bytes":           "Size of the objects on the heap.",
 	"resident_bytes":       "Resident memory of the process.",
 	"conservation_failed":  "1 if this node's last audit found balances that differ from the net inflow.",

@@ -37,6 +37,7 @@ var faultKinds = []faultKind{
 	{"empty_disk", 5, (*injector).emptyDisk},
 	{"corrupt_disk", 4, (*injector).corruptDisk},
 	{"bit_flips", 5, (*injector).flipBits},
+	{"lost_files", 3, (*injector).loseFiles},
 	{"rollback", 2, (*injector).rollBackDisk},
 	{"restore", 3, func(i *injector) { i.losesRegion = true }},
 	{"slow_syncs", 4, (*injector).overlapSlowSyncs},
