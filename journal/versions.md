@@ -51,4 +51,23 @@ Three regions of three nodes and a witness on loopback, each process with its ow
 
 Both times the old binary then exited on a migrated disk with `it has format version 3`, and every file kept its SHA-256.
 
-No later release exists, so `TestRollingUpgrade` builds one that differs only in its version number. It tests the procedure, not a real change of format.
+## The gate
+
+The first gate compared only a command's type and a write's kind. A write with a new `RepairRole` passed it at cluster version 3, and
+so would a new flag, name encoding or refusal reason, and any coordinator entry. An old replica exits on the former, and silently drops
+an unknown protobuf field of the latter.
+
+| Option | Verdict |
+| --- | --- |
+| A version on each new field, declared by its author | Whoever forgets the gate also forgets that. |
+| Decode what is proposed, and compare it with the released limits | Chosen. Anything unlisted needs `version.Latest`, at which nothing is decoded. |
+
+The gate cannot see a new layout inside `Detail` or `Derived`: that needs a new kind or flag. A membership's JSON is decoded into a frozen
+copy of the released fields, since old nodes reject unknown ones.
+
+Every third simulator seed starts at version 3. With the released command types lowered on purpose, seed 3 fails after 254 ms and seed 1 passes.
+
+`TestRollingUpgrade` used to build a later release by raising `version.Latest`, but that build would have gated version 4's commands as
+version 5's. It now lowers the number. `TestUpgradeFromPreviousRelease` runs the real `72d9fb2`: 20 processes, 40 paying clients, 55 s.
+It showed that a new field in `cluster.json` makes the old binary report `unknown field` instead of an unsupported version, so the file's
+`format_version` rises with cluster version 4.
