@@ -43,7 +43,30 @@ previous file to compare with, so a merge would take a deleted token for an unkn
   that diverged cannot be reconciled this way, so the upgrade starts by checking that all nodes run one version.
 
 A merge must never be invalid, or no node could load its file. Two regions can add the same node name or address, so
-those checks apply only to entries whose stamp shows an edit. A certificate names only the node, so both nodes are refused.
+those checks apply only to entries whose stamp shows an edit.
+
+### Edits that the merge discarded
+
+`CheckEdit` listed the settings that a merge could discard, and missed those that a file *omits*: a token deleted together with its
+`issued_tokens` entry stayed valid, a deleted revoked certificate stayed revoked, and an outdated membership was ignored. It now requires
+that the merge equals the file, which covers future fields too. Treating the omitted token as revoked was rejected: an outdated export
+looks the same, and would revoke a token that someone has just created.
+
+A stopped node has no previous file, so format 3 stores a digest of `issued_tokens`, which loading checks. At cluster version 3 the field
+cannot be written, and such an edit of a stopped node's file is still undone by its peers.
+
+### One name in two regions
+
+A certificate names only the node, so two nodes of one name were both refused after the heal.
+
+| Option, compared on paper | Verdict |
+| --- | --- |
+| Identify a node by region and name | Certificate files, `--name`, disk records, the operator's address table and dev directories are all keyed by name. |
+| Let the lower region win | The loser may hold replicas, and its certificate still passes as the winner's. |
+| Ask the other regions | A cut-off region could not replace a node. |
+| Give each name to one region, by its longest prefix | Chosen. `init` and every example name nodes that way already. |
+
+Only a request is checked, never a merge, since older releases have committed other names. Their duplicates are still refused.
 
 ## Restoring all regions
 
