@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,10 +17,10 @@ func newImportCommand() *cobra.Command {
 	var expectedTotals []string
 	command := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Open the accounts of a CSV file; repeating the command resumes it",
+		Short: "Open the accounts of a CSV file; repeating the command is safe",
 		Long: "Open the accounts of a CSV file with the columns id, currency and opening_balance, in minor units.\n" +
-			"The columns frozen, reference, metadata (a JSON object) and metadata.KEY are optional.\n" +
-			"No account is opened unless every row is valid and the control totals match. Repeating the command is safe, and resumes it.",
+			"The columns frozen, reference, metadata (a JSON object) and metadata.KEY are optional. Any other needs --ignore-column.\n" +
+			"No account is opened unless every row is valid and the control totals match. Repeating the command is safe, and opens the missing accounts.",
 		Example: "  escrowdb import --endpoints endpoints.json accounts.csv --expect-count 2 --expect-total USD=10000 --expect-total EUR=0",
 		Args:    requireArgumentCount(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -41,15 +40,12 @@ func newImportCommand() *cobra.Command {
 			}
 			defer file.Close()
 			options.Input, options.Timeout, options.Progress = file, flags.timeout, command.ErrOrStderr()
-			if directory, err := os.UserCacheDir(); err == nil {
-				options.CheckpointDirectory = filepath.Join(directory, "escrowdb")
-			}
 			result, err := importer.Run(command.Context(), options)
 			if err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
-			table := outputTable{{"ROWS", "ACCOUNTS", "CONFIRMED", "OF THOSE EARLIER", "SECONDS"}}
-			table.addRow(result.RowCount, result.AccountCount, result.ConfirmedCount, result.SkippedCount, fmt.Sprintf("%.1f", result.Seconds))
+			table := outputTable{{"ROWS", "ACCOUNTS", "CONFIRMED", "SECONDS"}}
+			table.addRow(result.RowCount, result.AccountCount, result.ConfirmedCount, fmt.Sprintf("%.1f", result.Seconds))
 			totals := outputTable{{"CURRENCY", "ACCOUNTS", "FROZEN", "MINOR UNITS", "MAJOR UNITS"}}
 			for _, total := range result.Totals {
 				totals.addRow(total.Currency, total.AccountCount, total.FrozenCount, total.MinorUnits, total.MajorUnits)
@@ -63,5 +59,7 @@ func newImportCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&expectedTotals, "expect-total", nil,
 		"open nothing unless the balances sum to `CURRENCY=MINOR_UNITS`; repeat it for every currency of the file")
 	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "do not read the column with this `name`; may be repeated")
+	command.Flags().StringArrayVar(&options.AllowedCurrencies, "allow-currency", nil,
+		"accept this currency `code` although ISO 4217 does not list it; may be repeated")
 	return command
 }

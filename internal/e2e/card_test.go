@@ -251,7 +251,6 @@ func TestImportIsIdempotentAndNamesConflicts(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(path, append(text, lastRow...), 0o600))
 		command := newCommand(t, "import", "--data-dir", c.directory, "--json", path)
-		command.Env = append(os.Environ(), "XDG_CACHE_HOME="+t.TempDir())
 		output, err := command.CombinedOutput()
 		return string(output), err
 	}
@@ -261,11 +260,11 @@ func TestImportIsIdempotentAndNamesConflicts(t *testing.T) {
 	require.Contains(t, output, `line 5002, column 3: opening_balance is "12.50"`)
 	require.Equal(t, before, c.waitForConvergence(t).GetAccountCount())
 	for range 2 {
-		output, err = runImport(fmt.Sprint(lastID, ",USD,", exactAmount))
+		output, err = runImport(fmt.Sprint(lastID, ",USD,", exactAmount, "\n"))
 		require.NoError(t, err, output)
 		require.Contains(t, output, `"confirmed_count": 5001`)
 	}
-	output, err = runImport(lastID + ",USD,1")
+	output, err = runImport(lastID + ",USD,1\n")
 	require.Error(t, err)
 	require.Contains(t, output, "line 5002, column 1: account")
 	require.Equal(t, before+accountCount+1, c.requireBalances(t,

@@ -16,7 +16,6 @@ func TestImportedFrozenAccountIsRefusedInEveryRegion(t *testing.T) {
 			"\uFEFFID;Currency;Opening Balance\r\n%s;HUF;44\r\n", frozenID, activeID), 0o600))
 	runImport := func(total string) (string, error) {
 		command := newCommand(t, "import", "--data-dir", c.directory, path, "--expect-count", "2", "--expect-total", total)
-		command.Env = append(os.Environ(), "XDG_CACHE_HOME="+t.TempDir())
 		output, err := command.CombinedOutput()
 		return string(output), err
 	}

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -66,9 +65,7 @@ func newFingerprint(seed maphash.Seed, row *Row) fingerprint {
 type fileSummary struct {
 	rowCount, accountCount int
 	totals                 totalsByCurrency
-	// digest is the SHA-256 hash of the file's bytes.
-	digest []byte
-	seed   maphash.Seed
+	seed                   maphash.Seed
 	// batchHashes has the sum of the fingerprints' hashes for each batchSize rows.
 	batchHashes []uint64
 }
@@ -98,8 +95,8 @@ func (s *fileSummary) addRow(row *Row) fingerprint {
 
 // checkFile validates every row and the control totals, since an opening cannot be undone.
 func (i *importer) checkFile(size int64) (*fileSummary, error) {
-	digest, counter := sha256.New(), new(byteCounter)
-	reader, err := NewReader(io.TeeReader(i.Input, io.MultiWriter(digest, counter)), i.regions, i.IgnoredColumns)
+	counter := new(byteCounter)
+	reader, err := NewReader(io.TeeReader(i.Input, counter), i.schema)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +123,7 @@ func (i *importer) checkFile(size int64) (*fileSummary, error) {
 	i.display.FinishPhase()
 	i.reportAmbiguities(reader, &defects)
 	repeatedLines := findRepeatedLines(fingerprints)
-	summary.digest, summary.accountCount = digest.Sum(nil), summary.rowCount-len(repeatedLines)
+	summary.accountCount = summary.rowCount - len(repeatedLines)
 	if err := i.checkRepeatedRows(repeatedLines, summary.totals, &defects); err != nil {
 		return nil, err
 	}
@@ -138,17 +135,16 @@ func (i *importer) checkFile(size int64) (*fileSummary, error) {
 
 // reportAmbiguities reports what reader, which is at the end of the file, could not decide. Control totals decide the amounts.
 func (i *importer) reportAmbiguities(reader *Reader, defects *errorList) {
-	if len(reader.unknownColumns) > 0 {
-		fmt.Fprintf(i.Progress, "Ignoring the columns %q\n", reader.unknownColumns)
-	}
 	if len(i.ControlTotals.Balances) > 0 {
 		return
 	}
 	for _, err := range reader.splitAmounts.listErrors() {
 		defects.add(err)
 	}
-	if line := reader.unterminatedBalanceLine; line != 0 {
-		fmt.Fprintf(i.Progress, "Line %d has no line break after its opening_balance; --expect-total would detect a truncated file\n", line)
+	line := reader.lines.unterminatedLine
+	if line != 0 && !slices.ContainsFunc(defects.listed, func(err *RowError) bool { return err.Line == line }) {
+		defects.add(&RowError{line, len(reader.header.names), errors.New("the line has no line break, so the file may be truncated; " +
+			"pass the exporting system's totals with --expect-total, or add the line break if the file is complete")})
 	}
 }
 

@@ -3,10 +3,8 @@ package importer
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // Indexes into columnNames. The columns before frozenColumn are required.
@@ -21,13 +19,10 @@ const (
 	requiredColumnCount = frozenColumn
 )
 
-var (
-	columnNames = [...]string{"id", "currency", "opening_balance", "frozen", "reference", "metadata"}
-	// metadataKeyPattern matches the name of a column that holds one entry of the metadata.
-	metadataKeyPattern = regexp.MustCompile(`(?i)^metadata\.(.+)$`)
-	// freezeTerms are words that other systems use for a frozen account. A column with one is never ignored implicitly.
-	freezeTerms = []string{"frozen", "freeze", "blocked", "locked", "suspended"}
-)
+// metadataPrefix starts the name of a column that holds one entry of the metadata.
+const metadataPrefix = "metadata."
+
+var columnNames = [...]string{"id", "currency", "opening_balance", "frozen", "reference", "metadata"}
 
 // header maps columns to the indexes of a row's cells.
 type header struct {
@@ -36,19 +31,25 @@ type header struct {
 	cellIndexes [len(columnNames)]int
 	// metadataKeys has, for each cell, the key of its column if that is named metadata.KEY.
 	metadataKeys []string
-	// unknownIndexes lists the cells that are not imported, without those that the caller asked to ignore.
-	unknownIndexes []int
+	// unnamedIndexes lists the cells whose column has no name. They must be blank.
+	unnamedIndexes []int
+	// unknownNames lists the columns that are neither imported nor ignored.
+	unknownNames []string
 }
 
-// normalizeName makes "Opening Balance", "opening-balance" and "openingBalance" equal.
+// normalizeName makes "Opening Balance", "opening-balance" and "openingBalance" equal. It keeps symbols, because
+// "opening_balance ($)" is not in minor units. In a metadata key, only the case is insignificant.
 func normalizeName(name string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.IsLetter(character) || unicode.IsDigit(character) {
-			return unicode.ToLower(character)
-		}
-		return -1
-	}, name)
+	if name = strings.ToLower(collapseSpaces(name)); strings.HasPrefix(name, metadataPrefix) {
+		return name
+	}
+	return nameSeparatorRemover.Replace(name)
 }
+
+var nameSeparatorRemover = strings.NewReplacer(" ", "", "_", "", "-", "", ".", "")
+
+// collapseSpaces also replaces line breaks, so that a column's name can be passed as an argument.
+func collapseSpaces(name string) string { return strings.Join(strings.Fields(name), " ") }
 
 // parseHeader also returns how many of the required columns cells has, so that the caller can tell a defective header from a title.
 func parseHeader(cells, ignoredColumns []string) (h *header, matchCount int, err error) {
@@ -57,7 +58,10 @@ func parseHeader(cells, ignoredColumns []string) (h *header, matchCount int, err
 		h.cellIndexes[column] = -1
 	}
 	for _, cell := range cells {
-		err = cmp.Or(err, h.addColumn(strings.TrimSpace(cell), ignoredColumns))
+		err = cmp.Or(err, h.addColumn(cell, ignoredColumns))
+	}
+	if len(h.unknownNames) > 0 {
+		err = newUnknownColumnsError(h.unknownNames)
 	}
 	for column, index := range h.cellIndexes[:requiredColumnCount] {
 		if index >= 0 {
@@ -69,37 +73,52 @@ func parseHeader(cells, ignoredColumns []string) (h *header, matchCount int, err
 	return h, matchCount, err
 }
 
-func (h *header) addColumn(name string, ignoredColumns []string) error {
-	index, normalized := len(h.names), normalizeName(name)
+func newUnknownColumnsError(names []string) error {
+	var flags strings.Builder
+	for _, name := range names {
+		fmt.Fprintf(&flags, " --ignore-column %q", name)
+	}
+	return fmt.Errorf("the columns %q are unknown, and may change a balance or restrict an account; rename each to one of %s "+
+		"or %sKEY, or, to discard their values, pass%s", names, strings.Join(columnNames[:], ", "), metadataPrefix, flags.String())
+}
+
+func (h *header) addColumn(cell string, ignoredColumns []string) error {
+	index, name, normalized := len(h.names), collapseSpaces(cell), normalizeName(cell)
 	h.names = append(h.names, name)
 	isMatch := func(other string) bool { return normalizeName(other) == normalized }
-	column, keyMatch := slices.IndexFunc(columnNames[:], isMatch), metadataKeyPattern.FindStringSubmatch(name)
-	switch {
-	case name != "" && slices.ContainsFunc(ignoredColumns, isMatch):
-	case keyMatch != nil:
-		if slices.Contains(h.metadataKeys, keyMatch[1]) {
-			return fmt.Errorf("the header has the column %q twice", name)
-		}
-		h.metadataKeys[index] = keyMatch[1]
+	switch column := slices.IndexFunc(columnNames[:], isMatch); {
+	case name == "":
+		h.unnamedIndexes = append(h.unnamedIndexes, index)
+	case slices.ContainsFunc(ignoredColumns, isMatch):
 	case column >= 0:
 		if h.cellIndexes[column] >= 0 {
-			return fmt.Errorf("the header has the column %q twice", columnNames[column])
+			return fmt.Errorf("the header has the column %q twice; delete or rename one", columnNames[column])
 		}
 		h.cellIndexes[column] = index
-	case slices.ContainsFunc(freezeTerms, func(term string) bool { return strings.Contains(normalized, term) }):
-		return fmt.Errorf(`the column %q may mark frozen accounts: rename it to "frozen", or pass --ignore-column %[1]q`, name)
+	case !strings.HasPrefix(normalized, metadataPrefix) || normalized == metadataPrefix:
+		h.unknownNames = append(h.unknownNames, name)
+	case slices.ContainsFunc(h.names[:index], isMatch):
+		return fmt.Errorf("the header has the column %q twice, apart from case; delete or rename one", name)
 	default:
-		h.unknownIndexes = append(h.unknownIndexes, index)
+		// A key is stored as it is written. An upper-case prefix suggests that the whole header's case was changed.
+		_, key, _ := strings.Cut(strings.TrimSpace(cell), ".")
+		if !strings.HasPrefix(name, metadataPrefix) && key != strings.ToLower(key) {
+			return fmt.Errorf("the column %q is ambiguous, because metadata keys are case-sensitive; rename it to %q or %q",
+				name, normalized, metadataPrefix+key)
+		}
+		h.metadataKeys[index] = key
 	}
 	return nil
 }
 
-// listUnknownColumns returns the names of the columns that are ignored implicitly.
-func (h *header) listUnknownColumns() (names []string) {
-	for _, index := range h.unknownIndexes {
-		if h.names[index] != "" {
-			names = append(names, h.names[index])
-		}
+// mayBeTruncated reports whether value, in the cell at index, may be a prefix of another valid value with the same control totals.
+func (h *header) mayBeTruncated(index int, value string) bool {
+	switch index {
+	case h.cellIndexes[idColumn], h.cellIndexes[referenceColumn]:
+		return true
+	case h.cellIndexes[frozenColumn], h.cellIndexes[metadataColumn]:
+		return isBlank(value)
+	default:
+		return h.metadataKeys[index] != ""
 	}
-	return names
 }

@@ -1,19 +1,16 @@
 // Package importer opens the accounts of a CSV file.
 //
 // It reads the file twice: once to check every row, and once to open the accounts in their owner regions. An opening
-// is idempotent, so running an import again is always safe. A checkpoint only spares the repeated work.
+// is idempotent, so running an import again is always safe. Every run sends every row, because a restore may have lost
+// any account that an earlier run opened.
 package importer
 
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +24,6 @@ const (
 	batchSize = 2048
 	// maxBatchesInFlight keeps the openings in flight below what one shard queues.
 	maxBatchesInFlight = 12
-	checkpointInterval = time.Second
 )
 
 // Options configures an import.
@@ -36,15 +32,13 @@ type Options struct {
 	Endpoints *client.Endpoints
 	// Timeout limits one opening, retries included.
 	Timeout time.Duration
-	// CheckpointDirectory keeps the position of an unfinished import. If it is empty, an import starts at the first row.
-	CheckpointDirectory string
 	// ControlTotals must match the file, or no account is opened.
 	ControlTotals ControlTotals
-	// IgnoredColumns are not read, even if they have the name of an imported column.
-	IgnoredColumns []string
+	// IgnoredColumns and AllowedCurrencies are those of the Schema.
+	IgnoredColumns, AllowedCurrencies []string
 	// CheckOnly stops after the file is checked.
 	CheckOnly bool
-	// Progress receives the progress bar and notices. It may be nil.
+	// Progress receives the progress bar. It may be nil.
 	Progress io.Writer
 }
 
@@ -55,17 +49,15 @@ type Result struct {
 	AccountCount int `json:"account_count"`
 	// Totals is sorted by currency.
 	Totals []CurrencyTotal `json:"totals"`
-	// ConfirmedCount includes the accounts that were already open with the same body, and SkippedCount.
-	ConfirmedCount int `json:"confirmed_count"`
-	// SkippedCount is the number of rows that an earlier, interrupted run had confirmed.
-	SkippedCount int     `json:"skipped_count"`
-	Seconds      float64 `json:"seconds"`
+	// ConfirmedCount includes the accounts that were already open with the same body.
+	ConfirmedCount int     `json:"confirmed_count"`
+	Seconds        float64 `json:"seconds"`
 }
 
 type importer struct {
 	Options
 	ctx     context.Context
-	regions []string
+	schema  Schema
 	clients map[string]*client.Client
 	display *progress.Display
 	reader  *Reader
@@ -75,9 +67,6 @@ type importer struct {
 	nextBatchIndex int
 
 	rejections errorList
-	// checkpointPath is empty if no checkpoint is kept.
-	checkpointPath string
-	checkpointTime time.Time
 }
 
 // Run imports the file. It returns an error unless every account is open afterwards.
@@ -85,8 +74,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	start := time.Now()
 	options.Progress = cmp.Or(options.Progress, io.Discard)
 	i := &importer{
-		Options: options, ctx: ctx, regions: options.Endpoints.ListRegions(), clients: map[string]*client.Client{},
-		display: progress.NewDisplay(options.Progress),
+		Options: options, ctx: ctx, clients: map[string]*client.Client{}, display: progress.NewDisplay(options.Progress),
+		schema: Schema{options.Endpoints.ListRegions(), options.IgnoredColumns, options.AllowedCurrencies},
 	}
 	err := i.importFile()
 	i.display.FinishPhase()
@@ -112,72 +101,29 @@ func (i *importer) importFile() error {
 	if i.CheckOnly {
 		return nil
 	}
-	for _, region := range i.regions {
+	for _, region := range i.schema.Regions {
 		regionClient, err := client.New(i.Endpoints, client.Options{Region: region, Timeout: i.Timeout, DisableConsistencyToken: true})
 		if err != nil {
 			return err
 		}
 		i.clients[region] = regionClient
 	}
-	if i.CheckpointDirectory != "" {
-		key := sha256.Sum256(fmt.Appendf(i.summary.digest, "%s%v%q", i.Endpoints.Token, i.Endpoints.Regions, i.IgnoredColumns))
-		i.checkpointPath = filepath.Join(i.CheckpointDirectory, fmt.Sprintf("import-%x", key[:16]))
-	}
-	if err := i.loadCheckpoint(); err != nil {
-		return err
-	}
 	if err := i.rewindInput(); err != nil {
 		return err
 	}
 	if err := i.openAccounts(); err != nil {
-		i.saveCheckpoint()
-		return fmt.Errorf("stopped after %d of %d accounts; run the same command to resume: %w", i.result.ConfirmedCount,
+		return fmt.Errorf("stopped after %d of %d accounts; run the same command again: %w", i.result.ConfirmedCount,
 			i.summary.rowCount, err)
 	}
-	// A checkpoint that remains only makes the next run skip confirmed rows.
-	_ = os.Remove(i.checkpointPath)
 	return i.rejections.joinErrors(fmt.Sprintf("%d accounts are open, and %d rows were rejected:", i.result.ConfirmedCount,
 		i.rejections.count))
 }
 
 func (i *importer) rewindInput() (err error) {
 	if _, err = i.Input.Seek(0, io.SeekStart); err == nil {
-		i.reader, err = NewReader(i.Input, i.regions, i.IgnoredColumns)
+		i.reader, err = NewReader(i.Input, i.schema)
 	}
 	return err
-}
-
-// loadCheckpoint sets SkippedCount to the rows that the checkpoint counts, provided that the cluster has the last of them.
-func (i *importer) loadCheckpoint() error {
-	// A missing or damaged checkpoint counts no row.
-	text, _ := os.ReadFile(i.checkpointPath)
-	rowCount, _ := strconv.Atoi(string(text))
-	err := i.rewindInput()
-	if err != nil || rowCount <= 0 || rowCount > i.result.RowCount {
-		return err
-	}
-	var last Row
-	for range rowCount {
-		if last, err = i.reader.ReadRow(); err != nil {
-			return err
-		}
-	}
-	owner, _ := ids.Split(last.ID)
-	if _, err := i.clients[owner].GetAccount(i.ctx, last.ID); errors.Is(err, client.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	i.result.SkippedCount, i.result.ConfirmedCount = rowCount, rowCount
-	fmt.Fprintf(i.Progress, "Resuming after line %d\n", last.Line)
-	return nil
-}
-
-// saveCheckpoint stores the number of leading rows that are confirmed. Failing to do so costs only time.
-func (i *importer) saveCheckpoint() {
-	if i.checkpointTime = time.Now(); i.checkpointPath != "" && i.rejections.count == 0 && os.MkdirAll(i.CheckpointDirectory, 0o700) == nil {
-		_ = os.WriteFile(i.checkpointPath, []byte(strconv.Itoa(i.result.ConfirmedCount)), 0o600)
-	}
 }
 
 // batch is consecutive rows whose openings have been submitted.
@@ -211,26 +157,23 @@ func (i *importer) openAccounts() error {
 	}
 }
 
-// readBatch returns the next rows that the checkpoint does not count, or none at the end of the file. They are as they were checked.
+// readBatch returns the next rows, or none at the end of the file. They are as they were checked.
 func (i *importer) readBatch() ([]Row, error) {
-	for rows := make([]Row, 0, batchSize); ; rows = rows[:0] {
-		for len(rows) < batchSize {
-			row, err := i.reader.ReadRow()
-			if errors.Is(err, io.EOF) {
-				break
-			} else if err != nil {
-				return nil, err
-			}
-			rows = append(rows, row)
+	rows := make([]Row, 0, batchSize)
+	for len(rows) < batchSize {
+		row, err := i.reader.ReadRow()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
 		}
-		if !i.summary.matchesBatch(i.nextBatchIndex, rows) {
-			return nil, errFileChanged
-		}
-		skippedCount := max(0, i.result.SkippedCount-i.nextBatchIndex*batchSize)
-		if i.nextBatchIndex++; skippedCount < len(rows) || len(rows) == 0 {
-			return rows[skippedCount:], nil
-		}
+		rows = append(rows, row)
 	}
+	if !i.summary.matchesBatch(i.nextBatchIndex, rows) {
+		return nil, errFileChanged
+	}
+	i.nextBatchIndex++
+	return rows, nil
 }
 
 // submitBatch returns nil at the end of the file.
@@ -282,9 +225,6 @@ func (i *importer) finishBatch(b *batch) error {
 		}
 	}
 	i.display.UpdatePhase(int64(i.result.ConfirmedCount+i.rejections.count), nil)
-	if time.Since(i.checkpointTime) >= checkpointInterval {
-		i.saveCheckpoint()
-	}
 	return nil
 }
 

@@ -3,7 +3,6 @@ package importer
 import (
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -38,54 +37,40 @@ func (l *scriptedLedger) countAccounts() int {
 func (l *scriptedLedger) handleOperation(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch read, opening := operation.GetGetAccount(), operation.GetCreateAccount(); {
-	case read != nil && l.opened[read.GetId()]:
-		return &pb.Result{Response: &pb.Result_Account{Account: &pb.Account{Id: read.GetId()}}}
-	case read != nil:
-		return clienttest.NewErrorResult(codes.NotFound, "no such account")
-	case opening.GetId() == l.deniedID:
+	opening := operation.GetCreateAccount()
+	if opening.GetId() == l.deniedID {
 		return clienttest.NewErrorResult(codes.PermissionDenied, "scripted failure")
-	default:
-		l.opened[opening.GetId()] = true
-		return clienttest.Confirm(batch, operation)
 	}
+	l.opened[opening.GetId()] = true
+	return clienttest.Confirm(batch, operation)
 }
 
 func newImportOptions(t *testing.T, text string) (Options, *scriptedLedger) {
 	ledger := &scriptedLedger{opened: map[string]bool{}}
 	return Options{
-		Input: strings.NewReader(text), Timeout: time.Minute, CheckpointDirectory: t.TempDir(),
+		Input: strings.NewReader(text), Timeout: time.Minute,
 		Endpoints: clienttest.StartNodes(t, "us", &clienttest.Node{Name: "us-1", HandleOperation: ledger.handleOperation}),
 	}, ledger
 }
 
-func TestInterruptedImportResumesOnTheSameClusterOnly(t *testing.T) {
+func TestRepeatedImportOpensAccountsThatARestoreLost(t *testing.T) {
 	const rowCount, failedRow = 3 * batchSize, batchSize + 5
 	text := []byte(plainHeader)
 	for index := range rowCount {
 		text = fmt.Appendf(text, "us.a%d,USD,1\n", index)
 	}
-	for isSameCluster, expectedSkippedCount := range map[bool]int{true: failedRow, false: 0} {
-		options, ledger := newImportOptions(t, string(text))
-		opened := map[string]bool{}
-		ledger.reset(opened, fmt.Sprint("us.a", failedRow))
-		_, err := Run(t.Context(), options)
-		require.ErrorContains(t, err, fmt.Sprintf("run the same command to resume: line %d:", failedRow+2))
+	options, ledger := newImportOptions(t, string(text))
+	ledger.reset(map[string]bool{}, fmt.Sprint("us.a", failedRow))
+	_, err := Run(t.Context(), options)
+	require.ErrorContains(t, err, fmt.Sprintf("line %d:", failedRow+2))
+	require.ErrorContains(t, err, "run the same command")
 
-		if !isSameCluster {
-			opened = map[string]bool{}
-		}
-		ledger.reset(opened, "")
-		result, err := Run(t.Context(), options)
-		require.NoError(t, err)
-		expectedTotals := []CurrencyTotal{{"USD", rowCount, 0, "6144", "61.44"}}
-		require.Equal(t, Result{rowCount, rowCount, expectedTotals, rowCount, expectedSkippedCount, result.Seconds}, result)
-		ledger.reset(map[string]bool{}, "")
-		require.Len(t, opened, rowCount)
-		checkpoints, err := os.ReadDir(options.CheckpointDirectory)
-		require.NoError(t, err)
-		require.Empty(t, checkpoints)
-	}
+	// Shards lose different suffixes of their history, so the last confirmed account can survive alone.
+	ledger.reset(map[string]bool{fmt.Sprint("us.a", failedRow-1): true}, "")
+	result, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, rowCount, result.ConfirmedCount)
+	require.Equal(t, rowCount, ledger.countAccounts())
 }
 
 func TestInvalidFileOpensNothing(t *testing.T) {
@@ -119,7 +104,7 @@ func TestTotalsCountEachAccountOnce(t *testing.T) {
 
 func TestWholeFileIsCheckedBeforeAnyOpening(t *testing.T) {
 	const complete = plainHeader + "us.a,EUR,7\nus.b,USD,125000\n"
-	totals, splitAmount := []string{"usd=125000", "EUR=7"}, addColumn("branch")+"us.a,USD,1,250\n"
+	totals, splitAmount := []string{"usd=125000", "EUR=7"}, addColumn("reference")+"us.a,USD,1,250\n"
 	for name, test := range map[string]struct {
 		text, expectedError    string
 		count                  *int
@@ -134,7 +119,7 @@ func TestWholeFileIsCheckedBeforeAnyOpening(t *testing.T) {
 		"split amount":             {text: splitAmount + "us.b,USD,900,north\n", expectedError: "line 2, column 3: 1,250 is either one amount"},
 		"column of digit groups":   {text: splitAmount + "us.b,USD,9000,251\n"},
 		"digit group with a total": {text: splitAmount + "us.b,USD,2,251\n", totals: []string{"USD=3"}},
-		"digit group after quotes": {text: addColumn("branch") + "us.a,USD,\"1\",250\nus.b,USD,2,\n"},
+		"digit group after quotes": {text: addColumn("reference") + "us.a,USD,\"1\",250\nus.b,USD,2,\n"},
 		"explicitly ignored columns": {
 			text:           addColumn("Was Frozen,status,metadata") + "us.a,USD,1,x,frozen,x\nus.b,USD,1,,,\n",
 			ignoredColumns: []string{"was_frozen", "status", "metadata"},
@@ -178,8 +163,8 @@ func (f replacedFile) Read(buffer []byte) (int, error) {
 }
 
 func TestRowsThatChangedAfterTheCheckAreNotOpened(t *testing.T) {
-	const checked = plainHeader + "us.a,USD,12"
-	for _, replacement := range []string{checked + "5000\n", checked + "\nus.b,USD,1\n", plainHeader} {
+	const checked = plainHeader + "us.a,USD,12\n"
+	for _, replacement := range []string{plainHeader + "us.a,USD,125000\n", checked + "us.b,USD,1\n", plainHeader} {
 		options, ledger := newImportOptions(t, "")
 		options.Input = replacedFile{strings.NewReader(checked), replacement}
 		_, err := Run(t.Context(), options)

@@ -21,8 +21,9 @@ type lineScanner struct {
 	scanner *bufio.Scanner
 	// lineNumber is that of the last line returned, from 1.
 	lineNumber int
-	// isUnterminated is set once the input has ended without a line break.
-	isUnterminated bool
+	// unterminatedLine is the number of the last line so far at which the input, or a file that is joined in it, ended without a
+	// line break, or 0.
+	unterminatedLine int
 	// remainder, unless it is nil, is a suffix of the last line that readLine returns next.
 	remainder []byte
 }
@@ -39,7 +40,9 @@ func (s *lineScanner) splitLine(data []byte, atEOF bool) (advance int, line []by
 	if end >= 0 && end+1 < len(data) && data[end] == '\r' && data[end+1] != '\n' {
 		return end + 1, data[:end], nil
 	}
-	s.isUnterminated = s.isUnterminated || (atEOF && end < 0 && len(data) > 0)
+	if atEOF && end < 0 && len(data) > 0 {
+		s.unterminatedLine = s.lineNumber + 1
+	}
 	return bufio.ScanLines(data, atEOF)
 }
 
@@ -64,8 +67,8 @@ type sectionReader struct {
 	lines      *lineScanner
 	pending    bytes.Buffer
 	quoteCount int
-	// unterminatedLine is the number of the section's last line if that has no line break, and otherwise 0.
-	unterminatedLine int
+	// markLine is the number of the last line if the section ended at a byte order mark inside it, and otherwise 0.
+	markLine int
 	// err is returned once pending is empty.
 	err error
 }
@@ -86,17 +89,17 @@ func (r *sectionReader) appendLine() error {
 		return err
 	}
 	defer r.pending.WriteByte('\n')
-	for {
+	for isLineStart := true; ; isLineStart = false {
 		before, after, hasMark := bytes.Cut(line, byteOrderMark)
 		r.pending.Write(before)
-		r.quoteCount += bytes.Count(before, []byte{'"'})
-		isSectionEnd := (hasMark && r.quoteCount%2 == 0) || (!hasMark && r.lines.isUnterminated)
-		if isSectionEnd {
-			r.lines.remainder, r.unterminatedLine = after, r.lines.lineNumber
-			return io.EOF
-		}
-		if !hasMark {
+		if r.quoteCount += bytes.Count(before, []byte{'"'}); !hasMark {
 			return nil
+		}
+		if r.quoteCount%2 == 0 {
+			if r.lines.remainder = after; !isLineStart || len(before) > 0 {
+				r.lines.unterminatedLine, r.markLine = r.lines.lineNumber, r.lines.lineNumber
+			}
+			return io.EOF
 		}
 		r.pending.Write(byteOrderMark)
 		line = after

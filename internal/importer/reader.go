@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -14,12 +15,23 @@ const (
 	// maxTitleLines is how many lines that are not blank may precede a header.
 	maxTitleLines = 100
 	delimiters    = ",;\t|"
+	quoteAdvice   = "enclose the cell in quotes, and double each quote in it"
 )
+
+// Schema defines which files are valid.
+type Schema struct {
+	// Regions are the valid prefixes of an ID.
+	Regions []string
+	// IgnoredColumns are not read, even if they have the name of an imported column. Any other unknown column is an error.
+	IgnoredColumns []string
+	// AllowedCurrencies are valid in addition to the codes of ISO 4217.
+	AllowedCurrencies []string
+}
 
 // Reader reads accounts from delimited text as spreadsheets save it, or from several such files concatenated. It takes
 // the delimiter and the column order from each header, skips title lines and empty rows, and never guesses at a value.
 type Reader struct {
-	regions, ignoredColumns []string
+	schema Schema
 
 	lines   *lineScanner
 	section *sectionReader
@@ -28,16 +40,12 @@ type Reader struct {
 	recordsOffset int
 	header        *header
 
-	// unknownColumns lists the columns that were ignored, although ignoredColumns lacks them.
-	unknownColumns []string
-	// unterminatedBalanceLine is the last line that ended in an opening_balance without a line break, or 0.
-	unterminatedBalanceLine int
-	splitAmounts            splitAmountDetector
+	splitAmounts splitAmountDetector
 }
 
-// NewReader finds the first header of input. An ID must start with one of regions. Columns in ignoredColumns are not read.
-func NewReader(input io.Reader, regions, ignoredColumns []string) (*Reader, error) {
-	r := &Reader{regions: regions, ignoredColumns: ignoredColumns, lines: newLineScanner(input)}
+// NewReader finds the first header of input.
+func NewReader(input io.Reader, schema Schema) (*Reader, error) {
+	r := &Reader{schema: schema, lines: newLineScanner(input), section: &sectionReader{}}
 	err := r.startSection()
 	if errors.Is(err, io.EOF) {
 		err = newHeaderError(errors.New("found no header"))
@@ -49,56 +57,81 @@ func newHeaderError(cause error) error {
 	return fmt.Errorf("%w; expected a CSV file with the columns %s", cause, strings.Join(columnNames[:requiredColumnCount], ", "))
 }
 
+// preambleLine is a line that is not blank, above the first row of a section.
+type preambleLine struct {
+	// offset is the line's index in the text of the preamble.
+	number, offset int
+}
+
 // startSection reads up to the next header. It returns io.EOF if only blank lines are left.
 func (r *Reader) startSection() error {
-	var failure error
-	for titleCount := 0; titleCount <= maxTitleLines; {
-		line, err := r.lines.readLine()
+	var failure, markError error
+	markLine := r.section.markLine
+	var preamble []byte
+	// openQuoteLines may each start a record that continues on a later line, or be a title with a stray quote.
+	var openQuoteLines []preambleLine
+	for lineCount := 0; lineCount <= maxTitleLines; {
+		text, err := r.lines.readLine()
 		if errors.Is(err, io.EOF) && failure != nil {
 			break
 		} else if err != nil {
 			return err
 		}
-		if line = bytes.ReplaceAll(line, byteOrderMark, nil); isBlank(string(line)) {
+		if text = bytes.ReplaceAll(text, byteOrderMark, nil); isBlank(string(text)) {
 			continue
 		}
-		if titleCount++; failure == nil {
-			failure = fmt.Errorf("found no header from line %d on", r.lines.lineNumber)
+		line := preambleLine{r.lines.lineNumber, len(preamble)}
+		preamble = append(append(preamble, text...), '\n')
+		if line.number == markLine {
+			markError = fmt.Errorf("line %d has a byte order mark (U+FEFF) before %.20q, which is no header; "+
+				"delete the mark, or start a new line there if another file begins", line.number, text)
 		}
-		for _, delimiter := range delimiters {
-			// A line that is not valid CSV is a title, or has another delimiter.
-			cells, _ := newCSVReader(bytes.NewReader(line), delimiter).Read()
-			switch parsed, matchCount, err := parseHeader(cells, r.ignoredColumns); {
-			case err == nil:
-				r.section = &sectionReader{lines: r.lines}
-				r.records, r.recordsOffset = newCSVReader(r.section, delimiter), r.lines.lineNumber
-				r.setHeader(parsed)
-				return nil
-			case matchCount == requiredColumnCount:
-				return fmt.Errorf("line %d: %w", r.lines.lineNumber, err)
-			case matchCount == requiredColumnCount-1:
-				failure = fmt.Errorf("line %d: %w", r.lines.lineNumber, err)
-			case r.isAccountRow(cells):
-				return newHeaderError(fmt.Errorf("%w, before the account on line %d", failure, r.lines.lineNumber))
+		if lineCount++; failure == nil {
+			failure = fmt.Errorf("found no header from line %d on", line.number)
+		}
+		for _, start := range append(openQuoteLines, line) {
+			switch isHeader, err := r.tryHeader(preamble[start.offset:], start.number, &failure); {
+			case isHeader && start.number == markLine:
+				return err
+			case isHeader || err != nil:
+				return cmp.Or(markError, err)
 			}
 		}
+		if bytes.Count(text, []byte{'"'})%2 == 1 {
+			openQuoteLines = append(openQuoteLines, line)
+		}
 	}
-	return newHeaderError(failure)
+	return cmp.Or(markError, newHeaderError(failure))
+}
+
+// tryHeader starts a section if text, which begins on the line lineNumber, starts with a valid header. It returns an
+// error if text cannot be skipped as a title. If text may be a title or a defective header, it stores the defect in failure.
+func (r *Reader) tryHeader(text []byte, lineNumber int, failure *error) (isHeader bool, err error) {
+	for _, delimiter := range delimiters {
+		cells, syntaxError := newCSVReader(bytes.NewReader(text), delimiter).Read()
+		switch parsed, matchCount, err := parseHeader(cells, r.schema.IgnoredColumns); {
+		case matchCount == requiredColumnCount && syntaxError == nil && err != nil:
+			return true, fmt.Errorf("line %d: %w", lineNumber, err)
+		case matchCount == requiredColumnCount && syntaxError == nil:
+			r.header, r.section = parsed, &sectionReader{lines: r.lines}
+			r.records, r.recordsOffset = newCSVReader(r.section, delimiter), r.lines.lineNumber
+			return true, nil
+		case matchCount >= requiredColumnCount-1 && syntaxError != nil:
+			*failure = fmt.Errorf("line %d: the header is not valid CSV (%s)", lineNumber, quoteAdvice)
+		case matchCount == requiredColumnCount-1:
+			*failure = fmt.Errorf("line %d: %w", lineNumber, err)
+		case r.isAccountRow(cells):
+			return false, newHeaderError(fmt.Errorf("%w, before the account on line %d", *failure, lineNumber))
+		}
+	}
+	return false, nil
 }
 
 // isAccountRow reports whether skipping cells as a title could drop an account.
 func (r *Reader) isAccountRow(cells []string) bool {
-	return len(cells) >= requiredColumnCount &&
-		slices.ContainsFunc(cells, func(cell string) bool { return validateID(strings.TrimSpace(cell), r.regions) == nil })
-}
-
-func (r *Reader) setHeader(parsed *header) {
-	r.header = parsed
-	for _, name := range parsed.listUnknownColumns() {
-		if !slices.Contains(r.unknownColumns, name) {
-			r.unknownColumns = append(r.unknownColumns, name)
-		}
-	}
+	return len(cells) >= requiredColumnCount && slices.ContainsFunc(cells, func(cell string) bool {
+		return validateID(strings.ToLower(strings.TrimSpace(cell)), r.schema.Regions) == nil
+	})
 }
 
 func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {
@@ -115,18 +148,18 @@ func (r *Reader) ReadRow() (Row, error) {
 		if err != nil {
 			return Row{}, err
 		}
-		row, rowError := r.header.parseRow(r.getCellLine(0), cells, r.regions)
+		row, rowError := r.header.parseRow(r.getCellLine(0), cells, &r.schema)
 		if rowError == nil {
 			r.splitAmounts.observeRow(r.records, r.header, row.Line, cells)
 			return row, r.checkLastCell(cells)
 		}
-		parsed, matchCount, err := parseHeader(cells, r.ignoredColumns)
+		parsed, matchCount, err := parseHeader(cells, r.schema.IgnoredColumns)
 		if matchCount < requiredColumnCount {
 			return Row{}, rowError
 		} else if err != nil {
 			return Row{}, fmt.Errorf("line %d: %w", r.getCellLine(0), err)
 		}
-		r.setHeader(parsed)
+		r.header = parsed
 	}
 }
 
@@ -136,7 +169,7 @@ func (r *Reader) readCells() ([]string, error) {
 		cells, err := r.records.Read()
 		if parseError, found := errors.AsType[*csv.ParseError](err); found {
 			return nil, &RowError{r.recordsOffset + parseError.StartLine, len(cells) + 1,
-				fmt.Errorf("%w; enclose the cell in quotes, and double each quote in it", parseError.Err)}
+				fmt.Errorf("%w; %s", parseError.Err, quoteAdvice)}
 		}
 		if errors.Is(err, io.EOF) {
 			err = r.startSection()
@@ -152,15 +185,13 @@ func (r *Reader) getCellLine(index int) int {
 	return r.recordsOffset + line
 }
 
-// checkLastCell handles a row without a line break, whose last cell may be truncated.
+// checkLastCell rejects a row without a line break if control totals could not detect that its last cell is truncated.
 func (r *Reader) checkLastCell(cells []string) error {
 	last := len(cells) - 1
-	switch line := r.getCellLine(last); {
-	case line != r.section.unterminatedLine:
-	case last == r.header.cellIndexes[balanceColumn]:
-		r.unterminatedBalanceLine = line
-	case last == r.header.cellIndexes[frozenColumn] && isBlank(cells[last]):
-		return &RowError{line, last + 1, errors.New("frozen is empty and has no line break, so the file may be truncated; write true or false")}
+	if line := r.getCellLine(last); line == r.lines.unterminatedLine && r.header.mayBeTruncated(last, cells[last]) {
+		return &RowError{line, last + 1, fmt.Errorf(
+			"%s is %q and has no line break, so it may be truncated, which no total detects; if it is complete, add the line break",
+			r.header.names[last], cells[last])}
 	}
 	return nil
 }

@@ -13,13 +13,13 @@ import (
 
 const plainHeader = "id,currency,opening_balance\n"
 
-var testRegions = []string{"us", "eu"}
+var testSchema = Schema{Regions: []string{"us", "eu"}, IgnoredColumns: []string{"name", "note", "street", "status"}}
 
 func addColumn(name string) string { return strings.TrimSuffix(plainHeader, "\n") + "," + name + "\n" }
 
 // readAll returns the rows without their locations.
 func readAll(input io.Reader) (rows []Row, err error) {
-	reader, err := NewReader(input, testRegions, nil)
+	reader, err := NewReader(input, testSchema)
 	for err == nil {
 		var row Row
 		if row, err = reader.ReadRow(); err == nil {
@@ -52,6 +52,9 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"repeated header":  plainHeader + "us.a,USD,9007199254740993\n" + plainHeader + "eu.b,EUR,0\n",
 		"header spelling":  "Opening Balance, Name, \"ID\",Currency,\n 9007199254740993 ,\"A, B\", us.a,usd,\n0,,eu.b,EUR,\n",
 
+		"line break in the header":            strings.Replace(plain, "opening_balance", "\"Opening\r\n\r\nBalance\"", 1),
+		"line breaks in a title and a header": "Accounts, as of \"January\n\"Report\n7\",,\n\"ID\n\",currency,\"Opening\nBalance\"\n" + plain[len(plainHeader):],
+
 		"joined":                      first + "\n" + second,
 		"joined UTF-16":               joinedUTF16,
 		"joined without a line break": first + second,
@@ -59,9 +62,11 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"joined with another layout":  first + "\n\uFEFFAccounts in eu\n\"Opening Balance\";ID;Currency\n0;eu.b;EUR\n",
 		"joined with another order":   first + "\ncurrency,opening_balance,id\nEUR,0,eu.b\n",
 	} {
-		rows, err := readAll(strings.NewReader(text))
-		require.NoError(t, err, name)
-		require.Equal(t, []Row{{ID: "us.a", Currency: "USD", OpeningBalance: 9007199254740993}, {ID: "eu.b", Currency: "EUR"}}, rows, name)
+		t.Run(name, func(t *testing.T) {
+			rows, err := readAll(strings.NewReader(text))
+			require.NoError(t, err)
+			require.Equal(t, []Row{{ID: "us.a", Currency: "USD", OpeningBalance: 9007199254740993}, {ID: "eu.b", Currency: "EUR"}}, rows)
+		})
 	}
 }
 
@@ -105,14 +110,13 @@ func TestErrorsNameLineAndColumn(t *testing.T) {
 		plainHeader + "us.a,USD, \n":                                           "line 2, column 3: opening_balance is empty",
 		"eu.b,EUR,1\n" + plainHeader + "us.a,USD,1\n":                          "before the account on line 1",
 		plainHeader + "us.a,USD,1\n\uFEFFeu.b,EUR,1\n" + plainHeader:           "before the account on line 3",
-		plainHeader + "us.a,USD,12\uFEFF50\n":                                  "found no header from line 2 on",
+		plainHeader + "us.a,USD,12\uFEFF50\n":                                  `line 2 has a byte order mark (U+FEFF) before "50"`,
 		plainHeader + "us.a,USD,1\uFEFF" + plainHeader + "us.b,USD,x\n":        `line 3, column 3: opening_balance is "x"`,
 
 		addColumn("frozen") + "us.a,USD,1,maybe\n":   `line 2, column 4: frozen is "maybe"`,
-		addColumn("frozen") + "us.a,USD,1,":          "line 2, column 4: frozen is empty and has no line break",
-		addColumn("Is Frozen") + "us.a,USD,1,true\n": `line 1: the column "Is Frozen" may mark frozen accounts`,
-		plainHeader + addColumn("blocked"):           `line 2: the column "blocked" may mark frozen accounts`,
-		addColumn("status") + "us.a,USD,1,FROZEN\n":  `line 2, column 4: the column "status" is "FROZEN"`,
+		addColumn("frozen") + "us.a,USD,1,":          `line 2, column 4: frozen is "" and has no line break`,
+		addColumn("Is Frozen") + "us.a,USD,1,true\n": `line 1: the columns ["Is Frozen"] are unknown`,
+		plainHeader + addColumn("blocked"):           `line 2: the columns ["blocked"] are unknown`,
 
 		addColumn("reference") + "us.a,USD,1,M\xfcller\n":                   "save the file as CSV UTF-8",
 		addColumn("reference") + "us.a,USD,1," + strings.Repeat("x", 257):   "at most 256 bytes",
@@ -131,6 +135,7 @@ func TestErrorsNameLineAndColumn(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	f.Add([]byte(plainHeader + "us.a,USD,1\n\"eu.b\",eur,\r"))
 	f.Add([]byte(addColumn("note,frozen,metadata") + "us.a,USD,1,250,y,\"{\"\"a\"\":\"\"b\"\"}\"\uFEFFid;currency;opening_balance\neu.b;EUR;2"))
+	f.Add([]byte("\"title\n\"ID\n\",currency,\"opening\nbalance\",METADATA.İ\nus.a,USD,12\uFEFF50\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		rows, _ := readAll(bytes.NewReader(data))
 		for _, row := range rows {

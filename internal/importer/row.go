@@ -42,7 +42,7 @@ func (e *RowError) Unwrap() error { return e.Err }
 func isBlank(cell string) bool { return strings.TrimSpace(cell) == "" }
 
 // parseRow returns a *RowError for the first defect of cells.
-func (h *header) parseRow(line int, cells, regions []string) (Row, error) {
+func (h *header) parseRow(line int, cells []string, schema *Schema) (Row, error) {
 	if len(cells) != len(h.names) {
 		return Row{}, &RowError{line, min(len(cells), len(h.names)) + 1, fmt.Errorf(
 			"the row has %d cells, expected %d as in the header; quote text that contains the delimiter, and write amounts without separators",
@@ -53,7 +53,7 @@ func (h *header) parseRow(line int, cells, regions []string) (Row, error) {
 		if index < 0 {
 			continue
 		}
-		if err := row.setColumn(column, strings.TrimSpace(cells[index]), regions); err != nil {
+		if err := row.setColumn(column, strings.TrimSpace(cells[index]), schema); err != nil {
 			return Row{}, &RowError{line, index + 1, err}
 		}
 	}
@@ -65,40 +65,31 @@ func (h *header) parseRow(line int, cells, regions []string) (Row, error) {
 			return Row{}, &RowError{line, index + 1, err}
 		}
 	}
-	for _, index := range h.unknownIndexes {
-		if err := h.checkUnknownCell(index, strings.TrimSpace(cells[index]), row.Frozen); err != nil {
-			return Row{}, &RowError{line, index + 1, err}
+	for _, index := range h.unnamedIndexes {
+		if !isBlank(cells[index]) {
+			return Row{}, &RowError{line, index + 1, fmt.Errorf(
+				"%q is in a column without a header; name or delete the column, and write amounts without separators", cells[index])}
 		}
 	}
 	return row, nil
 }
 
-// checkUnknownCell returns an error if ignoring value could change the account's balance or leave it unfrozen.
-func (h *header) checkUnknownCell(index int, value string, isFrozen bool) error {
-	name := h.names[index]
-	if name == "" && value != "" && index > h.cellIndexes[balanceColumn] {
-		return fmt.Errorf("%q is in a column without a header; amounts are whole numbers of minor units without separators", value)
-	}
-	if !isFrozen && slices.ContainsFunc(freezeTerms, func(term string) bool { return strings.EqualFold(value, term) }) {
-		return fmt.Errorf(`the column %q is %q, but the account would not be frozen: set the column "frozen" to true, `+
-			"or pass --ignore-column %[1]q", name, value)
-	}
-	return nil
-}
-
-func (r *Row) setColumn(column int, value string, regions []string) (err error) {
+func (r *Row) setColumn(column int, value string, schema *Schema) (err error) {
 	if !utf8.ValidString(value) {
 		return fmt.Errorf("%s is %q, which is not UTF-8; save the file as CSV UTF-8", columnNames[column], value)
 	}
 	switch column {
 	case idColumn:
-		if err := validateID(value, regions); err != nil {
+		if err := validateID(value, schema.Regions); err != nil {
 			return fmt.Errorf("id is %q: %w", value, err)
 		}
 		r.ID = value
 	case currencyColumn:
 		if r.Currency = strings.ToUpper(value); !money.IsCurrencyCode(r.Currency) {
 			return fmt.Errorf("currency is %q, expected three letters such as USD", value)
+		}
+		if !money.IsISOCurrency(r.Currency) && !slices.ContainsFunc(schema.AllowedCurrencies, func(code string) bool { return strings.EqualFold(code, value) }) {
+			return fmt.Errorf("currency is %q, which ISO 4217 does not list; correct it, or pass --allow-currency %s", value, r.Currency)
 		}
 	case balanceColumn:
 		if value == "" {

@@ -13,6 +13,12 @@ func GetExponent(code string) int {
 	return int(currency.DecimalPlaces)
 }
 
+// IsISOCurrency reports whether ISO 4217 lists code, which must be three upper-case letters.
+func IsISOCurrency(code string) bool {
+	_, isListed := iso4217.Lookup(code)
+	return isListed
+}
+
 // ListExponents returns the result of GetExponent for every code where it is not 0.
 func ListExponents() map[string]int {
 	exponents := map[string]int{}
