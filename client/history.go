@@ -26,18 +26,18 @@ func (c *Client) GetStatement(
 	return callUnary(ctx, c, pb.LedgerClient.GetStatement, request, c.options.AttemptTimeout, options)
 }
 
-// IterateStatement yields the pages of the statement from start up to, but excluding, end. A zero time leaves that
+// IterateStatement yields the pages of the statement from start up to, but excluding, end. A nil time leaves that
 // side of the period open. An error ends the sequence.
 func (c *Client) IterateStatement(
-	ctx context.Context, accountID string, start, end time.Time, options ...CallOption,
+	ctx context.Context, accountID string, start, end *time.Time, options ...CallOption,
 ) iter.Seq2[*pb.Statement, error] {
 	return func(yield func(*pb.Statement, error) bool) {
 		request := &pb.GetStatementRequest{AccountId: accountID, PageSize: MaxPageSize}
-		if !start.IsZero() {
-			request.StartTime = timestamppb.New(start)
+		if start != nil {
+			request.StartTime = timestamppb.New(*start)
 		}
-		if !end.IsZero() {
-			request.EndTime = timestamppb.New(end)
+		if end != nil {
+			request.EndTime = timestamppb.New(*end)
 		}
 		for {
 			page, err := c.GetStatement(ctx, request, options...)

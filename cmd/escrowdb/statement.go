@@ -25,10 +25,17 @@ func newStatementCommand() *cobra.Command {
 		Example: "  escrowdb account statement us.alice --start 2027-01-01 --end 2027-02-01 --csv > january.csv",
 		Args:    requireArgumentCount(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			var startBound, endBound *time.Time
+			if command.Flags().Changed("start") {
+				startBound = &start
+			}
+			if command.Flags().Changed("end") {
+				endBound = &end
+			}
 			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
 				var whole *pb.Statement
 				csvWriter := statementcsv.NewWriter(command.OutOrStdout())
-				for page, err := range ledger.IterateStatement(command.Context(), arguments[0], start, end) {
+				for page, err := range ledger.IterateStatement(command.Context(), arguments[0], startBound, endBound) {
 					switch {
 					case err != nil:
 					case asCSV:
