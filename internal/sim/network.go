@@ -31,6 +31,8 @@ type link struct {
 	probability float64
 	// bottleneck is nil unless the bandwidth is limited.
 	bottleneck *bottleneck
+	// delayQueue is nil unless the link is delayed by seconds.
+	delayQueue *delayQueue
 }
 
 type message struct {
@@ -63,7 +65,9 @@ func (n *network) sendMessage(sent message, bulk bool) {
 	if n.observe != nil {
 		n.observe(sent)
 	}
-	if path.bottleneck == nil || !path.bottleneck.enqueueMessage(sent, bulk) {
+	if path.delayQueue != nil {
+		path.delayQueue.enqueueMessage(sent, bulk)
+	} else if path.bottleneck == nil || !path.bottleneck.enqueueMessage(sent, bulk) {
 		n.transmitMessage(sent, bulk)
 	}
 }
