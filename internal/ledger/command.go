@@ -34,6 +34,7 @@ const (
 	commandPeerOffset  = 11
 	commandAgreedTime  = 12
 	commandElapsedTime = 13
+	commandLaggingTime = 17
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -178,8 +179,8 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		l.clock = max(l.clock, reader.ReadUint64())
 	case commandAgreedTime:
 		l.expiry.applyAgreedTime(reader.ReadUint64())
-	case commandElapsedTime:
-		l.applyElapsedTime(reader.ReadUint64())
+	case commandElapsedTime, commandLaggingTime:
+		l.applyElapsedTime(reader.ReadUint64(), command == commandLaggingTime)
 	case commandWrite:
 		return l.applyWrites(reader)
 	case commandExpire:

@@ -31,16 +31,21 @@ type expiryClock struct {
 	// postponements is in the order of their ranges.
 	postponements []*wire.Postponement
 
+	// mayLag is the walltime.Reading.MayLag of the entry that is being applied.
+	mayLag bool
 	// searchStarts is, by findPostponement, at or before its first open hold. It is a cache, and is not replicated.
 	searchStarts [maxPostponements + 1]OpenHold
 }
 
 // AppendTime appends the commands that set the shard's clocks. Their size does not depend on reading.
 func AppendTime(entry []byte, reading walltime.Reading) []byte {
-	if entry = AppendClock(entry, reading.Timestamp); reading.Agreed == 0 {
-		return binary.LittleEndian.AppendUint64(append(entry, commandElapsedTime), uint64(reading.Elapsed))
+	command, value := uint8(commandElapsedTime), uint64(reading.Elapsed)
+	if reading.Agreed != 0 {
+		command, value = commandAgreedTime, reading.Agreed
+	} else if reading.MayLag {
+		command = commandLaggingTime
 	}
-	return binary.LittleEndian.AppendUint64(append(entry, commandAgreedTime), reading.Agreed)
+	return binary.LittleEndian.AppendUint64(append(AppendClock(entry, reading.Timestamp), command), value)
 }
 
 func (l *Ledger) getExpiryTime() cut.Timestamp { return cmp.Or(l.expiry.time, l.clock) }
@@ -50,8 +55,8 @@ func (l *Ledger) PredictExpiryTime(reading walltime.Reading) cut.Timestamp {
 	return cmp.Or(reading.Agreed, l.getExpiryTime()+uint64(reading.Elapsed))
 }
 
-func (l *Ledger) applyElapsedTime(elapsed uint64) {
-	if l.expiry.pending == nil {
+func (l *Ledger) applyElapsedTime(elapsed uint64, mayLag bool) {
+	if l.expiry.mayLag = mayLag; l.expiry.pending == nil {
 		l.expiry.pending = new(wire.Postponement)
 	}
 	if l.clock >= cut.MinWallTimestamp {
@@ -64,7 +69,7 @@ func (c *expiryClock) applyAgreedTime(agreed cut.Timestamp) {
 		c.pending.Delay = agreed - c.time
 		c.addPostponement(c.pending)
 	}
-	c.time, c.pending = agreed, nil
+	c.time, c.pending, c.mayLag = agreed, nil, false
 	c.postponements = slices.DeleteFunc(c.postponements, func(postponement *wire.Postponement) bool {
 		isOver := agreed >= postponement.LastDeadline+postponement.Delay
 		if isOver {
@@ -101,6 +106,28 @@ func (c *expiryClock) observeHold(hold OpenHold) {
 		c.pending.StartOffset = hold.Offset
 	}
 	c.pending.EndOffset, c.pending.LastDeadline = hold.Offset+1, max(c.pending.LastDeadline, hold.Deadline)
+}
+
+// restartLaggingHolds replaces the postponements, which no stream holds, after a restore. It sets the expiry clock back to
+// the oldest open hold whose deadline may lag, so that the next agreed time gives each such hold its whole timeout again.
+func (l *Ledger) restartLaggingHolds() (err error) {
+	var lagging []OpenHold
+	oldest := l.clock
+	l.openHolds.Ascend(func(open OpenHold) bool {
+		var hold Hold
+		if hold, err = l.readOwnHold(open.Offset); err == nil && hold.GetProgress().MayLag {
+			lagging, oldest = append(lagging, open), min(oldest, hold.Timestamp)
+		}
+		return err == nil
+	})
+	if len(lagging) > 0 {
+		l.expiry = expiryClock{time: oldest, pending: new(wire.Postponement)}
+	}
+	slices.SortFunc(lagging, func(a, b OpenHold) int { return cmp.Compare(a.Offset, b.Offset) })
+	for _, open := range lagging {
+		l.expiry.observeHold(open)
+	}
+	return err
 }
 
 // findPostponement returns the index of the postponement of hold plus 1, or 0 if it has none.

@@ -89,3 +89,29 @@ func TestManyPostponedHoldsDoNotBlockALaterOne(t *testing.T) {
 	c.applyReading(walltime.Reading{Agreed: c.now + uint64(testHoldTimeout)}, postponedCount)
 	require.Zero(t, c.getReplica(us, alice).CountOpenHolds())
 }
+
+func TestRestoreKeepsHoldsFromExpiringEarly(t *testing.T) {
+	const downtime = cut.Timestamp(2 * time.Hour)
+	for _, isPostponed := range []bool{false, true} {
+		t.Run(fmt.Sprint("postponed before the restore: ", isPostponed), func(t *testing.T) {
+			c := newFundedCluster(t)
+			c.applyReading(walltime.Reading{Elapsed: time.Millisecond}, 10)
+			c.requireConfirmed(us, newHold(alice, "due", shop, 1))
+			c.applyReading(walltime.Reading{Elapsed: time.Millisecond, MayLag: true}, 10)
+			c.requireConfirmed(us, newHold(alice, "lagging", shop, 2))
+			holdTime := c.now + downtime
+			if isPostponed {
+				c.applyReading(walltime.Reading{Agreed: holdTime}, 0)
+			}
+			c.replicate()
+			c.restoreRegion(streamLengths{wholeStream, wholeStream})
+			c.applyReading(walltime.Reading{Elapsed: time.Millisecond, MayLag: true}, 0)
+			c.applyReading(walltime.Reading{Agreed: holdTime + uint64(time.Second)}, 10)
+			c.applyReading(walltime.Reading{Agreed: holdTime + uint64(testHoldTimeout) - 1}, 10)
+			c.requireOutcome(us, newCapture(alice, "c1", "due", 1, true), pb.Reason_hold_expired)
+			c.requireConfirmed(us, newCapture(alice, "c2", "lagging", 1, true))
+			c.applyReading(walltime.Reading{Agreed: holdTime + uint64(testHoldTimeout+2*time.Second)}, 10)
+			require.Zero(t, c.getReplica(us, alice).CountOpenHolds())
+		})
+	}
+}

@@ -32,6 +32,8 @@ type Progress struct {
 	PayeeKey AccountKey
 	// PayeeID is stored in captures only.
 	PayeeID []byte
+	// MayLag is stored in holds only. It means that the hold's date and deadline may be behind by any amount.
+	MayLag bool
 }
 
 func (p *Progress) appendTo(buffer []byte) []byte {
@@ -46,13 +48,16 @@ func (p *Posting) GetProgress() Progress {
 	return Progress{
 		Sequence: reader.ReadUvarint(math.MaxUint64), Remaining: int64(reader.ReadUvarint(math.MaxInt64)),
 		Released: int64(reader.ReadUvarint(math.MaxInt64)), Hold: readOpenHold(&reader),
-		PayeeKey: AccountKey(reader.ReadUvarint(math.MaxUint32)), PayeeID: reader.ReadBytes(),
+		PayeeKey: AccountKey(reader.ReadUvarint(math.MaxUint32)), PayeeID: reader.ReadBytes(), MayLag: reader.HasMore(),
 	}
 }
 
 // setProgress stores progress in posting, where it is valid until the next call.
 func (l *Ledger) setProgress(posting *Posting, progress *Progress) {
 	l.derivedBuffer = progress.appendTo(l.derivedBuffer[:0])
+	if posting.Kind == KindHold && l.expiry.mayLag {
+		l.derivedBuffer = append(l.derivedBuffer, 1)
+	}
 	posting.Derived = l.derivedBuffer
 }
 

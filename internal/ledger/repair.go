@@ -107,6 +107,9 @@ func (r *Rebuilder) Repair() ([]Repair, error) {
 		if err == nil {
 			err = l.repayAdvances()
 		}
+		if err == nil {
+			err = l.restartLaggingHolds()
+		}
 	}
 	return r.repairs, err
 }

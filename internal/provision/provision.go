@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/credentials"
@@ -21,7 +22,7 @@ var ErrClusterExists = errors.New("refusing to overwrite an existing cluster")
 // GetConfigPath returns the path of the configuration file that Write creates in directory.
 func GetConfigPath(directory string) string { return filepath.Join(directory, "cluster.json") }
 
-// Write assigns cluster a random ID and one API token per scope, writes cluster.json and credentials/ into
+// Write assigns cluster a unique ID and one API token per scope, writes cluster.json and credentials/ into
 // directory, and returns the admin token. It adds no nodes: see NewWitness.
 func Write(directory string, cluster *config.Cluster) (adminToken string, err error) {
 	configPath := GetConfigPath(directory)
@@ -29,7 +30,7 @@ func Write(directory string, cluster *config.Cluster) (adminToken string, err er
 	if err := CheckAbsent(configPath, credentialsDirectory); err != nil {
 		return "", err
 	}
-	cluster.ID, cluster.ClusterVersion = strings.ToLower(rand.Text()), version.Latest
+	cluster.ID, cluster.ClusterVersion = config.FormatClusterID(time.Now(), strings.ToLower(rand.Text())), version.Latest
 	if err := cluster.Validate(); err != nil {
 		return "", err
 	}

@@ -41,6 +41,7 @@ func newClockRun(t *testing.T, regionCount int) *clockRun {
 		topology: links, cluster: newCluster(links.Regions, 3, func() int { return config.ReplicaCount }),
 		tickInterval: 20 * time.Millisecond, batchDelay: time.Millisecond, localDelay: time.Millisecond, diskDelay: time.Millisecond,
 	}
+	s.scenario.cluster.ID = config.FormatClusterID(epoch, "clocks")
 	s.scenario.tuning.SegmentSize = smallSegmentSize
 	s.startCluster()
 	return &clockRun{simulation: s, t: t}
@@ -309,13 +310,18 @@ func TestNewClusterIgnoresTheClockOfARegionThatStartsAlone(t *testing.T) {
 }
 
 func TestNewRegionServesBeforeItReachesAnother(t *testing.T) {
-	r := newClockRun(t, 3)
-	r.setBlockedCount(regionUS, 1)
-	r.openAccounts()
-	hold := r.createHold(regionUS, time.Second)
-	r.runFor(2 * time.Second)
-	r.requireHoldState(hold, pb.HoldState_expired)
-	require.InDelta(t, 0, r.measureDateError(regionUS).Seconds(), 0.3)
+	for _, offset := range []time.Duration{0, largeClockError} {
+		t.Run(offset.String(), func(t *testing.T) {
+			r := newClockRun(t, 3)
+			addClockOffset(r.regions[regionUS].nodes, offset)
+			r.setBlockedCount(regionUS, 1)
+			r.openAccounts()
+			hold := r.createHold(regionUS, time.Second)
+			r.runFor(2 * time.Second)
+			r.requireHoldState(hold, pb.HoldState_expired)
+			require.InDelta(t, 0, r.measureDateError(regionUS).Seconds(), 0.3)
+		})
+	}
 }
 
 func TestTimestampsRecoverAfterEveryClockWasAhead(t *testing.T) {

@@ -56,9 +56,11 @@ type Agreement struct {
 	// agreed is the last time on which a majority of the regions agreed, and hasMajority means that it still does.
 	agreed      epoch
 	hasMajority bool
-	// floor is the latest time that is known not to be in the future, and lowest the earliest of any region.
+	// floor is the latest time that is known not to be in the future, and lowest the earliest of any source.
 	floor, lowest epoch
-	alarms        alarmTable
+	// isFloorCurrent means that floor continues an agreed time.
+	isFloorCurrent bool
+	alarms         alarmTable
 }
 
 // NewAgreement returns the Agreement of a node that has heard from no peer.
@@ -74,7 +76,7 @@ func (a *Agreement) UpdateTime(cluster *config.Cluster, wallTime int64, now time
 		// A step of the wall clock looks the same as a suspension that stopped the monotonic clock, which shifts every
 		// epoch and hides the delay of the messages that waited.
 		clear(a.peers)
-		a.origin = uint64(own) * hashMultiplier
+		a.origin, a.isFloorCurrent = uint64(own)*hashMultiplier, false
 	} else if now < a.updateTime {
 		return false
 	}
@@ -83,6 +85,10 @@ func (a *Agreement) UpdateTime(cluster *config.Cluster, wallTime int64, now time
 	known := slices.DeleteFunc(slices.Clone(a.regions), func(clock interval) bool { return !clock.isKnown() })
 	for _, clock := range known {
 		a.lowest = min(a.lowest, clock.low)
+	}
+	// The process started after the cluster was created, which bounds the error of a region that is alone and ahead.
+	if createTime, isKnown := cluster.GetCreateTime(); isKnown {
+		a.lowest = min(a.lowest, epoch(createTime.UnixNano()))
 	}
 	var majority interval
 	if majority, a.hasMajority = findQuorumTime(known, len(a.regions)/2+1); !a.hasMajority {
@@ -96,7 +102,7 @@ func (a *Agreement) UpdateTime(cluster *config.Cluster, wallTime int64, now time
 			a.agreed = max(a.agreed, nearby)
 		}
 	}
-	a.floor = a.agreed
+	a.floor, a.isFloorCurrent = a.agreed, true
 	return true
 }
 

@@ -20,6 +20,8 @@ type Reading struct {
 	Agreed cut.Timestamp
 	// Elapsed is a lower bound on the monotonic time since the previous entry was proposed.
 	Elapsed time.Duration
+	// MayLag means that Timestamp does not continue an agreed time, and so may be behind by any amount.
+	MayLag bool
 }
 
 // ShardClock continues the last timestamp of a shard's replica by monotonic time.
@@ -43,17 +45,17 @@ func (c *ShardClock) ObserveProposed(reading Reading, now time.Duration) {
 // GetReading returns the time for an entry of a shard whose hybrid logical clock is committed.
 //
 // A new cluster has no timestamp to continue. It stays without one until the regions agree or an entry has writes,
-// which take the earliest clock that is known. An entry with writes must not be proposed with Timestamp 0.
+// which take the earliest time that is known. An entry with writes must not be proposed with Timestamp 0.
 func (c *ShardClock) GetReading(agreement *Agreement, committed cut.Timestamp, hasWrites bool, now time.Duration) Reading {
-	reading := Reading{Timestamp: getTimestamp(agreement.floor, now), Elapsed: now - c.entryTime}
+	reading := Reading{Timestamp: getTimestamp(agreement.floor, now), Elapsed: now - c.entryTime, MayLag: !agreement.isFloorCurrent}
 	if agreement.HasAgreedTime() {
 		reading.Agreed = reading.Timestamp
 	}
 	if max(c.timestamp, committed) < cut.MinWallTimestamp {
-		if !agreement.hasMajority {
+		if reading.MayLag {
 			reading.Timestamp = 0
 		}
-		if !agreement.hasMajority && hasWrites && now >= firstWriteDelay {
+		if reading.MayLag && hasWrites && now >= firstWriteDelay {
 			reading.Timestamp = getTimestamp(agreement.lowest, now)
 		}
 		return reading

@@ -149,3 +149,14 @@ func TestAgreedTimeIsWithinItsBoundsWithOneWrongRegion(t *testing.T) {
 	}
 	require.Greater(t, agreedCount, 200)
 }
+
+func TestTimestampMayLagUnlessItContinuesAnAgreedTime(t *testing.T) {
+	f := newFixture()
+	f.runFor(time.Second, clockErrors{1: 0, 2: 0})
+	require.True(t, f.readNewShardClock(true).MayLag, "after a start")
+	f.runFor(time.Second, clockErrors{1: 0, 2: 0, remoteNode: 0})
+	f.runFor(2*sampleLifetime, clockErrors{1: 0, 2: 0})
+	require.False(t, f.readNewShardClock(true).MayLag, "in a partition")
+	f.runFor(time.Second, clockErrors{0: time.Hour, 1: time.Hour, 2: time.Hour})
+	require.True(t, f.readNewShardClock(true).MayLag, "after a suspension")
+}
