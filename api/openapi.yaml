@@ -62,6 +62,7 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.GetPayment, option: *read}
     - {method: escrowdb.v1.Ledger.ListEntries, option: *read}
     - {method: escrowdb.v1.Ledger.SetPlacementHint, option: *read}
+    - {method: escrowdb.v1.Ledger.ReplayWrites, option: *read}
     - {method: escrowdb.v1.Ledger.GetAudit, option: *read}
     - {method: escrowdb.v1.Ledger.GetStatus, option: *read}
     - {method: escrowdb.v1.Ledger.GetConfiguration, option: *read}

@@ -37,3 +37,13 @@ type plainStatusError struct{ status *status.Status }
 func (e plainStatusError) Error() string { return e.status.Message() }
 
 func (e plainStatusError) GRPCStatus() *status.Status { return e.status }
+
+// MaxReplayBatchSize is the limit on the writes in one call of [Client.ReplayWrites].
+const MaxReplayBatchSize = 1000
+
+// ReplayWrites brings back writes that were answered before a restore, and returns one result for each. It is idempotent,
+// and needs an admin token. [Options.AttemptTimeout] does not apply.
+func (c *Client) ReplayWrites(ctx context.Context, writes []*pb.AnsweredWrite, options ...CallOption) ([]*pb.ReplayResult, error) {
+	response, err := callUnary(ctx, c, pb.LedgerClient.ReplayWrites, &pb.ReplayWritesRequest{Writes: writes}, 0, options)
+	return response.GetResults(), err
+}

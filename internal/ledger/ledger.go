@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // Options configures a Ledger.
@@ -49,6 +50,8 @@ type Ledger struct {
 	credits  []creditStream
 	totals   totals
 	advances advanceTable
+	// replay is nil unless the region was restored at cluster version 4 or later.
+	replay *wire.ReplayState
 
 	accounts accountTable
 	index    *storage.Index

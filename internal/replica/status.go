@@ -67,6 +67,7 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 		status.CutNumber = h.coordinator.GetLatest().Number
 	} else {
 		status.CutNumber, status.AccountCount = h.shards[group].GetCut().Number, uint64(h.shards[group].CountAccounts())
+		status.UnreplayedPaymentCount = h.shards[group].CountUnreplayedPayments()
 	}
 	return status
 }

@@ -18,11 +18,12 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 func newTestCluster() *config.Cluster {
-	return &config.Cluster{ID: "test", ShardCount: 1, Regions: []config.Region{
+	return &config.Cluster{ID: "test", ShardCount: 1, ClusterVersion: version.Latest, Regions: []config.Region{
 		{Name: "us", Nodes: []config.Node{{Name: "us-1"}}},
 		{Name: "eu", Nodes: []config.Node{{Name: "eu-1"}}},
 	}}
@@ -83,6 +84,7 @@ type fixture struct {
 	client      pb.LedgerClient
 	readHeader  string
 	writeHeader string
+	adminHeader string
 }
 
 func startFixture(t testing.TB, backend Backend, tlsConfig *tls.Config) *fixture {
@@ -90,6 +92,7 @@ func startFixture(t testing.TB, backend Backend, tlsConfig *tls.Config) *fixture
 	f := &fixture{
 		readHeader:  "Bearer " + cluster.AddToken("reader", config.ScopeRead),
 		writeHeader: "Bearer " + cluster.AddToken("writer", config.ScopeWrite),
+		adminHeader: "Bearer " + cluster.AddToken("operator", config.ScopeAdmin),
 	}
 	httpListener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

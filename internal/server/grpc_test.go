@@ -79,7 +79,7 @@ func TestUnaryCalls(t *testing.T) {
 	response, err := f.client.Withdraw(metadata.AppendToOutgoingContext(ctx, tokenHeader, token.Format([]uint64{0, 8})), request)
 	require.NoError(t, err)
 	requireProtoEqual(t, &pb.WriteResponse{
-		Id: "us.k", Status: pb.Status_refused, Reason: pb.Reason_rights_unavailable, ConsistencyToken: token.Format([]uint64{3, 8}),
+		Id: "us.k", Status: pb.Status_refused, Reason: pb.Reason_rights_unavailable, Timestamp: 3, ConsistencyToken: token.Format([]uint64{3, 8}),
 	}, response)
 	require.EqualValues(t, MaxTimeout.Milliseconds(), backend.getLastRequest().TimeoutMs)
 

@@ -35,7 +35,8 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 	f := startFixture(t, backend, nil)
 	tokenText := token.Format([]uint64{0, 9})
 	formatWrite := func(id string) string {
-		return fmt.Sprintf(`{"id":%q,"status":"confirmed","reason":"","consistency_token":%q,"cross_region":false}`, id, tokenText)
+		return fmt.Sprintf(`{"id":%q,"status":"confirmed","reason":"","consistency_token":%q,"cross_region":false,
+			"timestamp":"9","lifted_freeze_ids":[]}`, id, tokenText)
 	}
 	account := `{"id":"us.a.b","currency":"USD","balance":"7","held":"0","available":"7","rights":{"us":"7","eu":"0"},` +
 		`"frozen":false,"reference":"","metadata":{}}`
@@ -87,7 +88,8 @@ func TestJSONStatusCodes(t *testing.T) {
 	httpStatus, body := f.sendHTTP(t, depositRoute, depositBody)
 	require.Equal(t, http.StatusPaymentRequired, httpStatus)
 	require.JSONEq(t,
-		`{"id":"us.k","status":"refused","reason":"insufficient_funds","consistency_token":"","cross_region":false}`, body)
+		`{"id":"us.k","status":"refused","reason":"insufficient_funds","consistency_token":"","cross_region":false,
+		"timestamp":"0","lifted_freeze_ids":[]}`, body)
 
 	for code, expectedStatus := range map[wire.Code]int{
 		wire.Code_INVALID: 400, wire.Code_NOT_FOUND: 404, wire.Code_CONFLICT: 409, wire.Code_OVERLOADED: 429,

@@ -28,10 +28,13 @@ var stringForm = valueForm{new(wrapperspb.StringValue), "a string of valid UTF-8
 
 // valueForms is indexed by the type's name in ledger.proto.
 var valueForms = map[string]valueForm{
-	"string": stringForm,
-	"bool":   {new(wrapperspb.BoolValue), "true or false"},
-	"int32":  {new(wrapperspb.Int32Value), "a non-negative integer within the field's limit"},
-	"uint32": {new(wrapperspb.UInt32Value), "a non-negative integer within the field's limit"},
+	"string":  stringForm,
+	"bool":    {new(wrapperspb.BoolValue), "true or false"},
+	"int32":   {new(wrapperspb.Int32Value), "a non-negative integer within the field's limit"},
+	"uint32":  {new(wrapperspb.UInt32Value), "a non-negative integer within the field's limit"},
+	"uint64":  {new(wrapperspb.UInt64Value), "a non-negative integer"},
+	"fixed64": {new(wrapperspb.UInt64Value), "a non-negative integer"},
+	"enum":    {new(wrapperspb.StringValue), "the name of one of the field's values"},
 	"int64": {
 		new(wrapperspb.Int64Value), "an integer in minor units, at most 9223372036854775807, without a decimal point or an exponent",
 	},

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -70,6 +72,8 @@ func fillWriteResponse(request *wire.Request, response *wire.Response, result *p
 		ConsistencyToken: formatResponseToken(request, response),
 		CrossRegion:      response.CrossRegion,
 		Regions:          response.Regions,
+		Timestamp:        cmp.Or(response.WriteTimestamp, response.Timestamp),
+		LiftedFreezeIds:  response.LiftedFreezeIds,
 	}
 	if request.Operation == wire.Operation_OPEN {
 		result.Id = request.Account

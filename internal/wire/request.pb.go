@@ -263,14 +263,16 @@ type Request struct {
 	Accounts  []string `protobuf:"bytes,10,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	PageSize  uint32   `protobuf:"varint,11,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The ordinal of the account's first posting to consider; 0 on the first page.
-	PageStart     uint64                `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
-	Position      *Position             `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
-	Terms         *Terms                `protobuf:"bytes,14,opt,name=terms,proto3" json:"terms,omitempty"`
-	Statement     *StatementQuery       `protobuf:"bytes,15,opt,name=statement,proto3" json:"statement,omitempty"`
-	Frozen        bool                  `protobuf:"varint,26,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	NewestFirst   bool                  `protobuf:"varint,27,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
-	Hint          *Hint                 `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
-	Stream        *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
+	PageStart   uint64                `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
+	Position    *Position             `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
+	Terms       *Terms                `protobuf:"bytes,14,opt,name=terms,proto3" json:"terms,omitempty"`
+	Statement   *StatementQuery       `protobuf:"bytes,15,opt,name=statement,proto3" json:"statement,omitempty"`
+	Frozen      bool                  `protobuf:"varint,26,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	NewestFirst bool                  `protobuf:"varint,27,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	Hint        *Hint                 `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
+	Stream      *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Set if a write is a replay.
+	Replay        *Replay `protobuf:"bytes,45,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,83 @@ func (x *Request) GetStream() *v1.ReadStreamRequest {
 	return nil
 }
 
+func (x *Request) GetReplay() *Replay {
+	if x != nil {
+		return x.Replay
+	}
+	return nil
+}
+
+// Replay is the answer that a write got before a restore.
+type Replay struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reason    v1.Reason              `protobuf:"varint,1,opt,name=reason,proto3,enum=escrowdb.v1.Reason" json:"reason,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The timestamp is from a consistency token, which may include later writes.
+	IsUpperBound    bool     `protobuf:"varint,3,opt,name=is_upper_bound,json=isUpperBound,proto3" json:"is_upper_bound,omitempty"`
+	LiftedFreezeIds []string `protobuf:"bytes,4,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Replay) Reset() {
+	*x = Replay{}
+	mi := &file_internal_wire_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replay) ProtoMessage() {}
+
+func (x *Replay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replay.ProtoReflect.Descriptor instead.
+func (*Replay) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Replay) GetReason() v1.Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return v1.Reason(0)
+}
+
+func (x *Replay) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Replay) GetIsUpperBound() bool {
+	if x != nil {
+		return x.IsUpperBound
+	}
+	return false
+}
+
+func (x *Replay) GetLiftedFreezeIds() []string {
+	if x != nil {
+		return x.LiftedFreezeIds
+	}
+	return nil
+}
+
 // Hint announces an account's debits in a region.
 type Hint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -452,7 +531,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_wire_request_proto_msgTypes[1]
+	mi := &file_internal_wire_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +543,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[1]
+	mi := &file_internal_wire_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +556,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hint) GetAccount() uint32 {
@@ -524,7 +603,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +615,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +628,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Terms) GetAnnotation() []byte {
@@ -599,7 +678,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +690,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +703,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StatementQuery) GetStart() uint64 {
@@ -702,7 +781,7 @@ type StatementPage struct {
 
 func (x *StatementPage) Reset() {
 	*x = StatementPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +793,7 @@ func (x *StatementPage) String() string {
 func (*StatementPage) ProtoMessage() {}
 
 func (x *StatementPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +806,7 @@ func (x *StatementPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPage.ProtoReflect.Descriptor instead.
 func (*StatementPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StatementPage) GetStatement() *v1.Statement {
@@ -757,7 +836,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +848,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +861,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedPage) GetPayments() []*v1.Payment {
@@ -832,13 +911,18 @@ type Response struct {
 	Statement     *StatementPage         `protobuf:"bytes,22,opt,name=statement,proto3" json:"statement,omitempty"`
 	Feed          *FeedPage              `protobuf:"bytes,23,opt,name=feed,proto3" json:"feed,omitempty"`
 	Stream        *v1.ReadStreamResponse `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set for a replay that was not skipped, unless code is CONFLICT. With unfunded and ambiguous, code is RESTORED.
+	ReplayOutcome   v1.ReplayOutcome `protobuf:"varint,45,opt,name=replay_outcome,json=replayOutcome,proto3,enum=escrowdb.v1.ReplayOutcome" json:"replay_outcome,omitempty"`
+	LiftedFreezeIds []string         `protobuf:"bytes,46,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
+	// The write's timestamp, if timestamp was raised for the consistency token.
+	WriteTimestamp uint64 `protobuf:"fixed64,47,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +934,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +947,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Response) GetCode() Code {
@@ -1006,6 +1090,27 @@ func (x *Response) GetStream() *v1.ReadStreamResponse {
 	return nil
 }
 
+func (x *Response) GetReplayOutcome() v1.ReplayOutcome {
+	if x != nil {
+		return x.ReplayOutcome
+	}
+	return v1.ReplayOutcome(0)
+}
+
+func (x *Response) GetLiftedFreezeIds() []string {
+	if x != nil {
+		return x.LiftedFreezeIds
+	}
+	return nil
+}
+
+func (x *Response) GetWriteTimestamp() uint64 {
+	if x != nil {
+		return x.WriteTimestamp
+	}
+	return 0
+}
+
 // AccountState holds sums in decimal.
 type AccountState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1024,7 +1129,7 @@ type AccountState struct {
 
 func (x *AccountState) Reset() {
 	*x = AccountState{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1141,7 @@ func (x *AccountState) String() string {
 func (*AccountState) ProtoMessage() {}
 
 func (x *AccountState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1154,7 @@ func (x *AccountState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountState.ProtoReflect.Descriptor instead.
 func (*AccountState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AccountState) GetId() string {
@@ -1120,7 +1225,7 @@ type ResolvedPayee struct {
 
 func (x *ResolvedPayee) Reset() {
 	*x = ResolvedPayee{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1237,7 @@ func (x *ResolvedPayee) String() string {
 func (*ResolvedPayee) ProtoMessage() {}
 
 func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1250,7 @@ func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedPayee.ProtoReflect.Descriptor instead.
 func (*ResolvedPayee) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolvedPayee) GetKey() uint32 {
@@ -1185,7 +1290,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1302,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1315,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Position) GetCutNumber() uint64 {
@@ -1259,7 +1364,7 @@ type CurrencySums struct {
 
 func (x *CurrencySums) Reset() {
 	*x = CurrencySums{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1376,7 @@ func (x *CurrencySums) String() string {
 func (*CurrencySums) ProtoMessage() {}
 
 func (x *CurrencySums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1389,7 @@ func (x *CurrencySums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencySums.ProtoReflect.Descriptor instead.
 func (*CurrencySums) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CurrencySums) GetCurrency() string {
@@ -1321,7 +1426,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1438,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1451,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardAudit) GetTotals() []*CurrencySums {
@@ -1388,7 +1493,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc0\x05\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xef\x05\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1413,7 +1518,13 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06frozen\x18\x1a \x01(\bR\x06frozen\x12!\n" +
 	"\fnewest_first\x18\x1b \x01(\bR\vnewestFirst\x12'\n" +
 	"\x04hint\x18\x1e \x01(\v2\x13.escrowdb.wire.HintR\x04hint\x126\n" +
-	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\"{\n" +
+	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\x12-\n" +
+	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\"\xa5\x01\n" +
+	"\x06Replay\x12+\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
+	"\x0eis_upper_bound\x18\x03 \x01(\bR\fisUpperBound\x12*\n" +
+	"\x11lifted_freeze_ids\x18\x04 \x03(\tR\x0fliftedFreezeIds\"{\n" +
 	"\x04Hint\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
@@ -1443,7 +1554,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bFeedPage\x120\n" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x92\a\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xaa\b\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -1466,7 +1577,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\aregions\x18\x15 \x01(\v2\x1b.escrowdb.v1.RegionProgressR\aregions\x12:\n" +
 	"\tstatement\x18\x16 \x01(\v2\x1c.escrowdb.wire.StatementPageR\tstatement\x12+\n" +
 	"\x04feed\x18\x17 \x01(\v2\x17.escrowdb.wire.FeedPageR\x04feed\x127\n" +
-	"\x06stream\x18( \x01(\v2\x1f.escrowdb.v1.ReadStreamResponseR\x06stream\"\xd6\x01\n" +
+	"\x06stream\x18( \x01(\v2\x1f.escrowdb.v1.ReadStreamResponseR\x06stream\x12A\n" +
+	"\x0ereplay_outcome\x18- \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\rreplayOutcome\x12*\n" +
+	"\x11lifted_freeze_ids\x18. \x03(\tR\x0fliftedFreezeIds\x12'\n" +
+	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\"\xd6\x01\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -1561,69 +1675,74 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),                // 0: escrowdb.wire.Operation
 	(Code)(0),                     // 1: escrowdb.wire.Code
 	(*Request)(nil),               // 2: escrowdb.wire.Request
-	(*Hint)(nil),                  // 3: escrowdb.wire.Hint
-	(*Terms)(nil),                 // 4: escrowdb.wire.Terms
-	(*StatementQuery)(nil),        // 5: escrowdb.wire.StatementQuery
-	(*StatementPage)(nil),         // 6: escrowdb.wire.StatementPage
-	(*FeedPage)(nil),              // 7: escrowdb.wire.FeedPage
-	(*Response)(nil),              // 8: escrowdb.wire.Response
-	(*AccountState)(nil),          // 9: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),         // 10: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),              // 11: escrowdb.wire.Position
-	(*CurrencySums)(nil),          // 12: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),            // 13: escrowdb.wire.ShardAudit
-	(*v1.Payee)(nil),              // 14: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),  // 15: escrowdb.v1.ReadStreamRequest
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 17: escrowdb.v1.Statement
-	(*v1.Payment)(nil),            // 18: escrowdb.v1.Payment
-	(v1.Reason)(0),                // 19: escrowdb.v1.Reason
-	(*v1.Entry)(nil),              // 20: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 21: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 22: escrowdb.v1.NodeStatus
-	(*v1.Hold)(nil),               // 23: escrowdb.v1.Hold
-	(*v1.RegionProgress)(nil),     // 24: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 25: escrowdb.v1.ReadStreamResponse
+	(*Replay)(nil),                // 3: escrowdb.wire.Replay
+	(*Hint)(nil),                  // 4: escrowdb.wire.Hint
+	(*Terms)(nil),                 // 5: escrowdb.wire.Terms
+	(*StatementQuery)(nil),        // 6: escrowdb.wire.StatementQuery
+	(*StatementPage)(nil),         // 7: escrowdb.wire.StatementPage
+	(*FeedPage)(nil),              // 8: escrowdb.wire.FeedPage
+	(*Response)(nil),              // 9: escrowdb.wire.Response
+	(*AccountState)(nil),          // 10: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),         // 11: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),              // 12: escrowdb.wire.Position
+	(*CurrencySums)(nil),          // 13: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),            // 14: escrowdb.wire.ShardAudit
+	(*v1.Payee)(nil),              // 15: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 16: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                // 17: escrowdb.v1.Reason
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 19: escrowdb.v1.Statement
+	(*v1.Payment)(nil),            // 20: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 21: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 22: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 23: escrowdb.v1.NodeStatus
+	(*v1.Hold)(nil),               // 24: escrowdb.v1.Hold
+	(*v1.RegionProgress)(nil),     // 25: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 26: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 27: escrowdb.v1.ReplayOutcome
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	14, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
-	11, // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
-	4,  // 3: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
-	5,  // 4: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
-	3,  // 5: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	15, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
-	16, // 7: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	16, // 8: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	17, // 9: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	5,  // 10: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	18, // 11: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
-	1,  // 12: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	19, // 13: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	9,  // 14: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	18, // 15: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	20, // 16: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	21, // 17: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	22, // 18: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	10, // 19: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	11, // 20: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	13, // 21: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	23, // 22: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	24, // 23: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	6,  // 24: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	7,  // 25: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	25, // 26: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	12, // 27: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	12, // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
+	5,  // 3: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
+	6,  // 4: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
+	4,  // 5: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
+	16, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	3,  // 7: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
+	17, // 8: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
+	18, // 9: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	18, // 10: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	19, // 11: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	6,  // 12: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	20, // 13: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
+	1,  // 14: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	17, // 15: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	10, // 16: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	20, // 17: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	21, // 18: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	22, // 19: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	23, // 20: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	11, // 21: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	12, // 22: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	14, // 23: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	24, // 24: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	25, // 25: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	7,  // 26: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	8,  // 27: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	26, // 28: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	27, // 29: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	13, // 30: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1637,7 +1756,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -515,6 +515,7 @@ type LedgerState struct {
 	HistoryDigest uint64               `protobuf:"fixed64,8,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
 	ExpiryClock   *ExpiryClock         `protobuf:"bytes,12,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
 	Debts         []*Debt              `protobuf:"bytes,14,rep,name=debts,proto3" json:"debts,omitempty"`
+	Replay        *ReplayState         `protobuf:"bytes,20,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +620,130 @@ func (x *LedgerState) GetDebts() []*Debt {
 	return nil
 }
 
+func (x *LedgerState) GetReplay() *ReplayState {
+	if x != nil {
+		return x.Replay
+	}
+	return nil
+}
+
+// ReplayState is what a shard knows about its region's restores. A restore before cluster version 4 left none.
+type ReplayState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of the last restore.
+	RestoreTime   uint64              `protobuf:"fixed64,1,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	Periods       []*SummarizedPeriod `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayState) Reset() {
+	*x = ReplayState{}
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayState) ProtoMessage() {}
+
+func (x *ReplayState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayState.ProtoReflect.Descriptor instead.
+func (*ReplayState) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReplayState) GetRestoreTime() uint64 {
+	if x != nil {
+		return x.RestoreTime
+	}
+	return 0
+}
+
+func (x *ReplayState) GetPeriods() []*SummarizedPeriod {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+// SummarizedPeriod is a range of timestamps whose writes are in effect without their records.
+type SummarizedPeriod struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The period excludes after and includes until.
+	After uint64 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
+	Until uint64 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	// The payments in the period that no replay has recorded.
+	UnreplayedCount uint64 `protobuf:"varint,3,opt,name=unreplayed_count,json=unreplayedCount,proto3" json:"unreplayed_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SummarizedPeriod) Reset() {
+	*x = SummarizedPeriod{}
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummarizedPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummarizedPeriod) ProtoMessage() {}
+
+func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummarizedPeriod.ProtoReflect.Descriptor instead.
+func (*SummarizedPeriod) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SummarizedPeriod) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *SummarizedPeriod) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *SummarizedPeriod) GetUnreplayedCount() uint64 {
+	if x != nil {
+		return x.UnreplayedCount
+	}
+	return 0
+}
+
 // Debt is what an account owes for the advances of restores.
 type Debt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -630,7 +755,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +767,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +780,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Debt) GetAccount() uint32 {
@@ -685,7 +810,7 @@ type ExpiryClock struct {
 
 func (x *ExpiryClock) Reset() {
 	*x = ExpiryClock{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +822,7 @@ func (x *ExpiryClock) String() string {
 func (*ExpiryClock) ProtoMessage() {}
 
 func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +835,7 @@ func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
 func (*ExpiryClock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpiryClock) GetTime() uint64 {
@@ -748,7 +873,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +885,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +898,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Postponement) GetStartOffset() uint64 {
@@ -830,7 +955,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +967,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +980,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -962,7 +1087,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1099,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1112,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -1026,7 +1151,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1163,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1176,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -1104,7 +1229,7 @@ type StagedNet struct {
 
 func (x *StagedNet) Reset() {
 	*x = StagedNet{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1241,7 @@ func (x *StagedNet) String() string {
 func (*StagedNet) ProtoMessage() {}
 
 func (x *StagedNet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1254,7 @@ func (x *StagedNet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNet.ProtoReflect.Descriptor instead.
 func (*StagedNet) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StagedNet) GetSource() uint32 {
@@ -1187,7 +1312,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1324,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1337,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -1254,7 +1379,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1391,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1404,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -1316,7 +1441,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1453,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1466,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -1375,7 +1500,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1512,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1525,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -1430,7 +1555,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1567,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1580,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -1494,7 +1619,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1631,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1644,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -1575,7 +1700,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1712,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1725,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -1684,7 +1809,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1821,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1834,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -1739,7 +1864,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1876,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1889,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -1798,7 +1923,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1935,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1948,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -1843,7 +1968,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1980,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1993,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -1932,7 +2057,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\fR\x06region\"\xd4\x03\n" +
+	"\x06region\x18\x03 \x01(\fR\x06region\"\x88\x04\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -1943,7 +2068,15 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\rpayment_count\x18\a \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\x12=\n" +
 	"\fexpiry_clock\x18\f \x01(\v2\x1a.escrowdb.wire.ExpiryClockR\vexpiryClock\x12)\n" +
-	"\x05debts\x18\x0e \x03(\v2\x13.escrowdb.wire.DebtR\x05debts\"8\n" +
+	"\x05debts\x18\x0e \x03(\v2\x13.escrowdb.wire.DebtR\x05debts\x122\n" +
+	"\x06replay\x18\x14 \x01(\v2\x1a.escrowdb.wire.ReplayStateR\x06replay\"k\n" +
+	"\vReplayState\x12!\n" +
+	"\frestore_time\x18\x01 \x01(\x06R\vrestoreTime\x129\n" +
+	"\aperiods\x18\x02 \x03(\v2\x1f.escrowdb.wire.SummarizedPeriodR\aperiods\"i\n" +
+	"\x10SummarizedPeriod\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\x12)\n" +
+	"\x10unreplayed_count\x18\x03 \x01(\x04R\x0funreplayedCount\"8\n" +
 	"\x04Debt\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\x9b\x01\n" +
@@ -2059,7 +2192,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),            // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),               // 1: escrowdb.wire.Cut
@@ -2069,24 +2202,26 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*CoordinatorState)(nil),  // 5: escrowdb.wire.CoordinatorState
 	(*Membership)(nil),        // 6: escrowdb.wire.Membership
 	(*LedgerState)(nil),       // 7: escrowdb.wire.LedgerState
-	(*Debt)(nil),              // 8: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),       // 9: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),      // 10: escrowdb.wire.Postponement
-	(*OriginState)(nil),       // 11: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),       // 12: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),       // 13: escrowdb.wire.NettedRange
-	(*StagedNet)(nil),         // 14: escrowdb.wire.StagedNet
-	(*CreditStreamState)(nil), // 15: escrowdb.wire.CreditStreamState
-	(*Inflow)(nil),            // 16: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),       // 17: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),           // 18: escrowdb.wire.LogFile
-	(*AccountImage)(nil),      // 19: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),      // 20: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),        // 21: escrowdb.wire.NodeRecord
-	(*Quarantine)(nil),        // 22: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),     // 23: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),      // 24: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),     // 25: escrowdb.wire.WitnessRecord
+	(*ReplayState)(nil),       // 8: escrowdb.wire.ReplayState
+	(*SummarizedPeriod)(nil),  // 9: escrowdb.wire.SummarizedPeriod
+	(*Debt)(nil),              // 10: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),       // 11: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),      // 12: escrowdb.wire.Postponement
+	(*OriginState)(nil),       // 13: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),       // 14: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),       // 15: escrowdb.wire.NettedRange
+	(*StagedNet)(nil),         // 16: escrowdb.wire.StagedNet
+	(*CreditStreamState)(nil), // 17: escrowdb.wire.CreditStreamState
+	(*Inflow)(nil),            // 18: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),       // 19: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),           // 20: escrowdb.wire.LogFile
+	(*AccountImage)(nil),      // 21: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),      // 22: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),        // 23: escrowdb.wire.NodeRecord
+	(*Quarantine)(nil),        // 24: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),     // 25: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),      // 26: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),     // 27: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
@@ -2095,37 +2230,39 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	1,  // 3: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	6,  // 4: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
 	1,  // 5: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	11, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	15, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	16, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	9,  // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	8,  // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	10, // 11: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	10, // 12: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 13: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 14: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	13, // 15: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	14, // 16: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
-	12, // 17: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	0,  // 18: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 19: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 20: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 21: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
-	0,  // 22: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 23: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	18, // 24: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	19, // 25: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	18, // 26: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	20, // 27: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	23, // 28: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	22, // 29: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	25, // 30: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	20, // 31: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	13, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	17, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	18, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	11, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	10, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	8,  // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
+	9,  // 12: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
+	12, // 13: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	12, // 14: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 15: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 16: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	15, // 17: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	16, // 18: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
+	14, // 19: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	0,  // 20: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 21: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 22: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 23: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
+	0,  // 24: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 25: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	20, // 26: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	21, // 27: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	20, // 28: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	22, // 29: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	25, // 30: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	24, // 31: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	27, // 32: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	22, // 33: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -2139,7 +2276,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -292,6 +292,78 @@ func (HoldState) EnumDescriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
+// What a replay did with a write. Only recorded and applied change anything.
+type ReplayOutcome int32
+
+const (
+	ReplayOutcome_outcome_unspecified ReplayOutcome = 0
+	// The write survived, or was replayed before.
+	ReplayOutcome_skipped ReplayOutcome = 1
+	// The write is a refusal, or a summary has its effect. Its ID is known again.
+	ReplayOutcome_recorded ReplayOutcome = 2
+	// The write was lost in whole or in part, and now has the effect that it was confirmed with.
+	ReplayOutcome_applied ReplayOutcome = 3
+	// The write lacks money, or an account, hold or payment that it names. Replay it again later.
+	ReplayOutcome_unfunded ReplayOutcome = 4
+	// The ID is in use with another body or another outcome.
+	ReplayOutcome_conflict ReplayOutcome = 5
+	// The answer does not tell whether a summary has the write's effect, or what an unfreeze lifted. Replay it again after the others.
+	ReplayOutcome_ambiguous ReplayOutcome = 6
+	// The request or the answer is malformed.
+	ReplayOutcome_invalid ReplayOutcome = 7
+)
+
+// Enum value maps for ReplayOutcome.
+var (
+	ReplayOutcome_name = map[int32]string{
+		0: "outcome_unspecified",
+		1: "skipped",
+		2: "recorded",
+		3: "applied",
+		4: "unfunded",
+		5: "conflict",
+		6: "ambiguous",
+		7: "invalid",
+	}
+	ReplayOutcome_value = map[string]int32{
+		"outcome_unspecified": 0,
+		"skipped":             1,
+		"recorded":            2,
+		"applied":             3,
+		"unfunded":            4,
+		"conflict":            5,
+		"ambiguous":           6,
+		"invalid":             7,
+	}
+)
+
+func (x ReplayOutcome) Enum() *ReplayOutcome {
+	p := new(ReplayOutcome)
+	*p = x
+	return p
+}
+
+func (x ReplayOutcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplayOutcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[4].Descriptor()
+}
+
+func (ReplayOutcome) Type() protoreflect.EnumType {
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[4]
+}
+
+func (x ReplayOutcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplayOutcome.Descriptor instead.
+func (ReplayOutcome) EnumDescriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
 type CreateAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1220,9 +1292,13 @@ type WriteResponse struct {
 	// The write waited for another region: for rights, for a barrier, or because that region owns the ID.
 	CrossRegion bool `protobuf:"varint,5,opt,name=cross_region,json=crossRegion,proto3" json:"cross_region,omitempty"`
 	// Only for a confirmed freeze or unfreeze.
-	Regions       *RegionProgress `protobuf:"bytes,6,opt,name=regions,proto3,oneof" json:"regions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Regions *RegionProgress `protobuf:"bytes,6,opt,name=regions,proto3,oneof" json:"regions,omitempty"`
+	// The write's timestamp in the region that owns its ID, in nanoseconds since 1970. A replay is decided by it.
+	Timestamp uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The freezes that a confirmed unfreeze lifted. A replay lifts only those.
+	LiftedFreezeIds []string `protobuf:"bytes,8,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -1293,6 +1369,20 @@ func (x *WriteResponse) GetCrossRegion() bool {
 func (x *WriteResponse) GetRegions() *RegionProgress {
 	if x != nil {
 		return x.Regions
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetLiftedFreezeIds() []string {
+	if x != nil {
+		return x.LiftedFreezeIds
 	}
 	return nil
 }
@@ -3010,9 +3100,11 @@ type ReplicaStatus struct {
 	CutNumber    uint64 `protobuf:"varint,7,opt,name=cut_number,json=cutNumber,proto3" json:"cut_number,omitempty"`
 	VoterCount   uint32 `protobuf:"varint,8,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
 	// The group's committed membership is exactly its placement in the configuration.
-	Placed        bool `protobuf:"varint,15,opt,name=placed,proto3" json:"placed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Placed bool `protobuf:"varint,15,opt,name=placed,proto3" json:"placed,omitempty"`
+	// The payments of the shard's summarized periods that no replay has recorded, as of applied_index.
+	UnreplayedPaymentCount uint64 `protobuf:"varint,16,opt,name=unreplayed_payment_count,json=unreplayedPaymentCount,proto3" json:"unreplayed_payment_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -3106,6 +3198,13 @@ func (x *ReplicaStatus) GetPlaced() bool {
 		return x.Placed
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetUnreplayedPaymentCount() uint64 {
+	if x != nil {
+		return x.UnreplayedPaymentCount
+	}
+	return 0
 }
 
 // Another region, as seen by the shards that a node leads.
@@ -3324,6 +3423,204 @@ func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
+// A write as a client sent it, and the answer that it got.
+type AnsweredWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its tag is ignored.
+	Request *Operation `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// Needs status, and reason or timestamp. An answer of a release without timestamp needs consistency_token.
+	Answer        *WriteResponse `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnsweredWrite) Reset() {
+	*x = AnsweredWrite{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnsweredWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnsweredWrite) ProtoMessage() {}
+
+func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
+func (*AnsweredWrite) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *AnsweredWrite) GetRequest() *Operation {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *AnsweredWrite) GetAnswer() *WriteResponse {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+type ReplayWritesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1000, in their original order. Writes that name the same account are replayed in that order.
+	Writes        []*AnsweredWrite `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayWritesRequest) Reset() {
+	*x = ReplayWritesRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayWritesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayWritesRequest) ProtoMessage() {}
+
+func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
+func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type ReplayResult struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome ReplayOutcome          `protobuf:"varint,1,opt,name=outcome,proto3,enum=escrowdb.v1.ReplayOutcome" json:"outcome,omitempty"`
+	// The cause of unfunded, conflict, ambiguous and invalid.
+	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayResult) Reset() {
+	*x = ReplayResult{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayResult) ProtoMessage() {}
+
+func (x *ReplayResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
+func (*ReplayResult) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ReplayResult) GetOutcome() ReplayOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return ReplayOutcome_outcome_unspecified
+}
+
+func (x *ReplayResult) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+type ReplayWritesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request's writes.
+	Results       []*ReplayResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayWritesResponse) Reset() {
+	*x = ReplayWritesResponse{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayWritesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayWritesResponse) ProtoMessage() {}
+
+func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
+func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 type ReadStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -3338,7 +3635,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3647,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3660,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -3412,7 +3709,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3721,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3734,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -3485,7 +3782,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3794,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3807,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -3544,7 +3841,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3853,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3866,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -3638,7 +3935,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3947,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3960,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3796,7 +4093,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +4105,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +4118,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -4035,7 +4332,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4344,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4357,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -4095,7 +4392,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4404,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4417,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -4153,7 +4450,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4462,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4475,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -4268,7 +4565,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4577,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4590,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -4419,14 +4716,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0eRegionProgress\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\tR\aapplied\x12\x18\n" +
-	"\apending\x18\x02 \x03(\tR\apending\"\x91\x02\n" +
+	"\apending\x18\x02 \x03(\tR\apending\"\xdb\x02\n" +
 	"\rWriteResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12+\n" +
 	"\x11consistency_token\x18\x04 \x01(\tR\x10consistencyToken\x12!\n" +
 	"\fcross_region\x18\x05 \x01(\bR\vcrossRegion\x12:\n" +
-	"\aregions\x18\x06 \x01(\v2\x1b.escrowdb.v1.RegionProgressH\x00R\aregions\x88\x01\x01B\n" +
+	"\aregions\x18\x06 \x01(\v2\x1b.escrowdb.v1.RegionProgressH\x00R\aregions\x88\x01\x01\x12\x1c\n" +
+	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\x12*\n" +
+	"\x11lifted_freeze_ids\x18\b \x03(\tR\x0fliftedFreezeIdsB\n" +
 	"\n" +
 	"\b_regions\"(\n" +
 	"\x11GetAccountRequest\x12\x13\n" +
@@ -4601,7 +4900,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"HotAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\x87\x02\n" +
+	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xc1\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -4613,7 +4912,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"cut_number\x18\a \x01(\x04R\tcutNumber\x12\x1f\n" +
 	"\vvoter_count\x18\b \x01(\rR\n" +
 	"voterCount\x12\x16\n" +
-	"\x06placed\x18\x0f \x01(\bR\x06placed\"\xa7\x02\n" +
+	"\x06placed\x18\x0f \x01(\bR\x06placed\x128\n" +
+	"\x18unreplayed_payment_count\x18\x10 \x01(\x04R\x16unreplayedPaymentCount\"\xa7\x02\n" +
 	"\x10PeerRegionStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x1f\n" +
@@ -4626,7 +4926,17 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\".\n" +
 	"\rConfiguration\x12\x1d\n" +
 	"\acontent\x18\x01 \x01(\tB\x03\xe0A\x02R\acontent\"\x1c\n" +
-	"\x1aApplyConfigurationResponse\"\xa6\x01\n" +
+	"\x1aApplyConfigurationResponse\"\x7f\n" +
+	"\rAnsweredWrite\x125\n" +
+	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x127\n" +
+	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseB\x03\xe0A\x02R\x06answer\"N\n" +
+	"\x13ReplayWritesRequest\x127\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"^\n" +
+	"\fReplayResult\x124\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"K\n" +
+	"\x14ReplayWritesResponse\x123\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.escrowdb.v1.ReplayResultR\aresults\"\xa6\x01\n" +
 	"\x11ReadStreamRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x16\n" +
@@ -4757,7 +5067,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bcaptured\x10\x02\x12\n" +
 	"\n" +
 	"\x06voided\x10\x03\x12\v\n" +
-	"\aexpired\x10\x042\xfd\x15\n" +
+	"\aexpired\x10\x04*\x88\x01\n" +
+	"\rReplayOutcome\x12\x17\n" +
+	"\x13outcome_unspecified\x10\x00\x12\v\n" +
+	"\askipped\x10\x01\x12\f\n" +
+	"\brecorded\x10\x02\x12\v\n" +
+	"\aapplied\x10\x03\x12\f\n" +
+	"\bunfunded\x10\x04\x12\f\n" +
+	"\bconflict\x10\x05\x12\r\n" +
+	"\tambiguous\x10\x06\x12\v\n" +
+	"\ainvalid\x10\a2\xf0\x16\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -4786,7 +5105,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tGetStatus\x12\x1d.escrowdb.v1.GetStatusRequest\x1a\x17.escrowdb.v1.NodeStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12o\n" +
 	"\x10GetConfiguration\x12$.escrowdb.v1.GetConfigurationRequest\x1a\x1a.escrowdb.v1.Configuration\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/configuration\x12w\n" +
-	"\x12ApplyConfiguration\x12\x1a.escrowdb.v1.Configuration\x1a'.escrowdb.v1.ApplyConfigurationResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/configuration\x12M\n" +
+	"\x12ApplyConfiguration\x12\x1a.escrowdb.v1.Configuration\x1a'.escrowdb.v1.ApplyConfigurationResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/configuration\x12q\n" +
+	"\fReplayWrites\x12 .escrowdb.v1.ReplayWritesRequest\x1a!.escrowdb.v1.ReplayWritesResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/writes:replay\x12M\n" +
 	"\n" +
 	"ReadStream\x12\x1e.escrowdb.v1.ReadStreamRequest\x1a\x1f.escrowdb.v1.ReadStreamResponse\x12D\n" +
 	"\aExecute\x12\x1b.escrowdb.v1.OperationBatch\x1a\x18.escrowdb.v1.ResultBatch(\x010\x01B7Z5woodhaven.example/escrowdb/api/escrowdb/v1;escrowdbv1b\x06proto3"
@@ -4803,205 +5123,217 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_api_escrowdb_v1_ledger_proto_rawDescData
 }
 
-var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                        // 0: escrowdb.v1.Status
 	(Reason)(0),                        // 1: escrowdb.v1.Reason
 	(PaymentKind)(0),                   // 2: escrowdb.v1.PaymentKind
 	(HoldState)(0),                     // 3: escrowdb.v1.HoldState
-	(*CreateAccountRequest)(nil),       // 4: escrowdb.v1.CreateAccountRequest
-	(*DepositRequest)(nil),             // 5: escrowdb.v1.DepositRequest
-	(*WithdrawRequest)(nil),            // 6: escrowdb.v1.WithdrawRequest
-	(*Payee)(nil),                      // 7: escrowdb.v1.Payee
-	(*TransferRequest)(nil),            // 8: escrowdb.v1.TransferRequest
-	(*CreateHoldRequest)(nil),          // 9: escrowdb.v1.CreateHoldRequest
-	(*CaptureHoldRequest)(nil),         // 10: escrowdb.v1.CaptureHoldRequest
-	(*VoidHoldRequest)(nil),            // 11: escrowdb.v1.VoidHoldRequest
-	(*RefundRequest)(nil),              // 12: escrowdb.v1.RefundRequest
-	(*FreezeRequest)(nil),              // 13: escrowdb.v1.FreezeRequest
-	(*RegionProgress)(nil),             // 14: escrowdb.v1.RegionProgress
-	(*WriteResponse)(nil),              // 15: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),          // 16: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                    // 17: escrowdb.v1.Account
-	(*BatchGetAccountsRequest)(nil),    // 18: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),   // 19: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),          // 20: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                    // 21: escrowdb.v1.Payment
-	(*GetHoldRequest)(nil),             // 22: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                       // 23: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),        // 24: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                  // 25: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),          // 26: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                    // 27: escrowdb.v1.Balance
-	(*ListChangesRequest)(nil),         // 28: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),        // 29: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),         // 30: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                      // 31: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),        // 32: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),              // 33: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),            // 34: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),              // 35: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                      // 36: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),           // 37: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                 // 38: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),              // 39: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),           // 40: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),    // 41: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),              // 42: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil), // 43: escrowdb.v1.ApplyConfigurationResponse
-	(*ReadStreamRequest)(nil),          // 44: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),         // 45: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                // 46: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                // 47: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                 // 48: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                  // 49: escrowdb.v1.Operation
-	(*OperationBatch)(nil),             // 50: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),             // 51: escrowdb.v1.OperationError
-	(*Result)(nil),                     // 52: escrowdb.v1.Result
-	(*ResultBatch)(nil),                // 53: escrowdb.v1.ResultBatch
-	nil,                                // 54: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                // 55: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                // 56: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                // 57: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                // 58: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                // 59: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                // 60: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                // 61: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                // 62: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                // 63: escrowdb.v1.Account.RightsEntry
-	nil,                                // 64: escrowdb.v1.Account.MetadataEntry
-	nil,                                // 65: escrowdb.v1.Payment.MetadataEntry
-	nil,                                // 66: escrowdb.v1.Hold.MetadataEntry
-	nil,                                // 67: escrowdb.v1.Entry.MetadataEntry
-	nil,                                // 68: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                // 69: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),        // 70: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 71: google.protobuf.Timestamp
+	(ReplayOutcome)(0),                 // 4: escrowdb.v1.ReplayOutcome
+	(*CreateAccountRequest)(nil),       // 5: escrowdb.v1.CreateAccountRequest
+	(*DepositRequest)(nil),             // 6: escrowdb.v1.DepositRequest
+	(*WithdrawRequest)(nil),            // 7: escrowdb.v1.WithdrawRequest
+	(*Payee)(nil),                      // 8: escrowdb.v1.Payee
+	(*TransferRequest)(nil),            // 9: escrowdb.v1.TransferRequest
+	(*CreateHoldRequest)(nil),          // 10: escrowdb.v1.CreateHoldRequest
+	(*CaptureHoldRequest)(nil),         // 11: escrowdb.v1.CaptureHoldRequest
+	(*VoidHoldRequest)(nil),            // 12: escrowdb.v1.VoidHoldRequest
+	(*RefundRequest)(nil),              // 13: escrowdb.v1.RefundRequest
+	(*FreezeRequest)(nil),              // 14: escrowdb.v1.FreezeRequest
+	(*RegionProgress)(nil),             // 15: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),              // 16: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),          // 17: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                    // 18: escrowdb.v1.Account
+	(*BatchGetAccountsRequest)(nil),    // 19: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),   // 20: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),          // 21: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                    // 22: escrowdb.v1.Payment
+	(*GetHoldRequest)(nil),             // 23: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                       // 24: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),        // 25: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                  // 26: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),          // 27: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                    // 28: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),         // 29: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),        // 30: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),         // 31: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 32: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),        // 33: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),              // 34: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),            // 35: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),              // 36: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                      // 37: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),           // 38: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                 // 39: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),              // 40: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),           // 41: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),    // 42: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),              // 43: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil), // 44: escrowdb.v1.ApplyConfigurationResponse
+	(*AnsweredWrite)(nil),              // 45: escrowdb.v1.AnsweredWrite
+	(*ReplayWritesRequest)(nil),        // 46: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),               // 47: escrowdb.v1.ReplayResult
+	(*ReplayWritesResponse)(nil),       // 48: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),          // 49: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 50: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                // 51: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                // 52: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                 // 53: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                  // 54: escrowdb.v1.Operation
+	(*OperationBatch)(nil),             // 55: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),             // 56: escrowdb.v1.OperationError
+	(*Result)(nil),                     // 57: escrowdb.v1.Result
+	(*ResultBatch)(nil),                // 58: escrowdb.v1.ResultBatch
+	nil,                                // 59: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                // 60: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                // 61: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                // 62: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                // 63: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                // 64: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                // 65: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                // 66: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                // 67: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                // 68: escrowdb.v1.Account.RightsEntry
+	nil,                                // 69: escrowdb.v1.Account.MetadataEntry
+	nil,                                // 70: escrowdb.v1.Payment.MetadataEntry
+	nil,                                // 71: escrowdb.v1.Hold.MetadataEntry
+	nil,                                // 72: escrowdb.v1.Entry.MetadataEntry
+	nil,                                // 73: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                // 74: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),        // 75: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 76: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	54, // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	55, // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	56, // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
-	7,  // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	57, // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	70, // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	58, // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	59, // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	60, // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	61, // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	62, // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	59, // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	60, // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	61, // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	8,  // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
+	62, // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	75, // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	63, // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	64, // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	65, // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	66, // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	67, // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
 	0,  // 11: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,  // 12: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	14, // 13: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	63, // 14: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	64, // 15: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
-	17, // 16: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	15, // 13: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	68, // 14: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	69, // 15: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	18, // 16: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,  // 17: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,  // 18: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,  // 19: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	7,  // 20: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	71, // 21: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	65, // 22: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	71, // 23: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	8,  // 20: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	76, // 21: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	70, // 22: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	76, // 23: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	3,  // 24: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	71, // 25: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	71, // 26: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	66, // 27: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	71, // 28: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	71, // 29: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	71, // 30: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	71, // 31: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	31, // 32: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	71, // 33: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	71, // 34: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	21, // 35: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	71, // 36: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	76, // 25: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	76, // 26: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	71, // 27: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	76, // 28: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	76, // 29: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	76, // 30: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	76, // 31: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	32, // 32: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	76, // 33: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	76, // 34: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	22, // 35: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	76, // 36: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,  // 37: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	7,  // 38: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	67, // 39: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	31, // 40: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	35, // 41: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	68, // 42: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	39, // 43: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	40, // 44: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	69, // 45: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	46, // 46: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	38, // 47: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	47, // 48: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	4,  // 49: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	5,  // 50: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	6,  // 51: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	8,  // 52: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	16, // 53: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	20, // 54: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	9,  // 55: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	10, // 56: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	11, // 57: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	12, // 58: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	13, // 59: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	13, // 60: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.FreezeRequest
-	49, // 61: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	15, // 62: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	17, // 63: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	21, // 64: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	51, // 65: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	52, // 66: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	4,  // 67: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	16, // 68: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	18, // 69: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	5,  // 70: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	6,  // 71: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	8,  // 72: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	9,  // 73: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	10, // 74: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	11, // 75: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	22, // 76: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	12, // 77: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	13, // 78: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	13, // 79: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	24, // 80: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	26, // 81: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	28, // 82: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	20, // 83: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	30, // 84: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	33, // 85: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	34, // 86: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	37, // 87: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	41, // 88: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	42, // 89: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	44, // 90: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	50, // 91: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	15, // 92: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	17, // 93: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	19, // 94: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	15, // 95: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	15, // 96: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	15, // 97: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	15, // 98: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	15, // 99: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	15, // 100: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	23, // 101: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	15, // 102: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	15, // 103: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	15, // 104: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	25, // 105: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	27, // 106: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	29, // 107: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	21, // 108: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	32, // 109: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	33, // 110: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	36, // 111: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	48, // 112: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	42, // 113: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	43, // 114: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	45, // 115: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	53, // 116: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	92, // [92:117] is the sub-list for method output_type
-	67, // [67:92] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	8,  // 38: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	72, // 39: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	32, // 40: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	36, // 41: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	54, // 42: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	16, // 43: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	45, // 44: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	4,  // 45: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	47, // 46: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	73, // 47: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	40, // 48: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	41, // 49: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	74, // 50: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	51, // 51: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	39, // 52: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	52, // 53: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	5,  // 54: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	6,  // 55: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	7,  // 56: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	9,  // 57: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	17, // 58: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	21, // 59: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	10, // 60: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	11, // 61: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	12, // 62: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	13, // 63: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	14, // 64: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	14, // 65: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.FreezeRequest
+	54, // 66: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	16, // 67: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	18, // 68: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	22, // 69: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	56, // 70: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	57, // 71: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	5,  // 72: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	17, // 73: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	19, // 74: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	6,  // 75: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	7,  // 76: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	9,  // 77: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	10, // 78: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	11, // 79: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	12, // 80: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	23, // 81: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	13, // 82: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	14, // 83: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	14, // 84: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	25, // 85: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	27, // 86: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	29, // 87: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	21, // 88: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	31, // 89: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	34, // 90: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	35, // 91: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	38, // 92: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	42, // 93: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	43, // 94: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	46, // 95: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	49, // 96: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	55, // 97: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	16, // 98: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	18, // 99: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	20, // 100: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	16, // 101: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	16, // 102: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	16, // 103: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	16, // 104: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	16, // 105: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	16, // 106: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	24, // 107: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	16, // 108: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	16, // 109: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	16, // 110: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	26, // 111: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	28, // 112: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	30, // 113: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	22, // 114: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	33, // 115: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	34, // 116: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	37, // 117: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	53, // 118: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	43, // 119: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	44, // 120: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	48, // 121: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	50, // 122: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	58, // 123: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	98, // [98:124] is the sub-list for method output_type
+	72, // [72:98] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -5012,8 +5344,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -5027,7 +5359,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_FreezeAccount)(nil),
 		(*Operation_UnfreezeAccount)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -5038,8 +5370,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   66,
+			NumEnums:      5,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,7 @@ const (
 	Ledger_GetStatus_FullMethodName          = "/escrowdb.v1.Ledger/GetStatus"
 	Ledger_GetConfiguration_FullMethodName   = "/escrowdb.v1.Ledger/GetConfiguration"
 	Ledger_ApplyConfiguration_FullMethodName = "/escrowdb.v1.Ledger/ApplyConfiguration"
+	Ledger_ReplayWrites_FullMethodName       = "/escrowdb.v1.Ledger/ReplayWrites"
 	Ledger_ReadStream_FullMethodName         = "/escrowdb.v1.Ledger/ReadStream"
 	Ledger_Execute_FullMethodName            = "/escrowdb.v1.Ledger/Execute"
 )
@@ -101,6 +102,8 @@ type LedgerClient interface {
 	GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error)
 	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*ApplyConfigurationResponse, error)
+	// Brings back writes that were answered before a restore. It is idempotent. Needs the admin scope.
+	ReplayWrites(ctx context.Context, in *ReplayWritesRequest, opts ...grpc.CallOption) (*ReplayWritesResponse, error)
 	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
 	ReadStream(ctx context.Context, in *ReadStreamRequest, opts ...grpc.CallOption) (*ReadStreamResponse, error)
 	// Executes batches of operations. Results arrive as they complete, in any order and grouping.
@@ -345,6 +348,16 @@ func (c *ledgerClient) ApplyConfiguration(ctx context.Context, in *Configuration
 	return out, nil
 }
 
+func (c *ledgerClient) ReplayWrites(ctx context.Context, in *ReplayWritesRequest, opts ...grpc.CallOption) (*ReplayWritesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReplayWritesResponse)
+	err := c.cc.Invoke(ctx, Ledger_ReplayWrites_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) ReadStream(ctx context.Context, in *ReadStreamRequest, opts ...grpc.CallOption) (*ReadStreamResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadStreamResponse)
@@ -423,6 +436,8 @@ type LedgerServer interface {
 	GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error)
 	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error)
+	// Brings back writes that were answered before a restore. It is idempotent. Needs the admin scope.
+	ReplayWrites(context.Context, *ReplayWritesRequest) (*ReplayWritesResponse, error)
 	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
 	ReadStream(context.Context, *ReadStreamRequest) (*ReadStreamResponse, error)
 	// Executes batches of operations. Results arrive as they complete, in any order and grouping.
@@ -505,6 +520,9 @@ func (UnimplementedLedgerServer) GetConfiguration(context.Context, *GetConfigura
 }
 func (UnimplementedLedgerServer) ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyConfiguration not implemented")
+}
+func (UnimplementedLedgerServer) ReplayWrites(context.Context, *ReplayWritesRequest) (*ReplayWritesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReplayWrites not implemented")
 }
 func (UnimplementedLedgerServer) ReadStream(context.Context, *ReadStreamRequest) (*ReadStreamResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadStream not implemented")
@@ -947,6 +965,24 @@ func _Ledger_ApplyConfiguration_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_ReplayWrites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReplayWritesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ReplayWrites(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ReplayWrites_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ReplayWrites(ctx, req.(*ReplayWritesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_ReadStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadStreamRequest)
 	if err := dec(in); err != nil {
@@ -1070,6 +1106,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApplyConfiguration",
 			Handler:    _Ledger_ApplyConfiguration_Handler,
+		},
+		{
+			MethodName: "ReplayWrites",
+			Handler:    _Ledger_ReplayWrites_Handler,
 		},
 		{
 			MethodName: "ReadStream",

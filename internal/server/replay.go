@@ -1,0 +1,133 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// MaxReplayWrites is the limit on the writes of one ReplayWrites call.
+const MaxReplayWrites = 1000
+
+// ReplayWrites starts each write once the earlier writes that name one of its accounts have finished. A retryable error
+// of any write fails the call.
+func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequest) (*pb.ReplayWritesResponse, error) {
+	options := getCallOptions(ctx)
+	if err := options.requireScope(config.ScopeAdmin); err != nil {
+		return nil, err
+	}
+	if len(message.Writes) > MaxReplayWrites {
+		return nil, newFieldError("writes length", len(message.Writes), "the limit is %d", MaxReplayWrites)
+	}
+	// A node of an earlier version would execute a replay as a new write.
+	if current := s.cluster.Load().GetClusterVersion(); current < version.V4 {
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"the cluster version is %d, but a replay needs %d; run escrowdb cluster upgrade", current, version.V4)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	results, lastWrites := make([]*pb.ReplayResult, len(message.Writes)), map[string]chan struct{}{}
+	var group sync.WaitGroup
+	for index, write := range message.Writes {
+		request := new(wire.Request)
+		if err := s.converter.ConvertReplay(write, request); err != nil {
+			results[index] = &pb.ReplayResult{Outcome: pb.ReplayOutcome_invalid, Message: status.Convert(err).Message()}
+			continue
+		}
+		finished := make(chan struct{})
+		predecessors := []chan struct{}{lastWrites[request.Account]}
+		lastWrites[request.Account] = finished
+		for _, payee := range request.Payees {
+			predecessors, lastWrites[payee.To] = append(predecessors, lastWrites[payee.To]), finished
+		}
+		group.Go(func() {
+			defer close(finished)
+			for _, predecessor := range predecessors {
+				if predecessor != nil {
+					<-predecessor
+				}
+			}
+			if ctx.Err() == nil {
+				response, err := s.submitAndWait(ctx, request, options.selectTimeout(ctx))
+				if results[index] = RenderReplay(response); results[index] == nil {
+					cancel(err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	if err := context.Cause(ctx); err != nil {
+		if _, isStatus := status.FromError(err); !isStatus {
+			err = status.FromContextError(err).Err()
+		}
+		return nil, err
+	}
+	return &pb.ReplayWritesResponse{Results: results}, nil
+}
+
+// ConvertReplay converts to the request of the write, with its answer.
+func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request) error {
+	if err := c.ConvertOperation(source.GetRequest(), target); err != nil {
+		return err
+	}
+	answer, writeID := source.GetAnswer(), target.PaymentId
+	if target.Operation == wire.Operation_OPEN {
+		writeID = target.Account
+	}
+	_, isKnownReason := pb.Reason_name[int32(answer.GetReason())]
+	switch isRefused := answer.GetStatus() == pb.Status_refused; {
+	case target.Operation == wire.Operation_GET_ACCOUNT || target.Operation == wire.Operation_GET_PAYMENT:
+		return newFieldError("request", target.Operation, "expected a write")
+	case answer.GetId() != "" && answer.Id != writeID:
+		return newFieldError("answer.id", answer.Id, "expected the request's ID %q", writeID)
+	case answer.GetStatus() != pb.Status_confirmed && (!isRefused || target.Operation == wire.Operation_OPEN):
+		return newFieldError("answer.status", answer.GetStatus(), "expected confirmed, or refused for a payment")
+	case !isKnownReason || isRefused == (answer.Reason == pb.Reason_none):
+		return newFieldError("answer.reason", answer.Reason, "expected a reason if and only if answer.status is refused")
+	}
+	for _, freezeID := range answer.LiftedFreezeIds {
+		if err := c.validateID("answer.lifted_freeze_ids", freezeID); err != nil {
+			return err
+		}
+	}
+	target.Replay = &wire.Replay{Reason: answer.Reason, Timestamp: answer.Timestamp, LiftedFreezeIds: answer.LiftedFreezeIds}
+	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
+		timestamps, err := c.MergeToken(nil, "answer.consistency_token", answer.ConsistencyToken)
+		if err != nil {
+			return err
+		}
+		ownerName, _ := ids.Split(writeID)
+		owner, _ := c.cluster.FindRegion(ownerName)
+		if target.Replay.Timestamp, target.Replay.IsUpperBound = cut.NewVector(timestamps)[owner], true; target.Replay.Timestamp == 0 {
+			return newFieldError("answer.timestamp", 0, "expected the timestamp or the consistency_token that the write was confirmed with")
+		}
+	}
+	return nil
+}
+
+// RenderReplay returns the result of a replay, or nil if response is nil or a retryable error.
+func RenderReplay(response *wire.Response) *pb.ReplayResult {
+	switch {
+	case response == nil:
+		return nil
+	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
+		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Message: response.Message}
+	case response.Code == wire.Code_OK:
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}
+	case response.Code == wire.Code_CONFLICT:
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_conflict, Message: response.Message}
+	case response.Code == wire.Code_INVALID:
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_invalid, Message: response.Message}
+	default:
+		return nil
+	}
+}
