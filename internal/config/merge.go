@@ -16,6 +16,7 @@ func (c *Cluster) ComputeDigest() uint64 { return xxhash.Sum64(encodeJSON(c.Clon
 //
 //   - A region's membership is that with the later restore, and then the higher Region.Version. The region's
 //     coordinator commits one membership per version, so the later one descends from the earlier.
+//   - A restored region is open if either side has opened it after that restore.
 //   - A token stays unless either side has revoked it. Revoked certificates are a union. Versions take the maximum.
 //   - A node's addresses, a token's name and scope, and the rights policy are those with the later Stamp. A restore
 //     also replaces its region's addresses.
@@ -36,6 +37,7 @@ func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool
 			*kept, *discarded = *discarded, *kept
 		}
 		kept.mergeAddresses(discarded)
+		kept.mergeRestoreState(discarded)
 	}
 	switch merged.recordEdits(); merged.ComputeDigest() {
 	case c.ComputeDigest():
@@ -91,7 +93,9 @@ func compareMemberships(a, b *Region) int {
 }
 
 func (r *Region) hashMembership() uint64 {
-	values := []any{r.Restore}
+	restore := r.Restore
+	restore.State = ""
+	values := []any{restore}
 	for _, group := range r.Groups {
 		values = append(values, group)
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"woodhaven.example/escrowdb/internal/version"
@@ -91,6 +92,9 @@ func (c *Cluster) validateRegion(index int) error {
 	}
 	if restore := region.Restore; restore.Count > MaxRestoreCount || restore.Version > region.Version {
 		return fmt.Errorf("restore is %+v, expected a count of at most %d and a version of at most %d", restore, MaxRestoreCount, region.Version)
+	}
+	if state := region.Restore.State; state != "" && (!slices.Contains(restoreStates, state) || region.Restore.Count == 0) {
+		return fmt.Errorf("restore.state is %q, expected %q or %q, and only in a restored region", state, RestoreClosed, RestoreOpen)
 	}
 	zones := region.groupByZone()
 	nodeCount := 0

@@ -84,9 +84,15 @@ func salvageShard(options ledger.Options, records [][]byte, scheduler *storage.I
 	return shard, err
 }
 
-// checkRestore returns an error if the node's region has been restored since its disk was created.
+// checkRestore returns an error if the node's region has been restored since its disk was created, or if the configuration
+// lacks the restore that created it, and so would not close the region.
 func (h *Host) checkRestore() error {
-	if restore := h.Cluster.Regions[h.Region].Restore; restore.Version > h.disk.record.RestoreVersion {
+	restore := h.Cluster.Regions[h.Region].Restore
+	if restore.Version < h.disk.record.RestoreVersion {
+		return fmt.Errorf("%w: configuration version %d restored it, and the configuration lacks that restore; install the restored cluster.json",
+			ErrWrongDisk, h.disk.record.RestoreVersion)
+	}
+	if restore.Version > h.disk.record.RestoreVersion {
 		return fmt.Errorf("%w: it is fenced, since configuration version %d restored the region; install the restored data directory",
 			ErrWrongDisk, restore.Version)
 	}

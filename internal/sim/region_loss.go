@@ -52,6 +52,7 @@ func (s *simulation) loseAndRestoreRegion() {
 	// A region may count a peer as unreachable for a second after it returns.
 	s.runFor(time.Second)
 	l.checkLostToken()
+	s.openRegion(l.region)
 	l.repeatWrites()
 	l.waitForEqualAudits()
 	for _, accountID := range l.accountIDs {

@@ -72,7 +72,7 @@ func (r restoreRun) loseRegion() {
 	}
 }
 
-// restoreRegion restores region 0 from its peers and the disks of survivors.
+// restoreRegion restores region 0 from its peers and the disks of survivors, and opens it.
 func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
 	var sources []*backup.Archive
 	for _, survivor := range survivors {
@@ -81,6 +81,7 @@ func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
 	}
 	report, warnings := r.simulation.restoreRegion(0, sources)
 	require.Empty(r.t, warnings)
+	r.openRegion(0)
 	return report
 }
 
@@ -143,6 +144,7 @@ func TestRestoreOfEveryRegionReturnsToTheBackupCut(t *testing.T) {
 		}
 		for region := range r.regions {
 			require.Empty(r.t, r.rebuildRegion(trimmed, region, 0).Repairs)
+			r.openRegion(region)
 		}
 		r.requireConsistency()
 	})

@@ -67,6 +67,10 @@ func (l *Lender) ReceiveRequest(peer int, request *wire.BorrowRequest, seen cut.
 	if !l.ledger.HasAccount(key) || amount <= 0 || seen < l.unseen[peer].floor {
 		return
 	}
+	// A closed region keeps its rights for replays. A closed peer borrows only for its own, whose grant may be lost.
+	if cluster := l.turn.Cluster; cluster.IsClosed(l.turn.Region) && !cluster.IsClosed(peer) {
+		return
+	}
 	for _, earlier := range l.unseen[peer].byAccount[key] {
 		switch {
 		case earlier.timestamp == 0 || earlier.amounts[peer] == 0:

@@ -69,8 +69,11 @@ func (p *Placer) GetProgress(origin int) cut.Timestamp {
 	return p.ledger.GetCut().Vector[origin]
 }
 
-// Grant implements rights.Shard.
+// Grant implements rights.Shard. A closed region keeps its rights for replays.
 func (p *Placer) Grant(key ledger.AccountKey, amounts *rights.Amounts, reserve int64) {
+	if p.turn.Cluster.IsClosed(p.turn.Region) {
+		return
+	}
 	p.turn.Counters["pushes"]++
 	p.lender.proposeGrant(key, amounts, reserve)
 }
