@@ -38,9 +38,6 @@ func newDevCommand() *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if options.DataDirectory == "" {
-			return errors.New("--data-dir is empty, expected a directory")
-		}
 		if flags.Changed("nodes") {
 			options.NodesPerRegion = nodeCount
 		}

@@ -9,7 +9,10 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// expectedFlagForms is indexed by a flag's type, without its size in bits.
+// getFlagKind returns the type of flag without its size in bits.
+func getFlagKind(flag *pflag.Flag) string { return strings.TrimRight(flag.Value.Type(), "0123456789") }
+
+// expectedFlagForms is indexed by the result of getFlagKind.
 var expectedFlagForms = map[string]string{
 	"bool":     "true or false",
 	"int":      "an integer",
@@ -22,7 +25,7 @@ var expectedFlagForms = map[string]string{
 // explainFlagError replaces the text of strconv and time in the error for a malformed flag value.
 func explainFlagError(_ *cobra.Command, err error) error {
 	if invalid, found := errors.AsType[*pflag.InvalidValueError](err); found {
-		if form, isKnown := expectedFlagForms[strings.TrimRight(invalid.GetFlag().Value.Type(), "0123456789")]; isKnown {
+		if form, isKnown := expectedFlagForms[getFlagKind(invalid.GetFlag())]; isKnown {
 			return fmt.Errorf("--%s is %q, expected %s", invalid.GetFlag().Name, invalid.GetValue(), form)
 		}
 	}

@@ -23,10 +23,11 @@ const permanentFailureStatus = 3
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "escrowdb",
-		Short:         "A multi-region payment ledger that never overdraws",
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		Use:               "escrowdb",
+		Short:             "A multi-region payment ledger that never overdraws",
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: rejectZeroFlags,
 	}
 	root.SetFlagErrorFunc(explainFlagError)
 	root.AddCommand(

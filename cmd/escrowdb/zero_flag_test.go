@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client/clienttest"
+)
+
+func TestStatementSendsTheZeroTime(t *testing.T) {
+	requests := make(chan *pb.GetStatementRequest, 1)
+	cluster := startScriptedCluster(t, func(_ string, node *clienttest.Node) {
+		node.HandleUnary = func(_ context.Context, request any) (any, error) {
+			requests <- request.(*pb.GetStatementRequest)
+			return &pb.Statement{}, nil
+		}
+	})
+	_, err := cluster.runCommand(t, "account statement us.a --end 0001-01-01")
+	require.NoError(t, err)
+	request := <-requests
+	require.Nil(t, request.GetStartTime())
+	require.Equal(t, time.Time{}, request.GetEndTime().AsTime())
+
+	_, err = cluster.runCommand(t, "account statement us.a --start 0001-01-01")
+	require.NoError(t, err)
+	request = <-requests
+	require.Equal(t, time.Time{}, request.GetStartTime().AsTime())
+	require.Nil(t, request.GetEndTime())
+}
+
+func TestZeroFlagValueDoesNotSelectTheDefault(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv(endpointsVariable, "")
+	const bench = "bench --endpoints missing.json --workload peak "
+	for line, expected := range map[string]string{
+		"deposit us.a 1 --endpoints=":        `--endpoints is ""`,
+		"deposit us.a 1 --data-dir=":         `--data-dir is ""`,
+		"audit --region=":                    `--region is ""`,
+		"account entries us.a --page-size 0": "--page-size is 0",
+		"init --hosts missing --shards 0":    "--shards is 0",
+		bench + "--accounts 0":               "--accounts is 0",
+		bench + "--rate 0.0":                 "--rate is 0",
+		bench + "--batch-interval 0":         "--batch-interval is 0s",
+
+		bench + "--seed 0 --audit-interval 0 --surge-start 0":    "missing.json",
+		"deposit us.a 1 --reference= --consistency-token=":       "no cluster selected",
+		"account create us.a --currency USD --opening-balance 0": "no cluster selected",
+		"import accounts.csv --expect-count 0 --check=false":     "no cluster selected",
+	} {
+		t.Run(line, func(t *testing.T) {
+			_, err := runCommandLine(t, line)
+			require.ErrorContains(t, err, expected)
+		})
+	}
+}
