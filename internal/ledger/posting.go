@@ -19,24 +19,26 @@ type Kind uint8
 
 // Each comment gives the layout of Posting.Detail.
 const (
-	KindMarker        Kind = 1  // not a posting; see appendMarker
-	KindOpening       Kind = 2  // the currency (2 bytes), then a share list
-	KindDeposit       Kind = 3  // empty
-	KindWithdrawal    Kind = 4  // empty
-	KindDebit         Kind = 5  // a payee list
-	KindCredit        Kind = 6  // the payer's ID
-	KindGrant         Kind = 7  // a share list
-	KindHold          Kind = 8  // the timeout in nanoseconds, then a payee list
-	KindCapture       Kind = 9  // the hold's name, then 1 if the hold stays open, or else 0
-	KindVoid          Kind = 10 // the hold's name
-	KindExpiry        Kind = 11 // the hold's name
-	KindRefund        Kind = 12 // the original payment's name, then a payee list of its payer
-	KindFreeze        Kind = 13 // empty
-	KindUnfreeze      Kind = 14 // empty
-	kindEscape        Kind = 15 // not a kind; see kindMask
-	KindSummaryCredit Kind = 18 // a summaryDetail
-	KindSummaryDebit  Kind = 19 // a summaryDetail
-	kindLimit         Kind = 20
+	KindMarker            Kind = 1  // not a posting; see appendMarker
+	KindOpening           Kind = 2  // the currency (2 bytes), then a share list
+	KindDeposit           Kind = 3  // empty
+	KindWithdrawal        Kind = 4  // empty
+	KindDebit             Kind = 5  // a payee list
+	KindCredit            Kind = 6  // the payer's ID
+	KindGrant             Kind = 7  // a share list
+	KindHold              Kind = 8  // the timeout in nanoseconds, then a payee list
+	KindCapture           Kind = 9  // the hold's name, then 1 if the hold stays open, or else 0
+	KindVoid              Kind = 10 // the hold's name
+	KindExpiry            Kind = 11 // the hold's name
+	KindRefund            Kind = 12 // the original payment's name, then a payee list of its payer
+	KindFreeze            Kind = 13 // empty
+	KindUnfreeze          Kind = 14 // empty
+	kindEscape            Kind = 15 // not a kind; see kindMask
+	KindSummaryCredit     Kind = 18 // a summaryDetail
+	KindSummaryDebit      Kind = 19 // a summaryDetail
+	KindSummaryDeposit    Kind = 22 // a summaryDetail; see markExternalSummaries
+	KindSummaryWithdrawal Kind = 23 // a summaryDetail
+	kindLimit             Kind = 24
 )
 
 // The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Amount. For a
@@ -45,6 +47,8 @@ const (
 	kindMask          = 0x0f
 	hasFlagsBit       = 0x10
 	nameEncodingShift = 5
+	// declaredHashBit marks a record of a dense filler whose running hash is given, not computed.
+	declaredHashBit = 0x80
 )
 
 // Flags of an encoded posting. Each but flagLocalOnly and flagOpensFrozen announces an optional field.
@@ -153,7 +157,7 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 	if p.Kind == kindEscape {
 		p.Kind = readEscapedKind(reader)
 	}
-	p.PaymentName.readFrom(reader, nameEncoding(first>>nameEncodingShift), p.Timestamp)
+	p.PaymentName.readFrom(reader, nameEncoding(first&^declaredHashBit>>nameEncodingShift), p.Timestamp)
 	p.Detail = reader.ReadBytes()
 	p.Account = AccountKey(reader.ReadUvarint(math.MaxUint32))
 	p.Amount = int64(reader.ReadUvarint(math.MaxInt64))
@@ -235,9 +239,9 @@ func (p *Posting) getCurrency() money.Currency {
 // GetBalanceChange returns what p adds to its account's balance.
 func (p *Posting) GetBalanceChange() int64 {
 	switch p.Kind {
-	case KindOpening, KindDeposit, KindCredit, KindSummaryCredit:
+	case KindOpening, KindDeposit, KindCredit, KindSummaryCredit, KindSummaryDeposit:
 		return p.Amount
-	case KindWithdrawal, KindDebit, KindCapture, KindRefund, KindSummaryDebit:
+	case KindWithdrawal, KindDebit, KindCapture, KindRefund, KindSummaryDebit, KindSummaryWithdrawal:
 		return -p.Amount
 	default:
 		return 0
@@ -259,7 +263,7 @@ func (p *Posting) visitChanges(origin int, visit func(region int, share, held in
 	case KindCapture, KindVoid, KindExpiry:
 		released := p.GetProgress().Released
 		visit(origin, released, -released-p.Amount)
-	case KindSummaryCredit, KindSummaryDebit:
+	case KindSummaryCredit, KindSummaryDebit, KindSummaryDeposit, KindSummaryWithdrawal:
 		held := p.getSummaryDetail().held
 		visit(origin, p.GetBalanceChange()-held, held)
 	default:
