@@ -38,6 +38,8 @@ func (f *newNodeFlags) addNode(ctx context.Context, s *adminSession, region int)
 			return err
 		}
 		s.logger.Printf("%s is in the configuration already.", f.node.Name)
+	} else if err := s.Cluster.CheckNewNodeName(f.node.Name, region); err != nil {
+		return err
 	}
 	switch {
 	case s.dataDirectory != "":

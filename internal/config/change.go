@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -83,37 +84,6 @@ func (c *Cluster) CheckSuccessor(next *Cluster) error {
 	return nil
 }
 
-// CheckEdit is CheckSuccessor for a file that an operator has edited. It also rejects a file of which Merge would
-// discard a setting.
-func (c *Cluster) CheckEdit(next *Cluster) error {
-	if err := c.CheckSuccessor(next); err != nil {
-		return err
-	}
-	switch {
-	case next.Version <= c.Version:
-		return fmt.Errorf("version is %d, expected more than the running version %d", next.Version, c.Version)
-	case next.GetClusterVersion() < c.GetClusterVersion():
-		return fmt.Errorf("cluster_version is %d, expected at least %d", next.GetClusterVersion(), c.GetClusterVersion())
-	}
-	merged := c.Merge(next)
-	if merged.RightsPolicy != next.RightsPolicy {
-		return fmt.Errorf("rights_policy is outdated: %w", ErrConcurrentChange)
-	}
-	for _, token := range next.Tokens {
-		if index := merged.indexToken(token.SHA256); index < 0 {
-			return fmt.Errorf("token %q is revoked, and cannot return", token.Name)
-		} else if kept := merged.Tokens[index]; kept.Name != token.Name || kept.Scope != token.Scope {
-			return fmt.Errorf("token %q is outdated: %w", token.Name, ErrConcurrentChange)
-		}
-	}
-	for id, node := range next.IterateNodes() {
-		if kept := merged.GetNode(id); kept == nil || kept.hashAddresses() != node.hashAddresses() {
-			return fmt.Errorf("the addresses of node %q are outdated: %w", node.Name, ErrConcurrentChange)
-		}
-	}
-	return nil
-}
-
 // checkMembershipSuccessor accepts a membership that is older than c's, follows a restore, or descends from c's.
 func (c *Cluster) checkMembershipSuccessor(next *Cluster, index int) error {
 	region, changed := &c.Regions[index], &next.Regions[index]
@@ -174,7 +144,12 @@ func (c *Cluster) CheckRequest(next *Cluster, home int) (needsCommit bool, err e
 	case !needsCommit && next.Version < c.Version:
 		return false, fmt.Errorf("version is %d, expected %d: %w", next.Version, c.Version+1, ErrConcurrentChange)
 	}
-	return needsCommit, c.CheckSuccessor(next)
+	if needsCommit {
+		err = c.checkAddedNames(next, home)
+	} else {
+		err = c.checkOmittedCredentials(next)
+	}
+	return needsCommit, cmp.Or(c.CheckSuccessor(next), err)
 }
 
 func (r *Region) checkSuccessor(next *Region) error {

@@ -8,17 +8,24 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"woodhaven.example/escrowdb/internal/jsonerror"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
-const formatVersion = 2
+// A file has formatVersion from version.V4 on, and negotiatedFormatVersion before. An earlier release then reports
+// version.ErrUnsupported instead of an unknown field.
+const negotiatedFormatVersion, formatVersion = 2, 3
 
 type clusterFile struct {
 	FormatVersion int `json:"format_version"`
 	Cluster
+	// IssuedTokensDigest shows an edit of IssuedTokens without the previous file. Only formatVersion has it.
+	IssuedTokensDigest uint64 `json:"issued_tokens_digest,omitempty,string"`
 }
+
+func (f *clusterFile) hashIssuedTokens() uint64 { return hashValues(strings.Join(f.IssuedTokens, " ")) }
 
 // Load reads and validates a configuration file. Unknown fields are errors.
 func Load(path string) (*Cluster, error) {
@@ -26,15 +33,28 @@ func Load(path string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster configuration: %w", err)
 	}
-	cluster, err := Parse(content)
+	file, err := parseFile(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return cluster, nil
+	if file.IssuedTokensDigest != 0 && file.IssuedTokensDigest != file.hashIssuedTokens() {
+		return nil, fmt.Errorf("%s: issued_tokens was edited, so a deleted token could stay valid; undo that, or edit a new export", path)
+	}
+	file.recordEdits()
+	return &file.Cluster, nil
 }
 
 // Parse decodes and validates the content of a configuration file.
 func Parse(content []byte) (*Cluster, error) {
+	file, err := parseFile(content)
+	if err != nil {
+		return nil, err
+	}
+	file.recordEdits()
+	return &file.Cluster, nil
+}
+
+func parseFile(content []byte) (*clusterFile, error) {
 	if err := CheckFormatVersion(content, formatVersion); err != nil {
 		return nil, err
 	}
@@ -45,11 +65,7 @@ func Parse(content []byte) (*Cluster, error) {
 	if file.FormatVersion == 1 {
 		file.migrateFromFormat1()
 	}
-	if err := file.Validate(); err != nil {
-		return nil, err
-	}
-	file.recordEdits()
-	return &file.Cluster, nil
+	return &file, file.Validate()
 }
 
 // CheckFormatVersion returns version.ErrUnsupported if content is a JSON object whose format_version is not from 1 to
@@ -108,7 +124,11 @@ func (c *Cluster) Save(path string) error {
 
 // Encode returns the content of the configuration file.
 func (c *Cluster) Encode() []byte {
-	content, err := json.MarshalIndent(clusterFile{FormatVersion: formatVersion, Cluster: *c.Clone()}, "", "  ")
+	file := clusterFile{FormatVersion: negotiatedFormatVersion, Cluster: *c.Clone()}
+	if c.GetClusterVersion() >= version.V4 {
+		file.FormatVersion, file.IssuedTokensDigest = formatVersion, file.hashIssuedTokens()
+	}
+	content, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {
 		panic(fmt.Sprintf("encode the cluster configuration: %v", err))
 	}

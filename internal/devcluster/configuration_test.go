@@ -1,9 +1,9 @@
 package devcluster
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,11 +38,11 @@ func TestUnknownFormatStopsTheStartAndIsNotOverwritten(t *testing.T) {
 	} {
 		original, err := os.ReadFile(path)
 		require.NoError(t, err)
-		newer := bytes.Replace(original, []byte(`"format_version": 2`), []byte(`"format_version": 3, "shard_count": [], "new": 1`), 1)
+		newer := regexp.MustCompile(`"format_version": \d+`).ReplaceAll(original, []byte(`"format_version": 99, "shard_count": [], "new": 1`))
 		require.NoError(t, config.WriteFile(path, newer))
 		_, err = Start(t.Context(), newTestOptions(directory))
 		require.ErrorIs(t, err, version.ErrUnsupported)
-		require.ErrorContains(t, err, path+": format_version is 3")
+		require.ErrorContains(t, err, path+": format_version is 99")
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, newer, content)

@@ -77,11 +77,11 @@ func TestNoFileUndoesARevocation(t *testing.T) {
 	stored, err := config.Load(path)
 	require.NoError(t, err)
 	require.Empty(t, stored.Tokens)
-	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 3}`), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 99}`), 0o600))
 	reloader.adoptCluster(stored.NewSuccessor())
 	reloader.reloadFile()
 	_, err = config.Load(path)
-	require.ErrorContains(t, err, "format_version is 3")
+	require.ErrorContains(t, err, "format_version is 99")
 }
 
 func TestMembershipChangeNeedsTheCoordinator(t *testing.T) {

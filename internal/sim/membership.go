@@ -37,8 +37,8 @@ func (s *simulation) addSpareNodes(region int) {
 	home := s.regions[region]
 	for range spareNodeCount {
 		spare := &node{
-			s: s, id: config.NewNodeID(region, len(home.nodes)), name: fmt.Sprintf("spare-%d", len(s.nodes)), index: len(s.nodes),
-			disk: memfs.New(), isAbsent: true,
+			s: s, id: config.NewNodeID(region, len(home.nodes)), index: len(s.nodes), disk: memfs.New(), isAbsent: true,
+			name: fmt.Sprintf("%s-spare-%d", s.scenario.cluster.Regions[region].Name, len(s.nodes)),
 		}
 		s.nodes, home.nodes = append(s.nodes, spare), append(home.nodes, spare)
 	}

@@ -1,0 +1,69 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+)
+
+// CheckEdit is CheckSuccessor for a file that an operator has edited. It also requires that merging the file into c
+// results in exactly that file, so an accepted edit has the effect that it shows.
+func (c *Cluster) CheckEdit(next *Cluster) error {
+	if err := c.CheckSuccessor(next); err != nil {
+		return err
+	}
+	switch {
+	case next.Version <= c.Version:
+		return fmt.Errorf("version is %d, expected more than the running version %d", next.Version, c.Version)
+	case next.GetClusterVersion() < c.GetClusterVersion():
+		return fmt.Errorf("cluster_version is %d, expected at least %d", next.GetClusterVersion(), c.GetClusterVersion())
+	}
+	if err := c.checkOmittedCredentials(next); err != nil {
+		return err
+	}
+	if merged := c.Merge(next); merged.ComputeDigest() != next.ComputeDigest() {
+		return explainDiscardedEdit(merged, next)
+	}
+	return nil
+}
+
+// checkOmittedCredentials returns an error if Merge would keep a token or a revoked certificate of c that next omits.
+func (c *Cluster) checkOmittedCredentials(next *Cluster) error {
+	for _, token := range c.MergeCredentials(next).Tokens {
+		if next.indexToken(token.SHA256) < 0 {
+			return fmt.Errorf("token %q would stay valid, since issued_tokens lacks it too; to revoke it, delete only its entry in tokens. "+
+				"Otherwise %w", token.Name, ErrConcurrentChange)
+		}
+	}
+	for _, serialNumber := range c.RevokedCertificates {
+		if !slices.Contains(next.RevokedCertificates, serialNumber) {
+			return fmt.Errorf("certificate %s would stay revoked, although revoked_certificates lacks it; to replace it, reissue it. "+
+				"Otherwise %w", serialNumber, ErrConcurrentChange)
+		}
+	}
+	return nil
+}
+
+// explainDiscardedEdit names a setting in which merged differs from edited.
+func explainDiscardedEdit(merged, edited *Cluster) error {
+	if merged.RightsPolicy != edited.RightsPolicy {
+		return fmt.Errorf("rights_policy is outdated: %w", ErrConcurrentChange)
+	}
+	for _, token := range edited.Tokens {
+		if index := merged.indexToken(token.SHA256); index < 0 {
+			return fmt.Errorf("token %q is revoked, and cannot return", token.Name)
+		} else if kept := merged.Tokens[index]; kept.Name != token.Name || kept.Scope != token.Scope {
+			return fmt.Errorf("token %q is outdated: %w", token.Name, ErrConcurrentChange)
+		}
+	}
+	for id, node := range edited.IterateNodes() {
+		if kept := merged.GetNode(id); kept == nil || kept.hashAddresses() != node.hashAddresses() {
+			return fmt.Errorf("the addresses of node %q are outdated: %w", node.Name, ErrConcurrentChange)
+		}
+	}
+	for index, region := range edited.Regions {
+		if !region.HasSameMembership(&merged.Regions[index]) {
+			return fmt.Errorf("the nodes, groups or restore of region %s are outdated: %w", region.Name, ErrConcurrentChange)
+		}
+	}
+	return fmt.Errorf("issued_tokens, a stamp or another field that nodes maintain is edited or outdated: %w", ErrConcurrentChange)
+}
