@@ -133,7 +133,7 @@ func TestEditedFileMergesWithConcurrentChanges(t *testing.T) {
 	edited := editFile(t, first, func(fields map[string]any) {
 		fields["tokens"], fields["revoked_certificates"], fields["rights_policy"] = nil, nil, "even"
 	}, `"127.0.0.1:1"`, `"127.0.0.2:1"`)
-	require.NoError(t, first.CheckEdit(edited))
+	require.ErrorContains(t, first.CheckEdit(edited), "would stay revoked")
 	concurrent := first.NewRegionSuccessor(0).NewRegionSuccessor(0)
 	concurrent.GetNode(0).State = config.NodeDraining
 	concurrent.AddToken("concurrent", config.ScopeRead)
