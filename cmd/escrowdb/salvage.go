@@ -28,7 +28,7 @@ func newSalvageCommand() *cobra.Command {
 			size, err := salvageDisk(cluster, arguments[0], arguments[1])
 			switch {
 			case err != nil && size > 0:
-				return fmt.Errorf("%w; the %d bytes copied before that are usable with --from %s", err, size, arguments[1])
+				return fmt.Errorf("%w\nthe %d intact bytes are copied: pass --from %s to escrowdb restore", err, size, arguments[1])
 			case errors.Is(err, fs.ErrNotExist):
 				return fmt.Errorf("%w; expected the node's --data-dir as DATA_DIRECTORY", err)
 			case err != nil:

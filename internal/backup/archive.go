@@ -50,6 +50,8 @@ type ShardManifest struct {
 	// Term and Index are set in a salvaged archive: those of the replica's last Raft entry.
 	Term  uint64 `json:"term,omitempty"`
 	Index uint64 `json:"index,omitempty"`
+	// Fragments is set in a salvaged archive, in ascending order for each origin.
+	Fragments []Fragment `json:"fragments,omitempty"`
 }
 
 // Source returns the bytes of a stream from offset, or none at its end. They may end inside a record.
@@ -139,11 +141,14 @@ func (a *Archive) Save() error {
 	return config.WriteFile(filepath.Join(a.Directory, manifestName), content)
 }
 
-// GetSize returns the total length of the streams.
+// GetSize returns the total length of the streams and their fragments.
 func (a *Archive) GetSize() (size uint64) {
 	for _, shard := range a.Shards {
 		for _, summary := range shard.Streams {
 			size += summary.End.Offset
+		}
+		for _, fragment := range shard.Fragments {
+			size += fragment.End - fragment.Start
 		}
 	}
 	return size
@@ -208,24 +213,28 @@ func readRecords(source Source, summary *ledger.StreamSummary, regionCount int, 
 
 // GetSource returns a stream of the archive.
 func (a *Archive) GetSource(shard, origin int) Source {
-	return func(offset uint64) (data []byte, err error) {
-		length := a.Shards[shard].Streams[origin].End.Offset
-		if offset >= length {
-			return nil, nil
-		}
-		file, err := os.Open(a.getPath(shard, origin))
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		data = make([]byte, min(chunkSize, length-offset))
-		if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) {
-			return nil, fmt.Errorf("%s is shorter than the %d bytes in %s", file.Name(), length, manifestName)
-		} else if err != nil {
-			return nil, err
-		}
-		return data, nil
+	return func(offset uint64) ([]byte, error) {
+		return a.readChunk(shard, origin, offset, a.Shards[shard].Streams[origin].End.Offset)
 	}
+}
+
+// readChunk reads from offset in the first length bytes of a stream's file.
+func (a *Archive) readChunk(shard, origin int, offset, length uint64) ([]byte, error) {
+	if offset >= length {
+		return nil, nil
+	}
+	file, err := os.Open(a.getPath(shard, origin))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, min(chunkSize, length-offset))
+	if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%s is shorter than the %d bytes in %s", file.Name(), length, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	return data, nil
 }
 
 // VisitRecords calls visit with consecutive verified records of a stream.

@@ -7,41 +7,20 @@ import (
 	"math"
 	"slices"
 
-	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
-	"woodhaven.example/escrowdb/internal/replica"
-	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
 )
-
-// Salvage fills an empty archive with the streams on the disk of a stopped node.
-func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster) error {
-	if a.GetSize() > 0 {
-		return fmt.Errorf("archive %s is not empty", a.Directory)
-	}
-	err := replica.SalvageShards(disk, cluster, func(shard replica.SalvagedShard) error {
-		a.Shards[shard.Shard].Term, a.Shards[shard.Shard].Index = shard.Term, shard.Index
-		for origin := range cluster.Regions {
-			err := a.Extend(shard.Shard, origin, func(offset uint64) ([]byte, error) { return shard.ReadStream(origin, offset, chunkSize) })
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	// The shards before a damaged one are still usable.
-	return errors.Join(err, a.Save())
-}
 
 // mergeStream extends a stream with what sources have beyond it, and returns a warning for each copy that differs.
 // Backups hold committed records only, so they come first. Salvaged replicas follow in the order in which they would
 // win an election, since a stale one may end with entries that were overwritten.
 func (a *Archive) mergeStream(sources []*Archive, shard, origin int) (warnings []string, err error) {
 	getRank := func(source *Archive) uint64 { return cmp.Or(source.Shards[shard].Term, math.MaxUint64) }
-	for _, source := range slices.SortedStableFunc(slices.Values(sources), func(x, y *Archive) int {
+	sources = slices.SortedStableFunc(slices.Values(sources), func(x, y *Archive) int {
 		return cmp.Or(cmp.Compare(getRank(y), getRank(x)), cmp.Compare(y.Shards[shard].Index, x.Shards[shard].Index))
-	}) {
-		if err := a.Extend(shard, origin, source.GetSource(shard, origin)); errors.Is(err, stream.ErrFork) {
+	})
+	for _, source := range sources {
+		if err := a.Extend(shard, origin, source.getPatchedSource(sources, shard, origin)); errors.Is(err, stream.ErrFork) {
 			warnings = append(warnings, fmt.Sprintf("the rest of %s is ignored: %v", source.getPath(shard, origin), err))
 		} else if err != nil {
 			return nil, err

@@ -38,6 +38,12 @@ func ParseFileName(name string) (shard int, kind FileKind, isShardFile bool) {
 	return shard, kind, true
 }
 
+// GetStreamFileName returns the name of the file with the stream of origin, less its netted ranges.
+func GetStreamFileName(shard, origin int) string {
+	closed := &Ledger{options: Options{Shard: shard}, origins: make([]originLog, origin+1)}
+	return closed.getFileName(closed.getLogName(origin))
+}
+
 // AppendFileRanges appends the parts of the shard's files that a checkpoint would refer to.
 func (l *Ledger) AppendFileRanges(ranges []storage.FileRange) []storage.FileRange {
 	for index := range l.countLogs() {

@@ -1,87 +1,76 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
-	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// SalvagedShard is a replica on the disk of a stopped node, with its whole Raft log applied.
-type SalvagedShard struct {
-	*ledger.Ledger
-	Shard int
-	// Term and Index are those of the last entry. Of a group's replicas, the one with the highest pair has every
-	// committed entry that any of them has.
-	Term, Index uint64
+// SalvageShards calls visit with what is intact of each shard on the disk of a stopped node, and returns all that is lost
+// as one error. It also applies entries that are not known to be committed, since the replicas that knew may be lost. It
+// changes no history and stores no checkpoint, so the node could still start.
+func SalvageShards(disk storage.FS, cluster *config.Cluster, visit func(shard SalvagedShard) error) error {
+	checkFormat := newFormatCheck(version.Latest)
+	_, records, loss := storage.OpenWAL(disk, new(storage.InlineScheduler), storage.WALOptions{CheckRecords: checkFormat})
+	isWALIntact := loss == nil
+	if errors.Is(loss, version.ErrUnsupported) {
+		return loss
+	} else if !isWALIntact {
+		var err error
+		if records, err = storage.SalvageWAL(disk); err == nil {
+			err = checkFormat(records)
+		}
+		if err != nil {
+			return err
+		}
+		loss = fmt.Errorf("the newest writes of all shards may be lost: %w", loss)
+	}
+	record, node, err := decodeSalvagedRecord(records[nodeRecordKey], cluster)
+	if err != nil {
+		return err
+	}
+	fs := storage.SalvageFS{FS: disk, IsLog: isHistoryFile}
+	for index := range cluster.ShardCount {
+		shard, group := SalvagedShard{Shard: index}, uint32(index)
+		var err error
+		if slices.ContainsFunc(record.GetReplicas(), func(hosted *wire.HostedReplica) bool { return hosted.Group == group }) {
+			options := ledger.Options{Region: node.Region(), RegionCount: len(cluster.Regions), Shard: index, ShardCount: cluster.ShardCount, FS: fs}
+			err = shard.applyRecords(options, records[group])
+		}
+		if shard.IsComplete = isWALIntact && err == nil; !shard.IsComplete {
+			shard.Term = max(shard.Term, 1) // Term 0 would rank as a backup.
+			err = errors.Join(err, shard.openStreamFiles(fs, len(cluster.Regions)))
+		}
+		if shard.replayed != nil || len(shard.streamFiles) > 0 {
+			err = errors.Join(err, visit(shard))
+		}
+		if err != nil {
+			loss = errors.Join(loss, fmt.Errorf("shard %d: %w", index, err))
+		}
+	}
+	return loss
 }
 
-// SalvageShards calls visit with each shard on the disk of a stopped node. It also applies entries that are not known
-// to be committed, since the replicas that knew may be lost. It stores no checkpoint, so the node could still start.
-func SalvageShards(fs storage.FS, cluster *config.Cluster, visit func(shard SalvagedShard) error) error {
-	scheduler := new(storage.InlineScheduler)
-	_, records, err := storage.OpenWAL(fs, scheduler, storage.WALOptions{CheckRecords: newFormatCheck(version.Latest)})
-	if err != nil {
-		return fmt.Errorf("open the write-ahead log: %w", err)
+// decodeSalvagedRecord returns the node record in records and its node, or nil if there is none.
+func decodeSalvagedRecord(records [][]byte, cluster *config.Cluster) (*wire.NodeRecord, config.NodeID, error) {
+	if len(records) == 0 {
+		return nil, 0, nil
 	}
 	record := new(wire.NodeRecord)
-	if len(records[nodeRecordKey]) == 0 {
-		return nil
-	}
-	if err := record.UnmarshalVT(records[nodeRecordKey][0]); err != nil {
-		return fmt.Errorf("decode the node record: %w", err)
+	if err := record.UnmarshalVT(records[0]); err != nil {
+		return nil, 0, fmt.Errorf("decode the node record: %w", err)
 	}
 	node, found := cluster.FindNode(record.NodeName)
 	if !found {
-		return fmt.Errorf("%w: it belongs to node %s, which is not in the configuration", ErrWrongDisk, record.NodeName)
+		return nil, 0, fmt.Errorf("%w: it belongs to node %s, which is not in the configuration", ErrWrongDisk, record.NodeName)
 	}
-	if err := compareNodeRecords(record, newNodeRecord(cluster, node)); err != nil {
-		return err
-	}
-	for _, hosted := range record.Replicas {
-		if int(hosted.Group) == cluster.ShardCount {
-			continue
-		}
-		shard, err := salvageShard(ledger.Options{
-			Region: node.Region(), RegionCount: len(cluster.Regions), Shard: int(hosted.Group), ShardCount: cluster.ShardCount,
-			FS: fs, Scheduler: scheduler,
-		}, records[hosted.Group], scheduler)
-		if err == nil {
-			err = visit(shard)
-		}
-		if err != nil {
-			return fmt.Errorf("shard %d: %w", hosted.Group, err)
-		}
-	}
-	return nil
-}
-
-func salvageShard(options ledger.Options, records [][]byte, scheduler *storage.InlineScheduler) (SalvagedShard, error) {
-	shard := SalvagedShard{Shard: options.Shard}
-	stored, err := raftgroup.DecodeRecords(records)
-	if err != nil {
-		return shard, err
-	}
-	state, files := stored.GetCheckpoint()
-	if shard.Ledger, err = ledger.Open(options, state, files); err != nil {
-		return shard, err
-	}
-	shard.Term, shard.Index, err = stored.VisitEntries(func(entry []byte) error {
-		for !shard.IsCurrent() {
-			if err := shard.RunBackgroundWork(); err != nil {
-				return err
-			}
-		}
-		if err := shard.Apply(entry); err != nil {
-			return err
-		}
-		return scheduler.RunAll()
-	})
-	return shard, err
+	return record, node, compareNodeRecords(record, newNodeRecord(cluster, node))
 }
 
 // checkRestore returns an error if the node's region has been restored since its disk was created, or if the configuration

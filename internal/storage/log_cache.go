@@ -38,6 +38,10 @@ func (l *Log) readFromFile(start, end uint64) ([]byte, error) {
 	l.fileReadCount++
 	buffer := make([]byte, blockCount*blockSize)
 	if err := readBlocks(l.file, l.name, l.seed, buffer, firstBlock, blockSize); err != nil {
+		if readAhead > 0 { // The damage may lie past end.
+			l.cache[replacedIndex] = extent{}
+			return l.readFromFile(start, end)
+		}
 		return nil, err
 	}
 	for index := 1; index < blockCount; index++ {
