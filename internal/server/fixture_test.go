@@ -84,7 +84,6 @@ type fixture struct {
 	client      pb.LedgerClient
 	readHeader  string
 	writeHeader string
-	adminHeader string
 }
 
 func startFixture(t testing.TB, backend Backend, tlsConfig *tls.Config) *fixture {
@@ -92,7 +91,6 @@ func startFixture(t testing.TB, backend Backend, tlsConfig *tls.Config) *fixture
 	f := &fixture{
 		readHeader:  "Bearer " + cluster.AddToken("reader", config.ScopeRead),
 		writeHeader: "Bearer " + cluster.AddToken("writer", config.ScopeWrite),
-		adminHeader: "Bearer " + cluster.AddToken("operator", config.ScopeAdmin),
 	}
 	httpListener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -125,6 +125,8 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}
 	case response.Code == wire.Code_CONFLICT:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_conflict, Message: response.Message}
+	case response.Code == wire.Code_RESTORED: // The original payment of a refund is not recorded yet.
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unfunded, Message: response.Message}
 	case response.Code == wire.Code_INVALID:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_invalid, Message: response.Message}
 	default:

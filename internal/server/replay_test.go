@@ -15,9 +15,10 @@ import (
 func TestReplayRoute(t *testing.T) {
 	backend := &fixedBackend{response: &wire.Response{ReplayOutcome: pb.ReplayOutcome_applied}}
 	f := startFixture(t, backend, nil)
+	adminHeader, _ := f.addAdminToken()
 	const route, deposit = "POST /v1/writes:replay", `{"deposit": {"account_id": "us.a", "id": "eu.k", "amount": 5}}`
 	replayWrite := func(request, answer string) (int, string) {
-		return f.sendHTTP(t, route, fmt.Sprintf(`{"writes": [{"request": %s, "answer": %s}]}`, request, answer), authorizationHeader, f.adminHeader)
+		return f.sendHTTP(t, route, fmt.Sprintf(`{"writes": [{"request": %s, "answer": %s}]}`, request, answer), authorizationHeader, adminHeader)
 	}
 
 	for answer, expected := range map[string]*wire.Replay{
