@@ -24,12 +24,34 @@ logical clock carried its error everywhere at the heal. `internal/sim/clock_test
 The price is that a region with a right clock that restarts while cut off dates its payments early by its downtime. It cannot
 tell that case from a clock that is ahead. Nor can a new cluster of two regions that disagree, which starts from the earlier one.
 
-A delayed message looks like a clock that is behind, and after a pause every message is delayed. So a lower sample counts only
-after 2 s. The first version also never accepted a majority that was behind the region's own clock. The restart test showed that a
-region that stays 200 h ahead then never caught up on the expiries of its downtime. Such a majority now counts after 10 s.
-
 If a majority was ahead, timestamps could stand still until the wall time arrives. Replica comparison, the age of a backlog and
 the demand estimates are measured in timestamps, so they run at half speed instead.
+
+## Delayed messages
+
+A delayed message looks like a clock that is behind, and after a pause every message is delayed. 72d9fb2 answered with waiting
+periods: 2 s for a lower sample, 10 s for a majority that differed from the node's clock or followed a pause, and a separate
+confirmed time meanwhile. Each only moved the failure to a longer delay. With right clocks and 5 s of delay toward one region,
+its dates were 4.55 s behind without an alarm, and a 30 s hold had expired after 27 s.
+
+| Option | Result |
+| --- | --- |
+| Never accept a majority that is behind the region's clock | Tried first. A region that stays 200 h ahead never caught up on the expiries of its downtime. |
+| Echo the receiver's monotonic time, and compare points with a tolerance | Not built. Tolerances add up: 500 ms between zones, 500 ms between regions, two delays and 500 ms of lead exceed the promised 1 s. |
+| Echo, and keep each clock as an interval as wide as its round trip | Chosen. A region reports the width with its time. Agreement is one bound, 750 ms, which with 250 ms of lead is the promise. |
+
+- The sender adds the time that it held the echo, so one field suffices. It holds an echo for at most 10 s, which bounds drift.
+- The origin of the monotonic time is a hash of the process's epoch. A restart changes it, and so does a suspension that stops the
+  monotonic clock, which would otherwise make a queued message look fresh. The agreement is updated before each flush, not at the tick.
+- Followers hear from other regions only as witnesses, and sent them nothing. A node now answers a peer at least once a second.
+- Only one live envelope per peer and 50 ms carries the time. With `peak` at 10,000 payments/s for 2 s in the simulator (one seed, other
+  changes included), bytes per payment went from 2,979 to 2,905 and messages from 8.94 to 8.89.
+- A node of 72d9fb2 sends no echo, and its time is ignored. It still reads `wall_time`.
+- The last agreed time still continues by monotonic time when the samples expire. A follower that applies an old entry after a pause needs it.
+
+A new region that was alone and 200 h ahead dated its first write 200 h ahead. Making it wait for a majority would refuse deposits
+in a partition. It now starts from the time of `init` plus its uptime, unless a clock is earlier. That time is the prefix of the
+cluster ID, which is immutable and compared already, so the configuration needs no new field or merge rule.
 
 ## Expiry
 
@@ -40,6 +62,14 @@ at the heal they pass at once. With that rule planted, simulator seed 1 expired 
 | --- | --- |
 | Take the deadline from the region's own wall clock if that is later | Not built. It is 200 h late with a clock that is ahead, and still early with one that is behind. |
 | Store the range of the stream that was written without agreed time, and the jump that followed | Chosen. The state is at most eight ranges per shard, and nothing per hold. |
+
+A restore rebuilds a shard from its streams, which lack the ranges, so those holds expired early by the jump.
+
+| Option | Result |
+| --- | --- |
+| Restart the timeout of every open hold at a restore | Not built. A 7-day hold could last 14 days, although its deadline was right. |
+| Infer the jumps from gaps between the stream's markers | Not built. Remote timestamps split a jump into small steps, and fillers skip markers. |
+| Flag the holds whose timestamp does not continue an agreed time, and restart only those | Chosen. One byte in such a hold. An ordinary partition flags none. |
 
 ## Freezes
 
@@ -56,6 +86,10 @@ that replays the history, so the old records remain one register, whose winner a
 
 `clock_partition` first extended the load after each restart of a region. With no other fault enabled, the extensions outran the
 load, and a sweep of 60 seeds had not ended after 10 minutes. It now restarts a region once per run.
+
+`link_delay` first only lowered the delay at its end. In seed 75, calls that were still in flight became new payments until 5.8 s after
+the heal, so the regions could not converge. The fault now delivers its queue when it ends. With the limit on a date's lag cut from
+10 s to 1 s, `ignore_round_trip` fails at seed 4.
 
 Two planted bugs survived 25 seeds each. One let a single host set its region's clock, which the majority of regions masks in
 every drawn topology; `TestHostWithAWitnessHasOneVote` covers it. The other stored freezes in the old format, which the feed

@@ -336,3 +336,26 @@ func TestTimestampsRecoverAfterEveryClockWasAhead(t *testing.T) {
 	r.runFor(2 * offset)
 	require.InDelta(t, 0, r.measureDateError(regionUS).Seconds(), 0.6)
 }
+
+func TestOnlyALateExpiryExtendsTheHistoryLimit(t *testing.T) {
+	const offset, timeout = 4 * time.Second, time.Second
+	r := startClockRun(t, 3)
+	r.client.feedReaders = []*feedReader{{s: r.simulation}}
+	createTimedHold := func() {
+		sentAt := r.now
+		r.clockMonitor.writes[r.createHold(regionUS, timeout)] = timedWrite{sentAt: sentAt, timeout: timeout}
+	}
+	createTimedHold()
+	r.runFor(2 * timeout)
+	r.clockMonitor.steppedNodes = r.nodes
+	addClockOffset(r.nodes, offset)
+	r.runFor(2 * time.Second)
+	require.Zero(t, r.findLastLateExpiry(r.now), "the hold expired on time")
+
+	dueTime := r.now + offset + timeout
+	createTimedHold()
+	addClockOffset(r.nodes, -offset)
+	r.runFor(2 * offset)
+	require.InDelta(t, dueTime.Seconds(), r.findLastLateExpiry(r.now).Seconds(), 0.3)
+	require.Zero(t, r.findLastLateExpiry(dueTime-time.Second))
+}
