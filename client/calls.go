@@ -23,6 +23,7 @@ type callOptions struct {
 	localOnly bool
 	keepOpen  bool
 	frozen    bool
+	freezeID  *string
 	reference string
 	metadata  map[string]string
 }

@@ -67,17 +67,19 @@ func (c *Client) Refund(
 // FreezeAccount makes an account refuse new debits. The response's Regions tells where that is in effect already.
 func (c *Client) FreezeAccount(ctx context.Context, accountID string, options ...CallOption) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	request := &pb.Operation_FreezeAccount{FreezeAccount: o.newFreezeRequest(accountID)}
-	return c.executeWrite(ctx, o, &pb.Operation{Request: request})
+	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_FreezeAccount{FreezeAccount: &pb.FreezeRequest{
+		AccountId: accountID, Id: o.id, Reference: o.reference, Metadata: o.metadata,
+	}}})
 }
 
-// UnfreezeAccount undoes [Client.FreezeAccount].
+// WithFreezeID names the freeze that [Client.UnfreezeAccount] lifts. It is part of the write's body.
+func WithFreezeID(freezeID string) CallOption { return func(o *callOptions) { o.freezeID = &freezeID } }
+
+// UnfreezeAccount lifts the freeze that [WithFreezeID] names. Without that option it lifts the account's only freeze,
+// and is refused with freeze_id_required if there are several.
 func (c *Client) UnfreezeAccount(ctx context.Context, accountID string, options ...CallOption) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
-	request := &pb.Operation_UnfreezeAccount{UnfreezeAccount: o.newFreezeRequest(accountID)}
-	return c.executeWrite(ctx, o, &pb.Operation{Request: request})
-}
-
-func (o *callOptions) newFreezeRequest(accountID string) *pb.FreezeRequest {
-	return &pb.FreezeRequest{AccountId: accountID, Id: o.id, Reference: o.reference, Metadata: o.metadata}
+	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_UnfreezeAccount{UnfreezeAccount: &pb.UnfreezeRequest{
+		AccountId: accountID, Id: o.id, FreezeId: o.freezeID, Reference: o.reference, Metadata: o.metadata,
+	}}})
 }

@@ -20,8 +20,7 @@ func newAccountCommand() *cobra.Command {
 	command.AddCommand(newAccountCreateCommand(), newAccountGetCommand(), newAccountEntriesCommand(), newAccountHintCommand())
 	command.AddCommand(
 		newStatementCommand(), newBalanceCommand(),
-		newFreezeCommand("freeze", "Make an account refuse new debits", (*client.Client).FreezeAccount),
-		newFreezeCommand("unfreeze", "Lift a freeze", (*client.Client).UnfreezeAccount),
+		newFreezeCommand(), newUnfreezeCommand(),
 	)
 	return command
 }
@@ -77,14 +76,14 @@ func newAccountGetCommand() *cobra.Command {
 					if err != nil {
 						return err
 					}
-					return flags.printOutput(command.OutOrStdout(), apiJSON{account}, buildAccountTable(account))
+					return flags.printOutput(command.OutOrStdout(), apiJSON{account}, buildAccountTable(account), buildFreezeTable(account))
 				}
 				accounts, err := ledger.BatchGetAccounts(command.Context(), arguments)
 				if err != nil {
 					return err
 				}
 				document := apiJSON{&pb.BatchGetAccountsResponse{Accounts: accounts}}
-				return flags.printOutput(command.OutOrStdout(), document, buildAccountTable(accounts...))
+				return flags.printOutput(command.OutOrStdout(), document, buildAccountTable(accounts...), buildFreezeTable(accounts...))
 			})
 		},
 	}

@@ -64,6 +64,7 @@ func TestWriteCommandsSelectRegionAndRequest(t *testing.T) {
 		{"refund us.b us.a eu.p 5 --id eu.r", "eu", `"account_id":"us.b","id":"eu.r","payer":"us.a","payment_id":"eu.p","amount":"5"`},
 		{"account freeze us.a", "us", `"freeze_account":{"account_id":"us.a","id":"us.`},
 		{"account unfreeze us.a", "us", `"unfreeze_account":{"account_id":"us.a","id":"us.`},
+		{"account unfreeze us.a --freeze-id eu.f", "us", `"freeze_id":"eu.f"`},
 		{"deposit eu.a 5", "eu", `"deposit":{"account_id":"eu.a","id":"eu.`},
 		{"deposit eu.a 5 --region us", "us", `"deposit":{"account_id":"eu.a","id":"us.`},
 		{"withdraw eu.a 5 --id us.k1 --local-only", "us", `"id":"us.k1","amount":"5","local_only":true`},

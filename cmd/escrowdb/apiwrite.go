@@ -125,5 +125,9 @@ func (f *apiFlags) reportWrite(command *cobra.Command, response *pb.WriteRespons
 	if progress := response.GetRegions(); progress != nil {
 		regions.addRow(strings.Join(progress.GetApplied(), " "), strings.Join(progress.GetPending(), " "))
 	}
-	return errors.Join(f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions), err)
+	lifted := outputTable{{"LIFTED FREEZE"}}
+	for _, freezeID := range response.GetLiftedFreezeIds() {
+		lifted.addRow(freezeID)
+	}
+	return errors.Join(f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions, lifted), err)
 }

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"context"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -9,24 +9,51 @@ import (
 	"woodhaven.example/escrowdb/client"
 )
 
-// newFreezeCommand returns the command that calls method, which freezes or unfreezes an account.
-func newFreezeCommand(
-	name, description string,
-	method func(*client.Client, context.Context, string, ...client.CallOption) (*pb.WriteResponse, error),
-) *cobra.Command {
+func newFreezeCommand() *cobra.Command {
 	var flags paymentFlags
 	command := &cobra.Command{
-		Use:     name + " ACCOUNT",
-		Short:   description + ", and show which regions have applied that",
-		Example: "  escrowdb account " + name + " us.alice --reference 'case 4711'",
+		Use:     "freeze ACCOUNT",
+		Short:   "Make an account refuse new debits, and show which regions have applied that",
+		Example: "  escrowdb account freeze us.alice --id us.case-4711 --reference 'court order'",
 		Args:    requireArgumentCount(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.runPayment(command, arguments[0],
-				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
-					return method(ledger, command.Context(), arguments[0], options...)
-				})
+			return flags.runPayment(command, arguments[0], func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
+				return ledger.FreezeAccount(command.Context(), arguments[0], options...)
+			})
 		},
 	}
 	flags.registerPaymentFlags(command)
 	return command
+}
+
+func newUnfreezeCommand() *cobra.Command {
+	var flags paymentFlags
+	var freezeID string
+	command := &cobra.Command{
+		Use:     "unfreeze ACCOUNT [--freeze-id ID]",
+		Short:   "Lift one freeze, and show which regions have applied that",
+		Example: "  escrowdb account unfreeze us.alice --freeze-id us.case-4711",
+		Args:    requireArgumentCount(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return flags.runPayment(command, arguments[0], func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
+				if command.Flags().Changed("freeze-id") {
+					options = append(options, client.WithFreezeID(freezeID))
+				}
+				return ledger.UnfreezeAccount(command.Context(), arguments[0], options...)
+			})
+		},
+	}
+	flags.registerPaymentFlags(command)
+	command.Flags().StringVar(&freezeID, "freeze-id", "", "`ID` of the freeze to lift, as 'account get' lists it; required if there are several")
+	return command
+}
+
+func buildFreezeTable(accounts ...*pb.Account) outputTable {
+	table := outputTable{{"ACCOUNT", "FREEZE", "TIME", "REFERENCE"}}
+	for _, account := range accounts {
+		for _, freeze := range account.GetFreezes() {
+			table.addRow(account.GetId(), freeze.GetId(), formatTimestamp(freeze.GetTime()), strconv.Quote(freeze.GetReference()))
+		}
+	}
+	return table
 }

@@ -14,10 +14,10 @@ import (
 // expirySlack is how far a healthy cluster's clock may be from the record's.
 const expirySlack = time.Second
 
-// Terms is the rest of the body of a hold, capture, void or refund.
+// Terms is the rest of the body of a hold, capture, void or refund, or of an unfreeze that names its freeze.
 type Terms struct {
-	// RelatedID and Related identify the hold of a capture or void, or the original payment of a refund. The RelatedID
-	// of a hold is its own ID.
+	// RelatedID and Related identify the hold of a capture or void, the original payment of a refund, or the freeze of an
+	// unfreeze. The RelatedID of a hold is its own ID.
 	RelatedID string
 	Related   WriteIndex
 	Timeout   time.Duration
@@ -82,7 +82,11 @@ func (c *Checker) buildCardOperation(write Write, accountID string) *pb.Operatio
 	case pb.PaymentKind_freeze:
 		return &pb.Operation{Request: &pb.Operation_FreezeAccount{FreezeAccount: &pb.FreezeRequest{AccountId: accountID, Id: write.ID}}}
 	case pb.PaymentKind_unfreeze:
-		return &pb.Operation{Request: &pb.Operation_UnfreezeAccount{UnfreezeAccount: &pb.FreezeRequest{AccountId: accountID, Id: write.ID}}}
+		request := &pb.UnfreezeRequest{AccountId: accountID, Id: write.ID}
+		if write.Terms != nil {
+			request.FreezeId = new(write.Terms.RelatedID)
+		}
+		return &pb.Operation{Request: &pb.Operation_UnfreezeAccount{UnfreezeAccount: request}}
 	default:
 		return nil
 	}
@@ -127,6 +131,9 @@ func (c *Checker) getCloseTime(followUps []WriteIndex) (at time.Duration, closed
 // checkFollowUp checks the outcome of a capture, void or refund against its parent and the parent's other follow-ups.
 func (p *checkPass) checkFollowUp(index, parentIndex WriteIndex) {
 	write, parent := p.getWrite(index), p.getWrite(parentIndex)
+	if write.getKind() == pb.PaymentKind_unfreeze {
+		return // See checkUnfreeze.
+	}
 	limit := parent.amount
 	if write.getKind() == pb.PaymentKind_refund {
 		limit = p.getAmount(parent, write.account)
@@ -174,56 +181,6 @@ func (p *checkPass) checkFollowUp(index, parentIndex WriteIndex) {
 
 func (c *Checker) isHealthy(start, end time.Duration) bool {
 	return slices.ContainsFunc(c.healthyPeriods, func(healthy period) bool { return healthy.start <= start && end <= healthy.end })
-}
-
-// checkFreezes checks an account's debits against the freezes and unfreezes that must have decided them.
-func (p *checkPass) checkFreezes(account AccountIndex) {
-	var freezes, unfreezes []WriteIndex
-	for _, index := range p.writesByAccount.get(account) {
-		switch write := p.getWrite(WriteIndex(index)); {
-		case write.outcome.isRefusal():
-		case write.getKind() == pb.PaymentKind_freeze:
-			freezes = append(freezes, WriteIndex(index))
-		case write.getKind() == pb.PaymentKind_unfreeze:
-			unfreezes = append(unfreezes, WriteIndex(index))
-		}
-	}
-	for _, rawIndex := range p.writesByAccount.get(account) {
-		index := WriteIndex(rawIndex)
-		switch debit := p.getWrite(index); {
-		case debit.account != account:
-		case debit.outcome == Confirmed && needsFunds(debit.getKind()) && p.isCertainlyFrozen(freezes, unfreezes, debit):
-			p.found.addViolation(RuleFreeze, "%s: the account was frozen", p.describeWrite(index))
-		case debit.outcome == AccountFrozen && (!needsFunds(debit.getKind()) || !p.isPossiblyFrozen(freezes, unfreezes, debit)):
-			p.reportFalseRefusal(index, "no freeze applied to it")
-		}
-	}
-}
-
-// isAppliedBefore reports whether the region that decides second had certainly applied first when second was sent.
-func (p *checkPass) isAppliedBefore(first WriteIndex, second *writeRecord) bool {
-	at, visible := p.getVisibleTime(first, int(second.owner))
-	return visible && at < second.sentAt
-}
-
-// isCertainlyFrozen reports whether debit met a freeze that no unfreeze can have lifted: each was answered before that
-// freeze was sent, or sent after debit was answered.
-func (p *checkPass) isCertainlyFrozen(freezes, unfreezes []WriteIndex, debit *writeRecord) bool {
-	return slices.ContainsFunc(freezes, func(freeze WriteIndex) bool {
-		return p.isAppliedBefore(freeze, debit) && !slices.ContainsFunc(unfreezes, func(index WriteIndex) bool {
-			unfreeze := p.getWrite(index)
-			return unfreeze.sentAt <= debit.answeredAt && (unfreeze.outcome != Confirmed || unfreeze.answeredAt >= p.getWrite(freeze).sentAt)
-		})
-	})
-}
-
-// isPossiblyFrozen reports whether debit can have met a freeze that was not certainly lifted before.
-func (p *checkPass) isPossiblyFrozen(freezes, unfreezes []WriteIndex, debit *writeRecord) bool {
-	return slices.ContainsFunc(freezes, func(freeze WriteIndex) bool {
-		return p.getWrite(freeze).sentAt <= debit.answeredAt && !slices.ContainsFunc(unfreezes, func(unfreeze WriteIndex) bool {
-			return p.isAppliedBefore(freeze, p.getWrite(unfreeze)) && p.isAppliedBefore(unfreeze, debit)
-		})
-	})
 }
 
 // listOpenHolds returns the confirmed holds that are not known to be closed.

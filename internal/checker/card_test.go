@@ -64,6 +64,10 @@ func listFeed() []*pb.Payment {
 	}
 }
 
+func (f *cardFixture) liftFreeze(region int, freeze WriteIndex, outcome Outcome) WriteIndex {
+	return f.send(region, Write{Kind: pb.PaymentKind_unfreeze, Account: alice, Terms: &Terms{RelatedID: "us.freeze", Related: freeze}}, outcome)
+}
+
 func TestCardRules(t *testing.T) {
 	const freeze, unfreeze = pb.PaymentKind_freeze, pb.PaymentKind_unfreeze
 	debit := newTransfer(alice, bob, 1)
@@ -124,6 +128,38 @@ func TestCardRules(t *testing.T) {
 			f.send(us, debit, AccountFrozen)
 			f.send(us, debit, Confirmed)
 		}, ""},
+		"named unfreeze lifts another freeze": {func(f *cardFixture) {
+			f.setFrozen(us, freeze)
+			f.liftFreeze(us, f.setFrozen(us, freeze), Confirmed)
+			f.send(us, debit, Confirmed)
+		}, RuleFreeze},
+		"named unfreeze keeps another freeze": {func(f *cardFixture) {
+			f.setFrozen(us, freeze)
+			f.liftFreeze(us, f.setFrozen(us, freeze), Confirmed)
+			f.send(us, debit, AccountFrozen)
+		}, ""},
+		"named unfreeze has no effect": {func(f *cardFixture) {
+			f.liftFreeze(eu, f.setFrozen(us, freeze), Confirmed)
+			f.send(eu, debit, AccountFrozen)
+		}, RuleFalseRefusal},
+		"answer lists another freeze": {func(f *cardFixture) {
+			f.RecordLiftedFreezes(f.liftFreeze(us, f.setFrozen(us, freeze), Confirmed), []string{"us.other"})
+		}, RuleFreeze},
+		"confirmed freeze not found": {func(f *cardFixture) { f.liftFreeze(eu, f.setFrozen(us, freeze), FreezeNotFound) }, RuleFalseRefusal},
+		"unknown freeze not found":   {func(f *cardFixture) { f.liftFreeze(us, 0, FreezeNotFound) }, ""},
+		"unknown freeze lifted":      {func(f *cardFixture) { f.liftFreeze(us, 0, Confirmed) }, RuleFreeze},
+		"unnamed unfreeze of two freezes": {func(f *cardFixture) {
+			f.setFrozen(us, freeze)
+			f.setFrozen(us, freeze)
+			f.setFrozen(us, unfreeze)
+		}, RuleFreeze},
+		"freeze_id required for one freeze": {func(f *cardFixture) {
+			f.setFrozen(us, freeze)
+			f.send(us, Write{Kind: unfreeze, Account: alice}, FreezeIDRequired)
+		}, RuleFalseRefusal},
+		"first freeze exceeds the limit": {func(f *cardFixture) {
+			f.send(us, Write{Kind: freeze, Account: alice}, TooManyFreezes)
+		}, RuleFalseRefusal},
 		"applied region ignores it": {func(f *cardFixture) {
 			f.RecordAppliedRegions(f.setFrozen(us, freeze), newAttempt(us, 0, f.now+10), &pb.RegionProgress{Applied: []string{"us", "eu"}})
 			f.send(eu, debit, Confirmed)

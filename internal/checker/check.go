@@ -127,7 +127,7 @@ func (p *checkPass) checkParties(index WriteIndex) {
 	}
 	if related := p.terms[index].Related; related != 0 {
 		p.checkFollowUp(index, related)
-	} else if write.outcome >= HoldNotFound && write.outcome.isRefusal() {
+	} else if write.outcome >= HoldNotFound && write.outcome <= AmountExceedsPayment {
 		p.reportFalseRefusal(index, "it follows no hold or payment")
 	}
 	allOpenBefore, allOpened, sameCurrency := true, true, true

@@ -34,7 +34,7 @@ type Write struct {
 	// Currency applies to an opening.
 	Currency  string
 	LocalOnly bool
-	// Terms applies to a hold, capture, void or refund.
+	// Terms applies to a hold, capture, void or refund, and to an unfreeze that names its freeze.
 	Terms *Terms
 }
 
@@ -57,6 +57,9 @@ const (
 	AmountExceedsHold
 	PaymentNotFound
 	AmountExceedsPayment
+	FreezeIDRequired
+	FreezeNotFound
+	TooManyFreezes
 	// Conflict is the error for an ID that was used with another body.
 	Conflict
 	// NotFound is the error of a read for an absent account or payment.
@@ -68,7 +71,7 @@ const (
 var outcomeNames = [...]string{
 	"unknown", "confirmed", "insufficient_funds", "rights_unavailable", "account_not_found", "currency_mismatch",
 	"account_frozen", "hold_not_found", "hold_closed", "hold_expired", "amount_exceeds_hold", "payment_not_found",
-	"amount_exceeds_payment", "conflict", "not_found", "invalid",
+	"amount_exceeds_payment", "freeze_id_required", "freeze_not_found", "too_many_freezes", "conflict", "not_found", "invalid",
 }
 
 // String returns the outcome's name in the API's casing.

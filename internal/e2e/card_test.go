@@ -64,7 +64,7 @@ func TestEveryWriteRouteIsIdempotentAndExact(t *testing.T) {
 			"id": "us.refund", "payer": payer, "payment_id": "us.capture", "amount": exactAmount,
 		}},
 		{path: payerPath + "/freezes", body: jsonObject{"id": "us.freeze"}},
-		{path: payerPath + "/unfreezes", body: jsonObject{"id": "us.unfreeze"}},
+		{path: payerPath + "/unfreezes", body: jsonObject{"id": "us.unfreeze", "freeze_id": "us.freeze"}},
 	}
 	for _, write := range writes {
 		write.body["reference"], write.body["metadata"] = "=1+1 für", jsonObject{"reason": "none", "b": "2"}

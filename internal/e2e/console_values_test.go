@@ -134,11 +134,17 @@ func TestConsoleOverTLS(t *testing.T) {
 
 	t.Run("frozen account", func(t *testing.T) {
 		b, id := openTLSConsole(t, d), openAccount(t, "HUF", 123456)
-		_, err := ledger.FreezeAccount(newContext(t), id)
+		_, err := ledger.FreezeAccount(newContext(t), id, client.WithID("us.court"), client.WithReference("<b>order</b> 17"))
+		require.NoError(t, err)
+		_, err = ledger.FreezeAccount(newContext(t), id, client.WithID("us.card"))
 		require.NoError(t, err)
 		b.showAccount(id)
 		b.waitForText("#account-frozen", "Frozen")
+		b.waitForText("#account-freezes", `^us\.court [-\d]+ [:\d]+ UTC <b>order</b> 17\s*us\.card `)
 		b.saveScreenshot("console")
+		_, err = ledger.UnfreezeAccount(newContext(t), id, client.WithFreezeID("us.court"))
+		require.NoError(t, err)
+		b.waitForText("#account-freezes", `^us\.card `)
 		_, err = ledger.UnfreezeAccount(newContext(t), id)
 		require.NoError(t, err)
 		waitUntil(t, "the account is shown as not frozen", func() bool { return b.isVisible("#account") && !b.isVisible("#account-frozen") })

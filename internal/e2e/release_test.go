@@ -178,6 +178,7 @@ func requireJSONSubset(t *testing.T, expected, actual any, path string) {
 
 // requireNewWrites checks that the stored freezes, refunds and holds decide new writes.
 func (c *devCluster) requireNewWrites(t *testing.T) {
+	c.requireSuccess(t, "cluster", "upgrade")
 	c.executeWrites(t, []scriptedWrite{
 		{"withdraw eu.frozen 1 --id us.new-1", "account_frozen"},
 		{"account unfreeze eu.frozen --id us.new-2", "confirmed"},

@@ -92,15 +92,18 @@ type accountTable struct {
 	heldAmounts     map[shareKey]money.Sum
 	freezeRegisters map[AccountKey]freezeRegister
 	freezeLists     map[AccountKey][]byte
+	// timeOrderedFreezes is the cache of listTimeOrderedFreezes.
+	timeOrderedFreezes map[AccountKey][]Freeze
 }
 
 func newAccountTable(regionCount int) accountTable {
 	return accountTable{
-		rowWords:        rowHeaderWords + regionCount,
-		wideShares:      map[shareKey]money.Sum{},
-		heldAmounts:     map[shareKey]money.Sum{},
-		freezeRegisters: map[AccountKey]freezeRegister{},
-		freezeLists:     map[AccountKey][]byte{},
+		rowWords:           rowHeaderWords + regionCount,
+		wideShares:         map[shareKey]money.Sum{},
+		heldAmounts:        map[shareKey]money.Sum{},
+		freezeRegisters:    map[AccountKey]freezeRegister{},
+		freezeLists:        map[AccountKey][]byte{},
+		timeOrderedFreezes: map[AccountKey][]Freeze{},
 	}
 }
 

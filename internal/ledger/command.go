@@ -64,7 +64,7 @@ func AppendClock(entry []byte, wallTime cut.Timestamp) []byte {
 
 // AppendWrite appends a write command. Applying it adds one Result.
 func AppendWrite(entry []byte, write *Write) []byte {
-	if write.Kind.changesFreezes() {
+	if write.Kind.changesFreezes() && len(write.Derived) == 0 {
 		write.Derived = encodeFreezeList(nil) // Without a list, it would be a command of the first release.
 	}
 	entry = write.appendFields(append(entry, commandWrite), false)

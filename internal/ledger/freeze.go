@@ -1,11 +1,10 @@
 package ledger
 
 import (
-	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
@@ -14,11 +13,8 @@ import (
 // Freeze identifies a freeze of an account.
 //
 // An account is frozen while it has a freeze that nothing has lifted. An unfreeze stores, as a freeze list in
-// Posting.Derived, the freezes that its region had applied. Cuts deliver those first everywhere, so no clock decides the
-// result, and a concurrent freeze stays.
-//
-// A freeze or unfreeze of the first release has no list. Those are time-ordered: the latest of them decides whether the
-// account has one further freeze, which an unfreeze with a list lifts as it does any other.
+// Posting.Derived, the freezes that it lifts, which its region had applied. Cuts deliver those first everywhere, so no
+// clock decides the result, and a concurrent freeze stays. The first release stored no list; see freezeRegister.
 type Freeze struct {
 	Origin    int
 	Timestamp cut.Timestamp
@@ -29,9 +25,28 @@ type Freeze struct {
 const (
 	// freezeListFormat starts every freeze list, so that an empty one differs from none. The value is stored.
 	freezeListFormat = 1
-	// maxFreezesPerOrigin bounds an account's list. A further freeze lifts the newest of its region.
+	// refusesAtLimitFormat is the Derived of a freeze command that is refused at maxFreezesPerOrigin. A command of cluster
+	// version 3 has freezeListFormat, and lifts the newest freeze of its region instead. The value is stored.
+	refusesAtLimitFormat = 2
+	// maxFreezesPerOrigin bounds an account's list.
 	maxFreezesPerOrigin = 64
 )
+
+// RefuseAtFreezeLimit makes the freeze w lift no other. It needs cluster version 4.
+func (w *Write) RefuseAtFreezeLimit() { w.Derived = []byte{refusesAtLimitFormat} }
+
+// AppendUnfreezeDetail appends the Detail of an unfreeze that names a freeze.
+func AppendUnfreezeDetail(buffer []byte, origin int, freezeName string) []byte {
+	return append(append(buffer, byte(origin)), freezeName...)
+}
+
+// GetNamedFreeze returns the freeze that the request of p named, without its timestamp, if p is such an unfreeze.
+func (p *Posting) GetNamedFreeze() (named Freeze, isNamed bool) {
+	if p.Kind != KindUnfreeze || len(p.Detail) == 0 {
+		return Freeze{}, false
+	}
+	return Freeze{Origin: int(p.Detail[0]), Name: string(p.Detail[1:])}, true
+}
 
 func encodeFreezeList(freezes []Freeze) []byte {
 	list := []byte{freezeListFormat}
@@ -48,7 +63,9 @@ func decodeFreezeList(list []byte) (freezes []Freeze) {
 	return freezes
 }
 
-func (k Kind) changesFreezes() bool { return k == KindFreeze || k == KindUnfreeze }
+func (k Kind) changesFreezes() bool { return k == KindFreeze || k.isUnfreeze() }
+
+func (k Kind) isUnfreeze() bool { return k == KindUnfreeze || k == KindUnfreezeAll }
 
 // IsTimeOrderedFreeze reports whether p is a confirmed freeze or unfreeze of the first release.
 func (p *Posting) IsTimeOrderedFreeze() bool {
@@ -63,69 +80,76 @@ func (p *Posting) GetLiftedFreezes() []Freeze {
 	return decodeFreezeList(p.Derived)
 }
 
-// freezeRegister is the last time-ordered freeze or unfreeze of an account, by (timestamp, origin).
-type freezeRegister struct {
-	timestamp cut.Timestamp
-	origin    uint8
-	frozen    bool
-}
-
-func (r freezeRegister) compare(timestamp cut.Timestamp, origin int) int {
-	return cmp.Or(cmp.Compare(r.timestamp, timestamp), cmp.Compare(int(r.origin), origin))
-}
-
-// ListFreezes returns the freezes of an account that nothing has lifted.
-func (l *Ledger) ListFreezes(key AccountKey) ([]Freeze, error) {
-	freezes, register := decodeFreezeList(l.accounts.freezeLists[key]), l.accounts.freezeRegisters[key]
-	if !register.frozen {
-		return freezes, nil
+// ListFreezes returns the freezes of an account that nothing has lifted, oldest first.
+func (l *Ledger) ListFreezes(key AccountKey) (freezes []Freeze, err error) {
+	if l.accounts.freezeRegisters[key].frozen {
+		freezes, err = l.listTimeOrderedFreezes(key)
 	}
-	// Only the history has the name of a time-ordered freeze.
-	for last := l.GetPostingCount(key); last > 0; last -= min(last, blockSize) {
-		records, err := l.ListPostings(key, last+1-min(last, blockSize), int(min(last, blockSize)))
-		if err != nil {
-			return nil, err
-		}
-		for index := range records {
-			if record := &records[index]; record.Kind == KindFreeze && register.compare(record.Timestamp, record.origin) == 0 {
-				return slices.Insert(freezes, 0, record.getFreeze()), nil
-			}
-		}
-	}
-	return nil, fmt.Errorf("%w: account %d has no freeze at timestamp %d", ErrInvariant, key, register.timestamp)
+	freezes = slices.Concat(freezes, decodeFreezeList(l.accounts.freezeLists[key]))
+	slices.SortFunc(freezes, compareFreezes)
+	return freezes, err
 }
 
 func (r *Record) getFreeze() Freeze { return Freeze{r.origin, r.Timestamp, r.PaymentName.String()} }
 
 // prepareFreezeChange is checkWrite for a freeze or unfreeze. It also sets the freezes that write lifts.
 func (l *Ledger) prepareFreezeChange(write *Write, exists bool) (Result, error) {
-	if exists && len(write.Derived) > 0 {
-		lifted, err := decodeFreezeList(l.accounts.freezeLists[write.Account]), error(nil)
-		if write.Kind == KindFreeze {
-			lifted = slices.DeleteFunc(lifted, func(freeze Freeze) bool { return freeze.Origin != l.options.Region })
-			lifted = lifted[min(len(lifted), maxFreezesPerOrigin-1):]
-		} else if lifted, err = l.ListFreezes(write.Account); err != nil {
-			return Result{}, err
-		}
-		write.Derived = encodeFreezeList(lifted)
+	if !exists || (len(write.Derived) == 0 && write.Kind != KindUnfreeze) {
+		return l.checkWrite(write, write.Account, exists), nil
 	}
-	return l.checkWrite(write, write.Account, exists), nil
+	var lifted []Freeze
+	var result Result
+	var err error
+	switch write.Kind {
+	case KindFreeze:
+		lifted = slices.DeleteFunc(decodeFreezeList(l.accounts.freezeLists[write.Account]),
+			func(freeze Freeze) bool { return freeze.Origin != l.options.Region })
+		if lifted = lifted[min(len(lifted), maxFreezesPerOrigin-1):]; len(lifted) > 0 && write.Derived[0] == refusesAtLimitFormat {
+			result.Refusal = pb.Reason_too_many_freezes
+		}
+	case KindUnfreezeAll:
+		lifted, err = l.listFreezesOfVersion3(write.Account)
+	default:
+		lifted, result.Refusal, err = l.selectFreeze(write)
+	}
+	write.Derived = encodeFreezeList(lifted)
+	return result, err
 }
 
-// applyFreezeChange must be called once with each confirmed freeze and unfreeze, in causal order.
-func (t *accountTable) applyFreezeChange(record *Record, account row) {
-	freezes, register := decodeFreezeList(t.freezeLists[record.Account]), t.freezeRegisters[record.Account]
+// selectFreeze returns the one freeze that unfreeze lifts, or none if there is nothing left to lift, or a refusal.
+func (l *Ledger) selectFreeze(unfreeze *Write) ([]Freeze, pb.Reason, error) {
+	freezes, err := l.ListFreezes(unfreeze.Account)
+	named, isNamed := unfreeze.GetNamedFreeze()
+	if isNamed {
+		freezes = slices.DeleteFunc(freezes, func(freeze Freeze) bool { return freeze.Origin != named.Origin || freeze.Name != named.Name })
+	} else if len(freezes) > 1 {
+		return nil, pb.Reason_freeze_id_required, err
+	}
+	if err != nil || !isNamed || len(freezes) > 0 {
+		return freezes, pb.Reason_none, err
+	}
+	var record Record
+	found, err := l.FindPayment(unfreeze.AccountID, named.Origin, []byte(named.Name), &record)
+	if !found || record.Kind != KindFreeze || record.IsRefused() {
+		return nil, pb.Reason_freeze_not_found, err
+	}
+	return nil, pb.Reason_none, err
+}
+
+// applyFreezeChange must be called once with each confirmed freeze and unfreeze, in causal order, after record has
+// become the newest posting of account.
+func (l *Ledger) applyFreezeChange(record *Record, account row) error {
+	freezes, liftsUnlisted := decodeFreezeList(l.accounts.freezeLists[record.Account]), false
 	for _, lifted := range record.GetLiftedFreezes() {
+		liftsUnlisted = liftsUnlisted || !slices.Contains(freezes, lifted)
 		freezes = slices.DeleteFunc(freezes, func(freeze Freeze) bool { return freeze == lifted })
-		register.frozen = register.frozen && register.compare(lifted.Timestamp, lifted.Origin) != 0
 	}
-	switch {
-	case !record.IsTimeOrderedFreeze() && record.Kind == KindFreeze:
+	if record.Kind == KindFreeze && !record.IsTimeOrderedFreeze() {
 		freezes = append(freezes, record.getFreeze())
-	case record.IsTimeOrderedFreeze() && register.compare(record.Timestamp, record.origin) < 0:
-		register = freezeRegister{record.Timestamp, uint8(record.origin), record.Kind == KindFreeze}
 	}
-	t.setFreezes(record.Account, account, register, freezes)
+	register, err := l.computeFreezeRegister(record, liftsUnlisted)
+	l.accounts.setFreezes(record.Account, account, register, freezes)
+	return err
 }
 
 func (t *accountTable) setFreezes(key AccountKey, account row, register freezeRegister, freezes []Freeze) {

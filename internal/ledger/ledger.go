@@ -289,7 +289,9 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 		return nil
 	}
 	if record.Kind.changesFreezes() {
-		l.accounts.applyFreezeChange(record, account)
+		if err := l.applyFreezeChange(record, account); err != nil {
+			return err
+		}
 	}
 	valid := true
 	record.visitChanges(record.origin, func(region int, share, held int64) {

@@ -169,9 +169,12 @@ func (m *model) runWriteStep() {
 	case draw < 87 && len(m.payments) > 0:
 		m.refundPayment(drawElement(m.random, m.payments), name, 1+amount/4)
 	case draw < 93:
-		kind, step := drawElement(m.random, []Kind{KindFreeze, KindUnfreeze, KindUnfreeze, KindUnfreeze}), m.step
-		m.executeWrite(region, newWrite(kind, payerID, name, 0, nil), pb.Reason_none)
-		observed := m.views[region][payerID].freezeSteps
+		kind, step := drawElement(m.random, []Kind{KindFreeze, KindUnfreeze, KindUnfreeze, KindUnfreezeAll}), m.step
+		observed, expected := m.views[region][payerID].freezeSteps, pb.Reason_none
+		if kind == KindUnfreeze && len(observed) > 1 {
+			observed, expected = nil, pb.Reason_freeze_id_required
+		}
+		m.executeWrite(region, newWrite(kind, payerID, name, 0, nil), expected)
 		m.changeAccount(region, payerID, func(account *modelAccount) {
 			if account.freezeSteps = slices.Clone(account.freezeSteps); kind == KindFreeze {
 				account.freezeSteps = append(account.freezeSteps, step)
@@ -282,5 +285,5 @@ func TestLedgerMatchesModel(t *testing.T) {
 			require.Equal(t, m.auditRegion(us, m.applyCut(us)), m.auditRegion(eu, m.applyCut(eu)))
 		})
 	}
-	require.Len(t, reasonCounts, 7, "outcomes reached: %v", reasonCounts)
+	require.Len(t, reasonCounts, 8, "outcomes reached: %v", reasonCounts)
 }

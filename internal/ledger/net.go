@@ -24,7 +24,7 @@ const (
 
 // isSummable reports whether all effects of p on its account are additions. A net change carries the others verbatim.
 func (p *Posting) isSummable() bool {
-	return p.IsRefused() || (p.Kind != KindOpening && p.Kind != KindFreeze && p.Kind != KindUnfreeze)
+	return p.IsRefused() || (p.Kind != KindOpening && !p.Kind.changesFreezes())
 }
 
 // A cell numbers one share or held amount of a shard: by owner, then by the account's counter, then by column. Column

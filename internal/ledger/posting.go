@@ -32,13 +32,14 @@ const (
 	KindExpiry            Kind = 11 // the hold's name
 	KindRefund            Kind = 12 // the original payment's name, then a payee list of its payer
 	KindFreeze            Kind = 13 // empty
-	KindUnfreeze          Kind = 14 // empty
+	KindUnfreezeAll       Kind = 14 // empty; the unfreeze of cluster versions 2 and 3
 	kindEscape            Kind = 15 // not a kind; see kindMask
 	KindSummaryCredit     Kind = 18 // a summaryDetail
 	KindSummaryDebit      Kind = 19 // a summaryDetail
 	KindSummaryDeposit    Kind = 22 // a summaryDetail; see markExternalSummaries
 	KindSummaryWithdrawal Kind = 23 // a summaryDetail
-	kindLimit             Kind = 24
+	KindUnfreeze          Kind = 24 // empty, or the origin (1 byte) and the name of a freeze
+	kindLimit             Kind = 25
 )
 
 // The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Amount. For a
@@ -222,7 +223,8 @@ func (p *Posting) isRequested() bool {
 
 // HasSameBody reports whether p and other, which have the same ID, stand for the same request.
 func (p *Posting) HasSameBody(other *Posting) bool {
-	if p.Kind != other.Kind || p.Amount != other.Amount || p.LocalOnly != other.LocalOnly || p.OpensFrozen != other.OpensFrozen ||
+	if (p.Kind != other.Kind && (!p.Kind.isUnfreeze() || !other.Kind.isUnfreeze())) ||
+		p.Amount != other.Amount || p.LocalOnly != other.LocalOnly || p.OpensFrozen != other.OpensFrozen ||
 		!bytes.Equal(p.Annotation, other.Annotation) {
 		return false
 	}

@@ -25,6 +25,9 @@ const (
 	reasonAmountExceedsHold    storedReason = 9
 	reasonPaymentNotFound      storedReason = 10
 	reasonAmountExceedsPayment storedReason = 11
+	reasonFreezeIDRequired     storedReason = 12
+	reasonFreezeNotFound       storedReason = 13
+	reasonTooManyFreezes       storedReason = 14
 )
 
 var apiReasons = [...]pb.Reason{
@@ -40,6 +43,9 @@ var apiReasons = [...]pb.Reason{
 	reasonAmountExceedsHold:    pb.Reason_amount_exceeds_hold,
 	reasonPaymentNotFound:      pb.Reason_payment_not_found,
 	reasonAmountExceedsPayment: pb.Reason_amount_exceeds_payment,
+	reasonFreezeIDRequired:     pb.Reason_freeze_id_required,
+	reasonFreezeNotFound:       pb.Reason_freeze_not_found,
+	reasonTooManyFreezes:       pb.Reason_too_many_freezes,
 }
 
 // toStoredReason panics if apiReasons lacks reason, which a test rules out for every value of the API.

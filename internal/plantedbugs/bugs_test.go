@@ -133,6 +133,12 @@ var plantedBugs = []plantedBug{
 	{"order_freezes_by_time", "partition", []substitution{
 		{"ledger/freeze.go", "return freeze == lifted", "return freeze.Timestamp < record.Timestamp"},
 	}},
+	{"unfreeze_ignores_freeze_id", "partition", []substitution{
+		{"ledger/freeze.go", "return freeze.Origin != named.Origin || freeze.Name != named.Name", "return named.Name == \"\""},
+	}},
+	{"unfreeze_skips_barrier", "partition", []substitution{
+		{"shard/freeze.go", `if freezeID == "" ||`, "if true ||"},
+	}},
 	{"image_drops_freezes", "kill,power_loss", []substitution{
 		{"ledger/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, encodeFreezeList(nil))"},
 	}},

@@ -102,8 +102,15 @@ func (c *Converter) ConvertFreezeAccount(source *pb.FreezeRequest, target *wire.
 }
 
 // ConvertUnfreezeAccount converts to an UNFREEZE request.
-func (c *Converter) ConvertUnfreezeAccount(source *pb.FreezeRequest, target *wire.Request) error {
+func (c *Converter) ConvertUnfreezeAccount(source *pb.UnfreezeRequest, target *wire.Request) error {
 	target.Operation, target.Account, target.PaymentId = wire.Operation_UNFREEZE, source.GetAccountId(), source.GetId()
+	// An empty freeze_id is rejected, so that an unset variable in a caller does not lift another freeze.
+	if source != nil && source.FreezeId != nil {
+		if err := c.validateID("freeze_id", source.GetFreezeId()); err != nil {
+			return err
+		}
+		target.Terms = &wire.Terms{RelatedId: source.GetFreezeId()}
+	}
 	return c.validateWrite(source, target)
 }
 

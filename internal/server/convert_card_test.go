@@ -34,6 +34,8 @@ func TestInvalidCardAndHistoryRequestsNameTheField(t *testing.T) {
 		{"POST " + account + "/refunds", `{"id":"us.k","payer":"us.b","payment_id":"eu.p","amount":1}`, "that region owns payment_id"},
 		{"POST " + account + "/refunds", `{"id":"us.k","payer":"us.a","payment_id":"us.p","amount":1}`, "invalid payer"},
 		{"POST " + account + "/freezes", `{}`, "invalid id"},
+		{"POST " + account + "/unfreezes", `{"id":"us.u","freeze_id":""}`, "invalid freeze_id"},
+		{"POST " + account + "/unfreezes", `{"id":"us.u","freeze_id":"mars.f"}`, "invalid freeze_id"},
 		{"GET " + account + "/balance", "", "invalid time"},
 		{"GET " + account + "/statement?start_time=2027-02-01T00:00:00Z&end_time=2027-01-01T00:00:00Z", "", "must be after start_time"},
 		{"GET " + account + "/statement.csv?start_time=yesterday", "", "start_time"},

@@ -39,7 +39,7 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 			"timestamp":"9","lifted_freeze_ids":[]}`, id, tokenText)
 	}
 	account := `{"id":"us.a.b","currency":"USD","balance":"7","held":"0","available":"7","rights":{"us":"7","eu":"0"},` +
-		`"frozen":false,"reference":"","metadata":{}}`
+		`"frozen":false,"freezes":[],"reference":"","metadata":{}}`
 	for _, test := range []struct {
 		route, body      string
 		expectedRequest  *wire.Request

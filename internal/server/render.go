@@ -58,7 +58,7 @@ func (c *Converter) renderAccountState(state *wire.AccountState) *pb.Account {
 	}
 	reference, metadata := annotation.Decode(state.Annotation)
 	return &pb.Account{
-		Id: state.Id, Currency: state.Currency, Frozen: state.Frozen, Reference: reference, Metadata: metadata,
+		Id: state.Id, Currency: state.Currency, Frozen: state.Frozen, Freezes: state.Freezes, Reference: reference, Metadata: metadata,
 		Balance: state.Balance, Held: state.Held, Available: state.Available, Rights: rights,
 	}
 }

@@ -28,7 +28,7 @@ func (s *service) FreezeAccount(ctx context.Context, message *pb.FreezeRequest) 
 	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertFreezeAccount, s.converter.RenderWrite)
 }
 
-func (s *service) UnfreezeAccount(ctx context.Context, message *pb.FreezeRequest) (*pb.WriteResponse, error) {
+func (s *service) UnfreezeAccount(ctx context.Context, message *pb.UnfreezeRequest) (*pb.WriteResponse, error) {
 	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertUnfreezeAccount, s.converter.RenderWrite)
 }
 

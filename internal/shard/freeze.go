@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/shard/call"
@@ -14,6 +15,45 @@ import (
 
 // freezeReplyMargin is the part of a request's timeout that is kept for sending the reply.
 const freezeReplyMargin = 100 * time.Millisecond
+
+// proposeUnfreeze answers a retry from the history, which works at any cluster version and in a partition. A new unfreeze
+// first waits for the owner of a freeze_id that is unknown here, since a refusal is final.
+func (l *Leader) proposeUnfreeze(operation *call.Operation) {
+	freezeID := operation.Terms.GetRelatedId()
+	if outcome := l.findOutcome(operation); outcome != nil {
+		l.replyWithOutcome(operation, outcome)
+	} else if freezeID == "" || l.findPayment(operation.Account, freezeID) != nil {
+		l.proposeFirstAttempt(operation)
+	} else {
+		l.barrier.AwaitOwner(operation, freezeID, func() { l.proposeFirstAttempt(operation) })
+	}
+}
+
+// findPayment returns the posting of a write from this replica's history, or nil.
+func (l *Leader) findPayment(accountID, paymentID string) *ledger.Record {
+	record := new(ledger.Record)
+	_, name := ids.Split(paymentID)
+	found, err := l.ledger.FindPayment([]byte(accountID), l.turn.GetOwner(paymentID), []byte(name), record)
+	if l.turn.RecordFailure(err); !found {
+		return nil
+	}
+	return record
+}
+
+func confirmsFreezeChange(operation *call.Operation, response *wire.Response) bool {
+	return (operation.Operation == wire.Operation_FREEZE || operation.Operation == wire.Operation_UNFREEZE) &&
+		response.Code == wire.Code_OK && response.Reason == pb.Reason_none
+}
+
+// addLiftedFreezes lists, in the confirmation of a freeze or unfreeze, the freezes that it lifted.
+func (l *Leader) addLiftedFreezes(operation *call.Operation, response *wire.Response) {
+	if !confirmsFreezeChange(operation, response) {
+		return
+	}
+	if record := l.findPayment(operation.Account, operation.PaymentId); record != nil {
+		response.LiftedFreezeIds = l.reader.DescribePayment(record).LiftedFreezeIds
+	}
+}
 
 // freezeTracker withholds the confirmation of a freeze or unfreeze until every reachable region has applied it, and
 // lists those that have. It needs no message: a region's marker on this shard shows which cut it has applied.
@@ -33,10 +73,7 @@ type freezeWaiter struct {
 
 // withholdReply takes over response if it confirms a freeze or unfreeze to a client and lists no regions yet.
 func (t *freezeTracker) withholdReply(operation *call.Operation, response *wire.Response) bool {
-	if operation.Operation != wire.Operation_FREEZE && operation.Operation != wire.Operation_UNFREEZE {
-		return false
-	}
-	if response.Code != wire.Code_OK || response.Reason != pb.Reason_none || response.Regions != nil || operation.Caller.IsRegion {
+	if !confirmsFreezeChange(operation, response) || response.Regions != nil || operation.Caller.IsRegion {
 		return false
 	}
 	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.turn.Now+link.UnreachableTimeout, operation.Deadline-freezeReplyMargin)})

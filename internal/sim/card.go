@@ -33,11 +33,30 @@ func (t *randomTraffic) sendCardProbe() {
 	case draw < 80:
 		t.sendPayment(checker.Write{Kind: pb.PaymentKind_deposit, Account: t.drawAccount(t.card), Amount: t.drawAmount()})
 	case draw < 88:
-		kind := drawElement(random, pb.PaymentKind_freeze, pb.PaymentKind_unfreeze)
-		t.sendPayment(checker.Write{Kind: kind, Account: t.drawAccount(accountRange{t.card.start, t.card.start + frozenAccountCount})})
+		t.sendFreezeFlow(t.drawAccount(accountRange{t.card.start, t.card.start + frozenAccountCount}))
 	default:
 		end := epoch.Add(t.s.now - drawLogUniform(random, time.Millisecond, 2*time.Second))
 		t.s.client.readStatement(t.drawRegion(), t.drawAccount(t.card), t.accountIDs, end)
+	}
+}
+
+// sendFreezeFlow sends an unfreeze without freeze_id, or a freeze and unfreezes that name it. Those come from any region,
+// and race with the freeze and with each other.
+func (t *randomTraffic) sendFreezeFlow(account checker.AccountIndex) {
+	random := t.s.random
+	if random.drawChance(0.4) {
+		t.sendPayment(checker.Write{Kind: pb.PaymentKind_unfreeze, Account: account})
+		return
+	}
+	freeze := t.sendPayment(checker.Write{Kind: pb.PaymentKind_freeze, Account: account})
+	for range drawElement(random, 0, 1, 1, 2) {
+		t.s.client.scheduleLoad(drawLogUniform(random, time.Millisecond, 2*time.Second), func() {
+			terms := &checker.Terms{RelatedID: freeze.ID, Related: freeze.index}
+			if random.drawChance(0.1) {
+				terms = &checker.Terms{RelatedID: t.s.mintOrderedID(t.drawRegion())}
+			}
+			t.sendPayment(checker.Write{Kind: pb.PaymentKind_unfreeze, Account: account, Terms: terms})
+		})
 	}
 }
 

@@ -94,7 +94,8 @@ func (c *client) sendPayment(sent *payment, region int, timeout time.Duration, a
 			outcome := checker.ParseResult(result)
 			s.checker.RecordAnswer(sent.index, attempt, outcome)
 			s.checker.RecordAppliedRegions(sent.index, attempt, result.GetWrite().GetRegions())
-			if sent.Terms != nil || outcome == checker.AccountFrozen {
+			s.checker.RecordLiftedFreezes(sent.index, result.GetWrite().GetLiftedFreezeIds())
+			if sent.Terms != nil || outcome == checker.AccountFrozen || outcome == checker.FreezeIDRequired {
 				s.counters["sim_card_"+outcome.String()]++
 			}
 			if attemptCount++; outcome.IsFinal() {

@@ -56,7 +56,7 @@ const (
 	Operation_VOID Operation = 13
 	// account, payment_id, payees (the original payer), amount, local_only, terms.related_id.
 	Operation_REFUND Operation = 14
-	// account, payment_id; both return regions.
+	// account, payment_id, and for UNFREEZE optionally terms.related_id; both return regions and lifted_freeze_ids.
 	Operation_FREEZE   Operation = 15
 	Operation_UNFREEZE Operation = 16
 	// account, terms.related_id; returns hold.
@@ -592,7 +592,7 @@ type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded reference and metadata of any write.
 	Annotation []byte `protobuf:"bytes,1,opt,name=annotation,proto3" json:"annotation,omitempty"`
-	// The ID of the hold, or of the payment to refund.
+	// The ID of the hold, of the payment to refund, or of the freeze to lift.
 	RelatedId string `protobuf:"bytes,2,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
 	KeepOpen  bool   `protobuf:"varint,3,opt,name=keep_open,json=keepOpen,proto3" json:"keep_open,omitempty"`
 	// In nanoseconds.
@@ -1120,9 +1120,10 @@ type AccountState struct {
 	Held      string                 `protobuf:"bytes,4,opt,name=held,proto3" json:"held,omitempty"`
 	Available string                 `protobuf:"bytes,5,opt,name=available,proto3" json:"available,omitempty"`
 	// Indexed by region.
-	Shares        []string `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
-	Frozen        bool     `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	Annotation    []byte   `protobuf:"bytes,8,opt,name=annotation,proto3" json:"annotation,omitempty"`
+	Shares        []string     `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
+	Frozen        bool         `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Annotation    []byte       `protobuf:"bytes,8,opt,name=annotation,proto3" json:"annotation,omitempty"`
+	Freezes       []*v1.Freeze `protobuf:"bytes,9,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1210,13 @@ func (x *AccountState) GetFrozen() bool {
 func (x *AccountState) GetAnnotation() []byte {
 	if x != nil {
 		return x.Annotation
+	}
+	return nil
+}
+
+func (x *AccountState) GetFreezes() []*v1.Freeze {
+	if x != nil {
+		return x.Freezes
 	}
 	return nil
 }
@@ -1580,7 +1588,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06stream\x18( \x01(\v2\x1f.escrowdb.v1.ReadStreamResponseR\x06stream\x12A\n" +
 	"\x0ereplay_outcome\x18- \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\rreplayOutcome\x12*\n" +
 	"\x11lifted_freeze_ids\x18. \x03(\tR\x0fliftedFreezeIds\x12'\n" +
-	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\"\xd6\x01\n" +
+	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\"\x85\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -1591,7 +1599,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\b \x01(\fR\n" +
-	"annotation\"S\n" +
+	"annotation\x12-\n" +
+	"\afreezes\x18\t \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\"S\n" +
 	"\rResolvedPayee\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x14\n" +
@@ -1705,6 +1714,7 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*v1.RegionProgress)(nil),     // 25: escrowdb.v1.RegionProgress
 	(*v1.ReadStreamResponse)(nil), // 26: escrowdb.v1.ReadStreamResponse
 	(v1.ReplayOutcome)(0),         // 27: escrowdb.v1.ReplayOutcome
+	(*v1.Freeze)(nil),             // 28: escrowdb.v1.Freeze
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -1737,12 +1747,13 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	8,  // 27: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
 	26, // 28: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
 	27, // 29: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	13, // 30: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 30: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	13, // 31: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -94,6 +94,12 @@ const (
 	Reason_payment_not_found Reason = 10
 	// With the earlier refunds, the amount exceeds what the payment gave this account.
 	Reason_amount_exceeds_payment Reason = 11
+	// The unfreeze has no freeze_id, and the account has several freezes.
+	Reason_freeze_id_required Reason = 12
+	// The account has never had a confirmed freeze with that ID.
+	Reason_freeze_not_found Reason = 13
+	// The account already has 64 freezes with the prefix of this one.
+	Reason_too_many_freezes Reason = 14
 )
 
 // Enum value maps for Reason.
@@ -111,6 +117,9 @@ var (
 		9:  "amount_exceeds_hold",
 		10: "payment_not_found",
 		11: "amount_exceeds_payment",
+		12: "freeze_id_required",
+		13: "freeze_not_found",
+		14: "too_many_freezes",
 	}
 	Reason_value = map[string]int32{
 		"none":                   0,
@@ -125,6 +134,9 @@ var (
 		"amount_exceeds_hold":    9,
 		"payment_not_found":      10,
 		"amount_exceeds_payment": 11,
+		"freeze_id_required":     12,
+		"freeze_not_found":       13,
+		"too_many_freezes":       14,
 	}
 )
 
@@ -1228,6 +1240,85 @@ func (x *FreezeRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+type UnfreezeRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata map[string]string `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The ID of the freeze to lift. Default: the account's only freeze.
+	FreezeId      *string `protobuf:"bytes,5,opt,name=freeze_id,json=freezeId,proto3,oneof" json:"freeze_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfreezeRequest) Reset() {
+	*x = UnfreezeRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfreezeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfreezeRequest) ProtoMessage() {}
+
+func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfreezeRequest.ProtoReflect.Descriptor instead.
+func (*UnfreezeRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UnfreezeRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *UnfreezeRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *UnfreezeRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *UnfreezeRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *UnfreezeRequest) GetFreezeId() string {
+	if x != nil && x.FreezeId != nil {
+		return *x.FreezeId
+	}
+	return ""
+}
+
 // RegionProgress tells which regions are known to have applied a write.
 type RegionProgress struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1240,7 +1331,7 @@ type RegionProgress struct {
 
 func (x *RegionProgress) Reset() {
 	*x = RegionProgress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1343,7 @@ func (x *RegionProgress) String() string {
 func (*RegionProgress) ProtoMessage() {}
 
 func (x *RegionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1356,7 @@ func (x *RegionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionProgress.ProtoReflect.Descriptor instead.
 func (*RegionProgress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionProgress) GetApplied() []string {
@@ -1303,7 +1394,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1406,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1419,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResponse) GetId() string {
@@ -1396,7 +1487,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1499,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1512,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetAccountRequest) GetId() string {
@@ -1439,17 +1530,19 @@ type Account struct {
 	Held      string                 `protobuf:"bytes,4,opt,name=held,proto3" json:"held,omitempty"`
 	Available string                 `protobuf:"bytes,5,opt,name=available,proto3" json:"available,omitempty"`
 	// Each region's share of the available balance.
-	Rights        map[string]string `protobuf:"bytes,6,rep,name=rights,proto3" json:"rights,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Frozen        bool              `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	Reference     string            `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
-	Metadata      map[string]string `protobuf:"bytes,9,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Rights    map[string]string `protobuf:"bytes,6,rep,name=rights,proto3" json:"rights,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Frozen    bool              `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Reference string            `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
+	Metadata  map[string]string `protobuf:"bytes,9,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The freezes that nothing has lifted, oldest first.
+	Freezes       []*Freeze `protobuf:"bytes,10,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1554,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1567,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Account) GetId() string {
@@ -1540,6 +1633,74 @@ func (x *Account) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *Account) GetFreezes() []*Freeze {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
+// Freeze is one freeze of an account. GetPayment also returns its metadata.
+type Freeze struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	Reference     string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Freeze) Reset() {
+	*x = Freeze{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freeze) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freeze) ProtoMessage() {}
+
+func (x *Freeze) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
+func (*Freeze) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Freeze) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Freeze) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Freeze) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
 type BatchGetAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -1549,7 +1710,7 @@ type BatchGetAccountsRequest struct {
 
 func (x *BatchGetAccountsRequest) Reset() {
 	*x = BatchGetAccountsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1722,7 @@ func (x *BatchGetAccountsRequest) String() string {
 func (*BatchGetAccountsRequest) ProtoMessage() {}
 
 func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1735,7 @@ func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BatchGetAccountsRequest) GetIds() []string {
@@ -1594,7 +1755,7 @@ type BatchGetAccountsResponse struct {
 
 func (x *BatchGetAccountsResponse) Reset() {
 	*x = BatchGetAccountsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1767,7 @@ func (x *BatchGetAccountsResponse) String() string {
 func (*BatchGetAccountsResponse) ProtoMessage() {}
 
 func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1780,7 @@ func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BatchGetAccountsResponse) GetAccounts() []*Account {
@@ -1639,7 +1800,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1812,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1825,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetPaymentRequest) GetAccountId() string {
@@ -1692,7 +1853,7 @@ type Payment struct {
 	Amount           int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`
 	Payees           []*Payee               `protobuf:"bytes,8,rep,name=payees,proto3" json:"payees,omitempty"`
 	Time             *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
-	// The hold of a capture, void or expiry, or the original payment of a refund.
+	// The hold of a capture, void or expiry, the original payment of a refund, or the freeze that an unfreeze named or lifted.
 	RelatedId string `protobuf:"bytes,10,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
 	// Empty if the payment was refused.
 	Currency  string            `protobuf:"bytes,11,opt,name=currency,proto3" json:"currency,omitempty"`
@@ -1704,7 +1865,7 @@ type Payment struct {
 	Released int64 `protobuf:"varint,21,opt,name=released,proto3" json:"released,omitempty"`
 	// Only for a confirmed hold.
 	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=expire_time,json=expireTime,proto3,oneof" json:"expire_time,omitempty"`
-	// The freezes of the account that an unfreeze lifted, or that a freeze replaced.
+	// The freezes of the account that an unfreeze lifted, or that a freeze of cluster version 3 replaced.
 	LiftedFreezeIds []string `protobuf:"bytes,30,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
 	// Marks a freeze or unfreeze that the first release stored. It lifts each such freeze of its account with an earlier time.
 	OrderedByTime *bool `protobuf:"varint,31,opt,name=ordered_by_time,json=orderedByTime,proto3,oneof" json:"ordered_by_time,omitempty"`
@@ -1714,7 +1875,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1887,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1900,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Payment) GetId() string {
@@ -1878,7 +2039,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2051,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2064,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetHoldRequest) GetAccountId() string {
@@ -1942,7 +2103,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2115,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2128,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hold) GetId() string {
@@ -2078,7 +2239,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2251,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2264,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatementRequest) GetAccountId() string {
@@ -2162,7 +2323,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2335,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2348,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Statement) GetAccountId() string {
@@ -2263,7 +2424,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2436,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2449,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetBalanceRequest) GetAccountId() string {
@@ -2320,7 +2481,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2493,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2506,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Balance) GetAccountId() string {
@@ -2395,7 +2556,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2568,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2581,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListChangesRequest) GetCursor() string {
@@ -2450,7 +2611,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2623,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2636,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Payment {
@@ -2514,7 +2675,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2687,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2700,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEntriesRequest) GetAccountId() string {
@@ -2594,7 +2755,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2767,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2780,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Entry) GetPaymentId() string {
@@ -2703,7 +2864,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2876,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2889,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -2761,7 +2922,7 @@ type PlacementHint struct {
 
 func (x *PlacementHint) Reset() {
 	*x = PlacementHint{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2934,7 @@ func (x *PlacementHint) String() string {
 func (*PlacementHint) ProtoMessage() {}
 
 func (x *PlacementHint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2947,7 @@ func (x *PlacementHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementHint.ProtoReflect.Descriptor instead.
 func (*PlacementHint) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PlacementHint) GetAccountId() string {
@@ -2825,7 +2986,7 @@ type GetAuditRequest struct {
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2998,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3011,7 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 type CurrencyTotal struct {
@@ -2866,7 +3027,7 @@ type CurrencyTotal struct {
 
 func (x *CurrencyTotal) Reset() {
 	*x = CurrencyTotal{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +3039,7 @@ func (x *CurrencyTotal) String() string {
 func (*CurrencyTotal) ProtoMessage() {}
 
 func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3052,7 @@ func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyTotal.ProtoReflect.Descriptor instead.
 func (*CurrencyTotal) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CurrencyTotal) GetCurrency() string {
@@ -2930,7 +3091,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3103,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3116,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Audit) GetTotals() []*CurrencyTotal {
@@ -2996,7 +3157,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3169,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3182,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStatusRequest) GetHotAccountCount() uint32 {
@@ -3043,7 +3204,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3216,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3229,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HotAccount) GetId() string {
@@ -3109,7 +3270,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3282,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3295,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -3229,7 +3390,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3402,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3415,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -3314,7 +3475,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3487,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3500,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type Configuration struct {
@@ -3352,7 +3513,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3525,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3538,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Configuration) GetContent() string {
@@ -3395,7 +3556,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3407,7 +3568,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3420,7 +3581,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 // A write as a client sent it, and the answer that it got.
@@ -3436,7 +3597,7 @@ type AnsweredWrite struct {
 
 func (x *AnsweredWrite) Reset() {
 	*x = AnsweredWrite{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3609,7 @@ func (x *AnsweredWrite) String() string {
 func (*AnsweredWrite) ProtoMessage() {}
 
 func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3622,7 @@ func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
 func (*AnsweredWrite) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AnsweredWrite) GetRequest() *Operation {
@@ -3488,7 +3649,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3661,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3674,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -3534,7 +3695,7 @@ type ReplayResult struct {
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3707,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3720,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -3586,7 +3747,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3759,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3772,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -3635,7 +3796,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3808,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3821,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -3709,7 +3870,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3882,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3895,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -3782,7 +3943,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3955,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3968,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -3841,7 +4002,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +4014,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +4027,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -3935,7 +4096,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4108,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4121,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4093,7 +4254,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4266,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4279,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -4234,7 +4395,7 @@ func (x *Operation) GetFreezeAccount() *FreezeRequest {
 	return nil
 }
 
-func (x *Operation) GetUnfreezeAccount() *FreezeRequest {
+func (x *Operation) GetUnfreezeAccount() *UnfreezeRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Operation_UnfreezeAccount); ok {
 			return x.UnfreezeAccount
@@ -4292,7 +4453,7 @@ type Operation_FreezeAccount struct {
 }
 
 type Operation_UnfreezeAccount struct {
-	UnfreezeAccount *FreezeRequest `protobuf:"bytes,13,opt,name=unfreeze_account,json=unfreezeAccount,proto3,oneof"`
+	UnfreezeAccount *UnfreezeRequest `protobuf:"bytes,13,opt,name=unfreeze_account,json=unfreezeAccount,proto3,oneof"`
 }
 
 func (*Operation_CreateAccount) isOperation_Request() {}
@@ -4332,7 +4493,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4505,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4518,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -4392,7 +4553,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4565,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4578,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -4450,7 +4611,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4623,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4636,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -4565,7 +4726,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4738,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4751,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -4713,7 +4874,19 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2(.escrowdb.v1.FreezeRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x02\n" +
+	"\x0fUnfreezeRequest\x12\"\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
+	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1c\n" +
+	"\treference\x18\x03 \x01(\tR\treference\x12F\n" +
+	"\bmetadata\x18\x04 \x03(\v2*.escrowdb.v1.UnfreezeRequest.MetadataEntryR\bmetadata\x12 \n" +
+	"\tfreeze_id\x18\x05 \x01(\tH\x00R\bfreezeId\x88\x01\x01\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_freeze_id\"D\n" +
 	"\x0eRegionProgress\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\tR\aapplied\x12\x18\n" +
 	"\apending\x18\x02 \x03(\tR\apending\"\xdb\x02\n" +
@@ -4729,7 +4902,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\b_regions\"(\n" +
 	"\x11GetAccountRequest\x12\x13\n" +
-	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\"\xa9\x03\n" +
+	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\"\xd8\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -4739,13 +4912,19 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06rights\x18\x06 \x03(\v2 .escrowdb.v1.Account.RightsEntryR\x06rights\x12\x16\n" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\x12\x1c\n" +
 	"\treference\x18\b \x01(\tR\treference\x12>\n" +
-	"\bmetadata\x18\t \x03(\v2\".escrowdb.v1.Account.MetadataEntryR\bmetadata\x1a9\n" +
+	"\bmetadata\x18\t \x03(\v2\".escrowdb.v1.Account.MetadataEntryR\bmetadata\x12-\n" +
+	"\afreezes\x18\n" +
+	" \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\x1a9\n" +
 	"\vRightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"f\n" +
+	"\x06Freeze\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1c\n" +
+	"\treference\x18\x03 \x01(\tR\treference\"0\n" +
 	"\x17BatchGetAccountsRequest\x12\x15\n" +
 	"\x03ids\x18\x01 \x03(\tB\x03\xe0A\x02R\x03ids\"L\n" +
 	"\x18BatchGetAccountsResponse\x120\n" +
@@ -4985,7 +5164,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\aversion\x18\x19 \x01(\v2\x18.escrowdb.v1.NodeVersionR\aversion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb5\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb7\x06\n" +
 	"\tOperation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.escrowdb.v1.CreateAccountRequestH\x00R\rcreateAccount\x127\n" +
@@ -5002,8 +5181,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tvoid_hold\x18\n" +
 	" \x01(\v2\x1c.escrowdb.v1.VoidHoldRequestH\x00R\bvoidHold\x124\n" +
 	"\x06refund\x18\v \x01(\v2\x1a.escrowdb.v1.RefundRequestH\x00R\x06refund\x12C\n" +
-	"\x0efreeze_account\x18\f \x01(\v2\x1a.escrowdb.v1.FreezeRequestH\x00R\rfreezeAccount\x12G\n" +
-	"\x10unfreeze_account\x18\r \x01(\v2\x1a.escrowdb.v1.FreezeRequestH\x00R\x0funfreezeAccountB\t\n" +
+	"\x0efreeze_account\x18\f \x01(\v2\x1a.escrowdb.v1.FreezeRequestH\x00R\rfreezeAccount\x12I\n" +
+	"\x10unfreeze_account\x18\r \x01(\v2\x1c.escrowdb.v1.UnfreezeRequestH\x00R\x0funfreezeAccountB\t\n" +
 	"\arequest\"\x94\x01\n" +
 	"\x0eOperationBatch\x126\n" +
 	"\n" +
@@ -5028,7 +5207,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
 	"\tconfirmed\x10\x01\x12\v\n" +
-	"\arefused\x10\x02*\x87\x02\n" +
+	"\arefused\x10\x02*\xcb\x02\n" +
 	"\x06Reason\x12\b\n" +
 	"\x04none\x10\x00\x12\x16\n" +
 	"\x12insufficient_funds\x10\x01\x12\x16\n" +
@@ -5042,7 +5221,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x13amount_exceeds_hold\x10\t\x12\x15\n" +
 	"\x11payment_not_found\x10\n" +
 	"\x12\x1a\n" +
-	"\x16amount_exceeds_payment\x10\v*\xc5\x01\n" +
+	"\x16amount_exceeds_payment\x10\v\x12\x16\n" +
+	"\x12freeze_id_required\x10\f\x12\x14\n" +
+	"\x10freeze_not_found\x10\r\x12\x14\n" +
+	"\x10too_many_freezes\x10\x0e*\xc5\x01\n" +
 	"\vPaymentKind\x12\x14\n" +
 	"\x10kind_unspecified\x10\x00\x12\v\n" +
 	"\aopening\x10\x01\x12\v\n" +
@@ -5076,7 +5258,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bunfunded\x10\x04\x12\f\n" +
 	"\bconflict\x10\x05\x12\r\n" +
 	"\tambiguous\x10\x06\x12\v\n" +
-	"\ainvalid\x10\a2\xf0\x16\n" +
+	"\ainvalid\x10\a2\xf2\x16\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -5091,8 +5273,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bVoidHold\x12\x1c.escrowdb.v1.VoidHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\":\x82\xd3\xe4\x93\x024:\x01*\"//v1/accounts/{account_id}/holds/{hold_id}/voids\x12l\n" +
 	"\aGetHold\x12\x1b.escrowdb.v1.GetHoldRequest\x1a\x11.escrowdb.v1.Hold\"1\x82\xd3\xe4\x93\x02+\x12)/v1/accounts/{account_id}/holds/{hold_id}\x12n\n" +
 	"\x06Refund\x12\x1a.escrowdb.v1.RefundRequest\x1a\x1a.escrowdb.v1.WriteResponse\",\x82\xd3\xe4\x93\x02&:\x01*\"!/v1/accounts/{account_id}/refunds\x12u\n" +
-	"\rFreezeAccount\x12\x1a.escrowdb.v1.FreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\",\x82\xd3\xe4\x93\x02&:\x01*\"!/v1/accounts/{account_id}/freezes\x12y\n" +
-	"\x0fUnfreezeAccount\x12\x1a.escrowdb.v1.FreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/unfreezes\x12u\n" +
+	"\rFreezeAccount\x12\x1a.escrowdb.v1.FreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\",\x82\xd3\xe4\x93\x02&:\x01*\"!/v1/accounts/{account_id}/freezes\x12{\n" +
+	"\x0fUnfreezeAccount\x12\x1c.escrowdb.v1.UnfreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/unfreezes\x12u\n" +
 	"\fGetStatement\x12 .escrowdb.v1.GetStatementRequest\x1a\x16.escrowdb.v1.Statement\"+\x82\xd3\xe4\x93\x02%\x12#/v1/accounts/{account_id}/statement\x12m\n" +
 	"\n" +
 	"GetBalance\x12\x1e.escrowdb.v1.GetBalanceRequest\x1a\x14.escrowdb.v1.Balance\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/balance\x12e\n" +
@@ -5124,7 +5306,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                        // 0: escrowdb.v1.Status
 	(Reason)(0),                        // 1: escrowdb.v1.Reason
@@ -5141,199 +5323,205 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*VoidHoldRequest)(nil),            // 12: escrowdb.v1.VoidHoldRequest
 	(*RefundRequest)(nil),              // 13: escrowdb.v1.RefundRequest
 	(*FreezeRequest)(nil),              // 14: escrowdb.v1.FreezeRequest
-	(*RegionProgress)(nil),             // 15: escrowdb.v1.RegionProgress
-	(*WriteResponse)(nil),              // 16: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),          // 17: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                    // 18: escrowdb.v1.Account
-	(*BatchGetAccountsRequest)(nil),    // 19: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),   // 20: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),          // 21: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                    // 22: escrowdb.v1.Payment
-	(*GetHoldRequest)(nil),             // 23: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                       // 24: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),        // 25: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                  // 26: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),          // 27: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                    // 28: escrowdb.v1.Balance
-	(*ListChangesRequest)(nil),         // 29: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),        // 30: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),         // 31: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                      // 32: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),        // 33: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),              // 34: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),            // 35: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),              // 36: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                      // 37: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),           // 38: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                 // 39: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),              // 40: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),           // 41: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),    // 42: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),              // 43: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil), // 44: escrowdb.v1.ApplyConfigurationResponse
-	(*AnsweredWrite)(nil),              // 45: escrowdb.v1.AnsweredWrite
-	(*ReplayWritesRequest)(nil),        // 46: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),               // 47: escrowdb.v1.ReplayResult
-	(*ReplayWritesResponse)(nil),       // 48: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),          // 49: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),         // 50: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                // 51: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                // 52: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                 // 53: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                  // 54: escrowdb.v1.Operation
-	(*OperationBatch)(nil),             // 55: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),             // 56: escrowdb.v1.OperationError
-	(*Result)(nil),                     // 57: escrowdb.v1.Result
-	(*ResultBatch)(nil),                // 58: escrowdb.v1.ResultBatch
-	nil,                                // 59: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                // 60: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                // 61: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                // 62: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                // 63: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                // 64: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                // 65: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                // 66: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                // 67: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                // 68: escrowdb.v1.Account.RightsEntry
-	nil,                                // 69: escrowdb.v1.Account.MetadataEntry
-	nil,                                // 70: escrowdb.v1.Payment.MetadataEntry
-	nil,                                // 71: escrowdb.v1.Hold.MetadataEntry
-	nil,                                // 72: escrowdb.v1.Entry.MetadataEntry
-	nil,                                // 73: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                // 74: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),        // 75: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 76: google.protobuf.Timestamp
+	(*UnfreezeRequest)(nil),            // 15: escrowdb.v1.UnfreezeRequest
+	(*RegionProgress)(nil),             // 16: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),              // 17: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),          // 18: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                    // 19: escrowdb.v1.Account
+	(*Freeze)(nil),                     // 20: escrowdb.v1.Freeze
+	(*BatchGetAccountsRequest)(nil),    // 21: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),   // 22: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),          // 23: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                    // 24: escrowdb.v1.Payment
+	(*GetHoldRequest)(nil),             // 25: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                       // 26: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),        // 27: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                  // 28: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),          // 29: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                    // 30: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),         // 31: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),        // 32: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),         // 33: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 34: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),        // 35: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),              // 36: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),            // 37: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),              // 38: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                      // 39: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),           // 40: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                 // 41: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),              // 42: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),           // 43: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),    // 44: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),              // 45: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil), // 46: escrowdb.v1.ApplyConfigurationResponse
+	(*AnsweredWrite)(nil),              // 47: escrowdb.v1.AnsweredWrite
+	(*ReplayWritesRequest)(nil),        // 48: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),               // 49: escrowdb.v1.ReplayResult
+	(*ReplayWritesResponse)(nil),       // 50: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),          // 51: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 52: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                // 53: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                // 54: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                 // 55: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                  // 56: escrowdb.v1.Operation
+	(*OperationBatch)(nil),             // 57: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),             // 58: escrowdb.v1.OperationError
+	(*Result)(nil),                     // 59: escrowdb.v1.Result
+	(*ResultBatch)(nil),                // 60: escrowdb.v1.ResultBatch
+	nil,                                // 61: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                // 62: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                // 63: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                // 64: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                // 65: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                // 66: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                // 67: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                // 68: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                // 69: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                // 70: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                // 71: escrowdb.v1.Account.RightsEntry
+	nil,                                // 72: escrowdb.v1.Account.MetadataEntry
+	nil,                                // 73: escrowdb.v1.Payment.MetadataEntry
+	nil,                                // 74: escrowdb.v1.Hold.MetadataEntry
+	nil,                                // 75: escrowdb.v1.Entry.MetadataEntry
+	nil,                                // 76: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                // 77: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),        // 78: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 79: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	59, // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	60, // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	61, // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
-	8,  // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	62, // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	75, // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	63, // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	64, // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	65, // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	66, // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	67, // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	0,  // 11: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
-	1,  // 12: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	15, // 13: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	68, // 14: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	69, // 15: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
-	18, // 16: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
-	0,  // 17: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
-	1,  // 18: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
-	2,  // 19: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	8,  // 20: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	76, // 21: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	70, // 22: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	76, // 23: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
-	3,  // 24: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	76, // 25: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	76, // 26: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	71, // 27: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	76, // 28: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	76, // 29: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	76, // 30: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	76, // 31: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	32, // 32: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	76, // 33: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	76, // 34: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	22, // 35: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	76, // 36: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,  // 37: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	8,  // 38: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	72, // 39: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	32, // 40: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	36, // 41: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	54, // 42: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	16, // 43: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	45, // 44: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	4,  // 45: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	47, // 46: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	73, // 47: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	40, // 48: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	41, // 49: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	74, // 50: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	51, // 51: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	39, // 52: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	52, // 53: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	5,  // 54: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	6,  // 55: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	7,  // 56: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	9,  // 57: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	17, // 58: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	21, // 59: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	10, // 60: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	11, // 61: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	12, // 62: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	13, // 63: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	14, // 64: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	14, // 65: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.FreezeRequest
-	54, // 66: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	16, // 67: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	18, // 68: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	22, // 69: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	56, // 70: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	57, // 71: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	5,  // 72: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	17, // 73: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	19, // 74: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	6,  // 75: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	7,  // 76: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	9,  // 77: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	10, // 78: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	11, // 79: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	12, // 80: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	23, // 81: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	13, // 82: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	14, // 83: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	14, // 84: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	25, // 85: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	27, // 86: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	29, // 87: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	21, // 88: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	31, // 89: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	34, // 90: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	35, // 91: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	38, // 92: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	42, // 93: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	43, // 94: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	46, // 95: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	49, // 96: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	55, // 97: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	16, // 98: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	18, // 99: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	20, // 100: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	16, // 101: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	16, // 102: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	16, // 103: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	16, // 104: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	16, // 105: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	16, // 106: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	24, // 107: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	16, // 108: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	16, // 109: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	16, // 110: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	26, // 111: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	28, // 112: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	30, // 113: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	22, // 114: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	33, // 115: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	34, // 116: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	37, // 117: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	53, // 118: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	43, // 119: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	44, // 120: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	48, // 121: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	50, // 122: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	58, // 123: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	98, // [98:124] is the sub-list for method output_type
-	72, // [72:98] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	61,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	62,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	63,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	8,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
+	64,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	78,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	65,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	66,  // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	67,  // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	68,  // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	69,  // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	70,  // 11: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	0,   // 12: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
+	1,   // 13: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
+	16,  // 14: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	71,  // 15: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	72,  // 16: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	20,  // 17: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
+	79,  // 18: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	19,  // 19: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	0,   // 20: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
+	1,   // 21: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
+	2,   // 22: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
+	8,   // 23: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	79,  // 24: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	73,  // 25: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	79,  // 26: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	3,   // 27: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	79,  // 28: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	79,  // 29: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	74,  // 30: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	79,  // 31: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	79,  // 32: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	79,  // 33: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	79,  // 34: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	34,  // 35: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	79,  // 36: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	79,  // 37: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	24,  // 38: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	79,  // 39: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,   // 40: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	8,   // 41: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	75,  // 42: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	34,  // 43: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	38,  // 44: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	56,  // 45: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	17,  // 46: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	47,  // 47: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	4,   // 48: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	49,  // 49: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	76,  // 50: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	42,  // 51: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	43,  // 52: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	77,  // 53: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	53,  // 54: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	41,  // 55: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	54,  // 56: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	5,   // 57: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	6,   // 58: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	7,   // 59: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	9,   // 60: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	18,  // 61: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	23,  // 62: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	10,  // 63: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	11,  // 64: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	12,  // 65: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	13,  // 66: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	14,  // 67: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	15,  // 68: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	56,  // 69: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	17,  // 70: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	19,  // 71: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	24,  // 72: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	58,  // 73: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	59,  // 74: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	5,   // 75: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	18,  // 76: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	21,  // 77: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	6,   // 78: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	7,   // 79: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	9,   // 80: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	10,  // 81: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	11,  // 82: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	12,  // 83: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	25,  // 84: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	13,  // 85: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	14,  // 86: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	15,  // 87: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	27,  // 88: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	29,  // 89: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	31,  // 90: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	23,  // 91: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	33,  // 92: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	36,  // 93: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	37,  // 94: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	40,  // 95: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	44,  // 96: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	45,  // 97: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	48,  // 98: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	51,  // 99: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	57,  // 100: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	17,  // 101: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	19,  // 102: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	22,  // 103: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	17,  // 104: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	17,  // 105: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	17,  // 106: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	17,  // 107: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	17,  // 108: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	17,  // 109: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 110: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	17,  // 111: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	17,  // 112: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	17,  // 113: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	28,  // 114: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	30,  // 115: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	32,  // 116: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	24,  // 117: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	35,  // 118: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	36,  // 119: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	39,  // 120: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	55,  // 121: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	45,  // 122: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	46,  // 123: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	50,  // 124: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	52,  // 125: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	60,  // 126: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	101, // [101:127] is the sub-list for method output_type
+	75,  // [75:101] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -5341,11 +5529,12 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	if File_api_escrowdb_v1_ledger_proto != nil {
 		return
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -5359,7 +5548,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_FreezeAccount)(nil),
 		(*Operation_UnfreezeAccount)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -5371,7 +5560,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   70,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -699,7 +699,7 @@ func local_request_Ledger_FreezeAccount_0(ctx context.Context, marshaler runtime
 
 func request_Ledger_UnfreezeAccount_0(ctx context.Context, marshaler runtime.Marshaler, client LedgerClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
-		protoReq FreezeRequest
+		protoReq UnfreezeRequest
 		metadata runtime.ServerMetadata
 		err      error
 	)
@@ -729,7 +729,7 @@ func request_Ledger_UnfreezeAccount_0(ctx context.Context, marshaler runtime.Mar
 
 func local_request_Ledger_UnfreezeAccount_0(ctx context.Context, marshaler runtime.Marshaler, server LedgerServer, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
-		protoReq FreezeRequest
+		protoReq UnfreezeRequest
 		metadata runtime.ServerMetadata
 		err      error
 	)

@@ -80,8 +80,8 @@ type LedgerClient interface {
 	Refund(ctx context.Context, in *RefundRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Makes an account refuse withdrawals, transfers, holds and refunds.
 	FreezeAccount(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Lifts a freeze.
-	UnfreezeAccount(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Lifts one freeze.
+	UnfreezeAccount(ctx context.Context, in *UnfreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Lists an account's entries for a period in timestamp order, with balances. statement.csv returns all pages as CSV.
 	GetStatement(ctx context.Context, in *GetStatementRequest, opts ...grpc.CallOption) (*Statement, error)
 	// Returns an account's balance at a time.
@@ -238,7 +238,7 @@ func (c *ledgerClient) FreezeAccount(ctx context.Context, in *FreezeRequest, opt
 	return out, nil
 }
 
-func (c *ledgerClient) UnfreezeAccount(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+func (c *ledgerClient) UnfreezeAccount(ctx context.Context, in *UnfreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Ledger_UnfreezeAccount_FullMethodName, in, out, cOpts...)
@@ -414,8 +414,8 @@ type LedgerServer interface {
 	Refund(context.Context, *RefundRequest) (*WriteResponse, error)
 	// Makes an account refuse withdrawals, transfers, holds and refunds.
 	FreezeAccount(context.Context, *FreezeRequest) (*WriteResponse, error)
-	// Lifts a freeze.
-	UnfreezeAccount(context.Context, *FreezeRequest) (*WriteResponse, error)
+	// Lifts one freeze.
+	UnfreezeAccount(context.Context, *UnfreezeRequest) (*WriteResponse, error)
 	// Lists an account's entries for a period in timestamp order, with balances. statement.csv returns all pages as CSV.
 	GetStatement(context.Context, *GetStatementRequest) (*Statement, error)
 	// Returns an account's balance at a time.
@@ -488,7 +488,7 @@ func (UnimplementedLedgerServer) Refund(context.Context, *RefundRequest) (*Write
 func (UnimplementedLedgerServer) FreezeAccount(context.Context, *FreezeRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FreezeAccount not implemented")
 }
-func (UnimplementedLedgerServer) UnfreezeAccount(context.Context, *FreezeRequest) (*WriteResponse, error) {
+func (UnimplementedLedgerServer) UnfreezeAccount(context.Context, *UnfreezeRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UnfreezeAccount not implemented")
 }
 func (UnimplementedLedgerServer) GetStatement(context.Context, *GetStatementRequest) (*Statement, error) {
@@ -768,7 +768,7 @@ func _Ledger_FreezeAccount_Handler(srv interface{}, ctx context.Context, dec fun
 }
 
 func _Ledger_UnfreezeAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FreezeRequest)
+	in := new(UnfreezeRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -780,7 +780,7 @@ func _Ledger_UnfreezeAccount_Handler(srv interface{}, ctx context.Context, dec f
 		FullMethod: Ledger_UnfreezeAccount_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).UnfreezeAccount(ctx, req.(*FreezeRequest))
+		return srv.(LedgerServer).UnfreezeAccount(ctx, req.(*UnfreezeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -6,7 +6,8 @@ import {describeLag} from './regions.js';
 import {listRegions} from './samples.js';
 
 /** @typedef {Record<string, string>} Metadata */
-/** @typedef {{id: string, currency: string, balance: string, held: string, frozen: boolean, rights: Record<string, string>, reference?: string, metadata?: Metadata}} Account */
+/** @typedef {{id: string, time: string, reference?: string}} Freeze */
+/** @typedef {{id: string, currency: string, balance: string, held: string, frozen: boolean, freezes?: Freeze[], rights: Record<string, string>, reference?: string, metadata?: Metadata}} Account */
 /** @typedef {{payment_id: string, counterparty: string, amount: string, time: string, kind: string, reference?: string, metadata?: Metadata}} Entry */
 
 const pageSize = 100;
@@ -109,6 +110,7 @@ export class AccountView {
     const {currency, balance, rights} = account;
     getElement('account-name').textContent = account.id;
     getElement('account-frozen').hidden = !account.frozen;
+    updateChildren(getElement('account-freezes'), (account.freezes ?? []).map(createFreezeItem));
     getElement('account-balance').textContent = formatMoney(balance, currency);
     const details = [['held', formatMoney(account.held, currency)], ...Object.entries(account.metadata ?? {})];
     if (account.reference) details.splice(1, 0, ['reference', account.reference]);
@@ -122,6 +124,12 @@ export class AccountView {
     getElement('older-entries').hidden = nextPageToken === '';
     getElement('newer-entries').hidden = this.#pageTokens.length === 1;
   }
+}
+
+/** @type {(freeze: Freeze) => HTMLElement} */
+function createFreezeItem(freeze) {
+  return createElement('li', {}, `${freeze.id} `,
+    createElement('span', {class: 'muted'}, `${freeze.time.slice(0, 19).replace('T', ' ')} UTC `), freeze.reference ?? '');
 }
 
 /** @type {(entry: Entry, currency: string) => HTMLElement} */

@@ -34,7 +34,7 @@ func (r *Reader) Tick() {
 
 // ReplyWithAccount answers GET_ACCOUNT.
 func (r *Reader) ReplyWithAccount(operation *call.Operation, account *ledger.Account) {
-	r.reply(operation, &wire.Response{Accounts: []*wire.AccountState{r.describeAccount(operation.Account, account)}})
+	r.reply(operation, &wire.Response{Accounts: []*wire.AccountState{r.describeAccountWithFreezes(operation.Account, account)}})
 }
 
 // ReplyWithPosition answers with the shard's applied cut and the end of its history.
@@ -55,7 +55,7 @@ func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
 	if !r.requireSnapshot(operation) {
 		return
 	}
-	snapshot, response := getSnapshot(operation), new(wire.Response)
+	snapshot, response, freezeCount := getSnapshot(operation), new(wire.Response), 0
 	for _, accountID := range operation.Accounts {
 		key, exists := r.ledger.FindAccount([]byte(accountID))
 		var account ledger.Account
@@ -68,7 +68,13 @@ func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
 			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "account %q is not in the snapshot", accountID)
 			return
 		}
-		response.Accounts = append(response.Accounts, r.describeAccount(accountID, &account))
+		state := r.describeAccountWithFreezes(accountID, &account)
+		if freezeCount += len(state.Freezes); freezeCount > maxFreezesPerSnapshot {
+			r.reply.SendFailure(operation, wire.Code_INVALID, "ids: the accounts on shard %d have over %d freezes; request fewer accounts",
+				r.shard, maxFreezesPerSnapshot)
+			return
+		}
+		response.Accounts = append(response.Accounts, state)
 	}
 	r.reply(operation, response)
 }
