@@ -82,6 +82,24 @@ A restore rebuilds a shard from its streams, which lack the ranges, so those hol
 An account image of 99caaee holds only the latest freeze or unfreeze. A replica that loads it must write the same bytes as one
 that replays the history, so the old records remain one register, whose winner a new unfreeze lists like any other freeze.
 
+## One freeze per unfreeze
+
+At 72d9fb2 an unfreeze lifted every freeze that its region had applied, so closing a stolen-card case also lifted a court order.
+The register had a second defect: of two concurrent freezes of the first release it kept the later, so lifting that one lifted the
+other unseen. `TestUnfreezeKeepsAFirstReleaseFreezeThatItsRegionHadNotApplied` failed there. The unfreeze is now a new posting
+kind, with the freeze's ID in its body. The released kind replays unchanged.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| The named freeze is already lifted | Refuse, as for a closed hold; confirm | Confirm, with an empty `lifted_freeze_ids`. Two concurrent unfreezes in different regions are both confirmed anyway. |
+| It is unknown here | Require the freeze's prefix, as for a void; store a tombstone; pass a barrier | The barrier. With the prefix, no freeze of a cut-off region could be lifted. A tombstone would confirm a mistyped ID. |
+| Cluster version 3 | Check at the leader and propose the released command; return the version gate's error | The error. A cut or a freeze can commit between the check and the command, which would then lift both. The receiving node checks too, since an old leader ignores `freeze_id`. The price is no unfreeze until `cluster upgrade`. |
+| The 65th freeze of a region | Replace the newest, as before; refuse | Refuse. The replaced freeze could be the court order, and the account is frozen anyway. |
+| Freezes of the first release | Extend the register; pass a barrier with all regions; read the history | The history. Released images lack the earlier freezes, and a barrier fails in a partition. |
+
+The history is read once per replica for an account whose register is frozen, and again when such a freeze is lifted or arrives late.
+That read covers all of the account's postings and blocks the event loop; its duration was not measured. No other account needs it.
+
 ## The simulator
 
 `clock_partition` first extended the load after each restart of a region. With no other fault enabled, the extensions outran the
