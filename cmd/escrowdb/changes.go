@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,8 @@ func newChangesCommand() *cobra.Command {
 		Use:   "changes --region REGION",
 		Short: "Print a region's change feed, which lists every confirmed write once",
 		Long: "Print a region's change feed, which lists every confirmed write of every region once.\n" +
-			"With --json, each line is one page with its next_cursor.",
+			"With --json, each line is one page with its next_cursor.\n" +
+			"After the restore of any region, an earlier cursor fails: discard what the feed gave, and read it again without --cursor.",
 		Example: "  escrowdb changes --region us --cursor latest --follow",
 		Args:    requireArgumentCount(0),
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -44,6 +46,9 @@ func newChangesCommand() *cobra.Command {
 				if err == nil && (isLast || len(page.GetChanges()) > 0) {
 					err = flags.printChanges(command, page)
 				}
+				if errors.Is(err, client.ErrRestored) {
+					cursor = "" // It can never continue.
+				}
 				if err != nil {
 					return err
 				}
@@ -65,10 +70,14 @@ func (f *apiFlags) printChanges(command *cobra.Command, page *pb.ListChangesResp
 	if f.asJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(apiJSON{page})
 	}
-	table := outputTable{{"TIME", "ACCOUNT", "ID", "KIND", "AMOUNT", "PAYEES", "RELATED", "RELEASED", "EXPIRES"}}
+	table := outputTable{{"TIME", "ACCOUNT", "ID", "KIND", "AMOUNT", "PAYEES", "RELATED", "RELEASED", "EXPIRES", "HELD_CHANGE"}}
 	for _, change := range page.GetChanges() {
+		var heldChange any = ""
+		if change.HeldChange != nil {
+			heldChange = change.GetHeldChange()
+		}
 		table.addRow(formatTimestamp(change.GetTime()), change.GetAccountId(), change.GetId(), change.GetKind(), change.GetAmount(),
-			formatPayees(change.GetPayees()), change.GetRelatedId(), change.GetReleased(), formatTimestamp(change.GetExpireTime()))
+			formatPayees(change.GetPayees()), change.GetRelatedId(), change.GetReleased(), formatTimestamp(change.GetExpireTime()), heldChange)
 	}
 	return f.printOutput(command.OutOrStdout(), nil, table)
 }

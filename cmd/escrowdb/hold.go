@@ -104,7 +104,11 @@ func newHoldGetCommand() *cobra.Command {
 					return err
 				}
 				table := outputTable{{"ID", "STATE", "PAYEE", "AMOUNT", "CAPTURED", "RELEASED", "REMAINING", "EXPIRES"}}
-				table.addRow(hold.GetId(), hold.GetState(), hold.GetTo(), hold.GetAmount(), hold.GetCaptured(), hold.GetReleased(),
+				var captured, released any = hold.GetCaptured(), hold.GetReleased()
+				if hold.GetState() == pb.HoldState_unknown {
+					captured, released = "unknown", "unknown"
+				}
+				table.addRow(hold.GetId(), hold.GetState(), hold.GetTo(), hold.GetAmount(), captured, released,
 					hold.GetRemaining(), formatTimestamp(hold.GetExpireTime()))
 				return flags.printOutput(command.OutOrStdout(), apiJSON{hold}, table)
 			})

@@ -62,6 +62,9 @@ func (c *FeedConsumer) applyChange(change *pb.Payment) {
 	switch change.GetKind() {
 	case pb.PaymentKind_opening, pb.PaymentKind_deposit:
 		addAmount(&account.balance, change.GetAmount())
+	case pb.PaymentKind_summary:
+		addAmount(&account.balance, change.GetAmount())
+		addAmount(&account.held, change.GetHeldChange())
 	case pb.PaymentKind_hold:
 		addAmount(&account.held, change.GetAmount())
 	case pb.PaymentKind_capture:

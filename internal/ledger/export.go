@@ -53,7 +53,7 @@ func (s *StreamSummary) Extend(data []byte, regionCount int) (size int, err erro
 			return size, nil
 		}
 		record := data[size:][:recordSize]
-		if expected = s.End.AppendRecord(expected[:0], payload); string(expected) != string(record) {
+		if expected = s.End.AppendRecord(expected[:0], payload); string(expected) != string(record) && !hasDeclaredHash(payload) {
 			return size, stream.ErrFork
 		}
 		switch {

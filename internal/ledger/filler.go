@@ -2,14 +2,17 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // Gap is a range of one origin's stream on one shard whose records survive nowhere, and which ends where a net change does.
@@ -99,7 +102,7 @@ func (t OpeningTable) AddRecords(records []byte) error {
 
 // BuildFiller returns the records that replace those of the gap. openings has those of the surviving records of all origins,
 // and receives the gap's. nextCut is the first marker after the gap.
-func (g *Gap) BuildFiller(openings OpeningTable, nextCut *cut.Cut) ([]byte, error) {
+func (g *Gap) BuildFiller(openings OpeningTable, nextCut *cut.Cut, clusterVersion version.Number) ([]byte, error) {
 	var kept []keptRecord
 	err := stream.VisitRecords(g.net.Records, func(payload []byte) error {
 		if payload[0] != netPosting {
@@ -114,12 +117,23 @@ func (g *Gap) BuildFiller(openings OpeningTable, nextCut *cut.Cut) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	postings, err := g.addTotals(g.listPostings(), openings, nextCut)
-	if err != nil {
-		return nil, err
+	buildRecords := func(isDense bool) ([]byte, error) {
+		postings, err := g.addTotals(g.listPostings(), openings, nextCut, isDense)
+		if err != nil {
+			return nil, err
+		}
+		layout := fillerLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings, isDense: isDense}
+		return layout.buildRecords(kept, g.net.RangeEnd)
 	}
-	layout := fillerLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings}
-	return layout.buildRecords(kept, g.net.RangeEnd)
+	records, err := buildRecords(false)
+	switch {
+	case !errors.Is(err, errGapTooShort):
+		return records, err
+	case clusterVersion < version.V4:
+		return nil, fmt.Errorf("%w at cluster version %d", err, clusterVersion)
+	default:
+		return buildRecords(true)
+	}
 }
 
 // listPostings returns postings with the gap's effect on the accounts. The origin's own accounts come last, in the order of
@@ -171,15 +185,21 @@ func (g *Gap) listAccountPostings(key AccountKey) []Posting {
 		}
 	}
 	addGrant()
-	for _, amount := range splitSum(held) {
-		addPosting(KindSummaryCredit, 0, (&summaryDetail{held: amount}).encodeFields(), amount < 0)
-	}
+	heldChanges := splitSum(held)
 	for _, amount := range splitSum(balance) {
-		if amount > 0 {
-			addPosting(KindSummaryCredit, amount, nil, true)
-		} else {
-			addPosting(KindSummaryDebit, -amount, nil, false)
+		var detail summaryDetail
+		// With equal signs, the change of the share cannot overflow.
+		if len(heldChanges) > 0 && (heldChanges[0] < 0) == (amount < 0) {
+			detail.held, heldChanges = heldChanges[0], heldChanges[1:]
 		}
+		if amount > 0 {
+			addPosting(KindSummaryCredit, amount, detail.encodeFields(), amount > detail.held)
+		} else {
+			addPosting(KindSummaryDebit, -amount, detail.encodeFields(), amount > detail.held)
+		}
+	}
+	for _, amount := range heldChanges {
+		addPosting(KindSummaryCredit, 0, (&summaryDetail{held: amount}).encodeFields(), amount < 0)
 	}
 	return append(raising, lowering...)
 }
@@ -195,7 +215,7 @@ func splitSum(sum money.Sum) (amounts []int64) {
 
 // addTotals stores the gap's change of the audit's totals in the first summary. If postings has none, it adds one, which also
 // marks the gap for MayBeSummarized.
-func (g *Gap) addTotals(postings []Posting, openings OpeningTable, nextCut *cut.Cut) ([]Posting, error) {
+func (g *Gap) addTotals(postings []Posting, openings OpeningTable, nextCut *cut.Cut, isDense bool) ([]Posting, error) {
 	index := slices.IndexFunc(postings, func(posting Posting) bool { return posting.IsSummary() })
 	for owner := 0; index < 0 && owner < g.regionCount; owner++ {
 		key := newAccountKey(owner, 0)
@@ -220,9 +240,57 @@ func (g *Gap) addTotals(postings []Posting, openings OpeningTable, nextCut *cut.
 		}
 		detail.inflows[currency] = detail.inflows[currency].Add(inflow)
 	}
+	if isDense {
+		markExternalSummaries(postings, openings, &detail)
+	}
 	maps.DeleteFunc(detail.inflows, func(_ money.Currency, inflow money.Sum) bool { return inflow == money.Sum{} })
 	postings[index].Detail = detail.encodeFields()
 	return postings, nil
+}
+
+// maxSearchedSummaries is the number of summaries of one currency whose subsets markExternalSummaries tries. The rest follow the last.
+const maxSearchedSummaries = 14
+
+// markExternalSummaries changes the kind of the summaries whose amounts best explain the inflows in totals, and subtracts
+// them from totals. A gap with one record per account, which has no spare bytes, then has no inflow left to store.
+func markExternalSummaries(postings []Posting, openings OpeningTable, totals *summaryDetail) {
+	byCurrency := map[money.Currency][]*Posting{}
+	for index := range postings {
+		if posting := &postings[index]; posting.IsSummary() && posting.Amount > 0 && len(posting.Detail) == 0 {
+			currency := openings[posting.Account].currency
+			byCurrency[currency] = append(byCurrency[currency], posting)
+		}
+	}
+	for currency, summaries := range byCurrency {
+		changes := make([]money.Sum, min(len(summaries), maxSearchedSummaries))
+		for index, summary := range summaries {
+			bit := min(index, len(changes)-1)
+			changes[bit] = changes[bit].AddAmount(-summary.GetBalanceChange())
+		}
+		inflow, bestSubset, bestCost := totals.inflows[currency], 0, math.MaxInt
+		for subset := range 1 << len(changes) {
+			rest := inflow
+			for bit, change := range changes {
+				if subset>>bit&1 == 1 {
+					rest = rest.Add(change)
+				}
+			}
+			// Among equal sizes, the larger subset explains more of the payment count.
+			cost := -bits.OnesCount(uint(subset))
+			if rest != (money.Sum{}) {
+				cost += len(appendSum(nil, rest)) * maxSearchedSummaries
+			}
+			if cost < bestCost {
+				totals.inflows[currency], bestSubset, bestCost = rest, subset, cost
+			}
+		}
+		for index, summary := range summaries {
+			if bestSubset>>min(index, len(changes)-1)&1 == 1 {
+				summary.Kind += KindSummaryDeposit - KindSummaryCredit
+				totals.paymentCount--
+			}
+		}
+	}
 }
 
 // FindFirstMarker returns the first marker among stream records, the last of which may be incomplete.

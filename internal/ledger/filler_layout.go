@@ -1,25 +1,35 @@
 package ledger
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
-	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
 // A padding record has the kind and timestamp 0, and then bytes without meaning. All have a length field of one byte.
 const (
-	shortRecordOverhead = 1 + stream.HashSize
-	minPaddingSize      = shortRecordOverhead + headerSize + stream.HashSize
-	maxShortRecordSize  = shortRecordOverhead + 127
+	shortRecordOverhead    = 1 + stream.HashSize
+	minDeclaredPaddingSize = shortRecordOverhead + headerSize
+	minPaddingSize         = minDeclaredPaddingSize + stream.HashSize
+	maxShortRecordSize     = shortRecordOverhead + 127
 )
 
+var errGapTooShort = errors.New("the lost records are shorter than their summaries")
+
 func isPadding(payload []byte) bool {
-	return len(payload) >= headerSize && payload[0] == 0 && GetTimestamp(payload) == 0
+	return len(payload) >= headerSize && payload[0]&^declaredHashBit == 0 && GetTimestamp(payload) == 0
 }
 
-// keptRecord is a record of a gap that its net change carries verbatim. It keeps its offset, by which net changes refer to
-// it, and its running hash, which the audit's digest covers.
+// hasDeclaredHash reports whether payload is that of a well-formed record whose running hash is given, not computed.
+func hasDeclaredHash(payload []byte) bool {
+	return len(payload) >= headerSize && payload[0]&declaredHashBit != 0 && (isPadding(payload) || new(Posting).Decode(payload) == nil)
+}
+
+// keptRecord is a record of a gap that its net change carries verbatim. It keeps its running hash, which the audit's digest
+// covers. It also keeps containing offset, which net changes compare with record boundaries.
 type keptRecord struct {
 	offset uint64
 	record []byte
@@ -29,6 +39,9 @@ type keptRecord struct {
 type fillerLayout struct {
 	stream.Backlog
 	pending []Posting
+	// isDense allows records that declare their running hash. They have no checksum, but they need no spare bytes, and a
+	// kept record can start early, which moves the rest of a space to the next one.
+	isDense bool
 	// unopened holds the accounts whose openings are among the remaining kept records.
 	unopened OpeningTable
 }
@@ -40,68 +53,124 @@ func (f *fillerLayout) buildRecords(kept []keptRecord, end stream.Cursor) ([]byt
 			return nil, err
 		}
 	}
+	isValid := true
 	for _, next := range kept {
 		payload, _ := stream.SplitRecord(next.record)
-		if err := f.fillSpace(stream.Cursor{Offset: next.offset, Hash: stream.GetPreviousHash(payload, stream.GetHash(next.record))}); err != nil {
-			return nil, err
+		start := stream.Cursor{Offset: next.offset, Hash: stream.GetPreviousHash(payload, stream.GetHash(next.record))}
+		maxLead := 0
+		if f.isDense {
+			maxLead = len(next.record) - 1
 		}
-		f.Append(payload)
+		if f.fillSpace(start, maxLead); f.GetEnd() == start {
+			f.Append(payload)
+		} else {
+			isValid = isValid && f.isDense && f.getFreeSize(start) <= maxLead
+			f.appendWithHash(slices.Clone(payload), stream.GetHash(next.record))
+		}
 		if posting := new(Posting); posting.Decode(payload) == nil && posting.Kind == KindOpening {
 			delete(f.unopened, posting.Account)
 		}
 	}
-	if err := f.fillSpace(end); err != nil {
-		return nil, err
-	}
-	for _, posting := range f.pending {
-		// A gap that is too short for a summary without effect holds no confirmed write.
-		if posting.Amount != 0 || len(posting.Detail) > 0 {
-			return nil, fmt.Errorf("the lost records from offset %d to %d are shorter than their summaries", f.Start.Offset, end.Offset)
-		}
+	f.fillSpace(end, 0)
+	// A gap that is too short for a summary without effect holds no confirmed write.
+	hasEffect := func(posting Posting) bool { return posting.Amount != 0 || len(posting.Detail) > 0 }
+	if !isValid || f.GetEnd() != end || slices.ContainsFunc(f.pending, hasEffect) {
+		return nil, fmt.Errorf("from offset %d to %d, %w", f.Start.Offset, end.Offset, errGapTooShort)
 	}
 	return f.Records, nil
 }
 
-// fillSpace appends as many pending postings as fit before end, and reaches end exactly.
-func (f *fillerLayout) fillSpace(end stream.Cursor) error {
-	getFreeSize := func() int { return int(int64(end.Offset - f.GetEnd().Offset)) }
-	for len(f.pending) > 0 && f.appendPosting(f.pending[0], getFreeSize(), end.Hash) {
-		f.pending = f.pending[1:]
+func (f *fillerLayout) getFreeSize(end stream.Cursor) int {
+	return int(int64(end.Offset - f.GetEnd().Offset))
+}
+
+// appendWithHash appends a record that declares hash. It modifies payload.
+func (f *fillerLayout) appendWithHash(payload []byte, hash uint32) {
+	payload[0] |= declaredHashBit
+	f.Append(payload)
+	binary.LittleEndian.PutUint32(f.Records[len(f.Records)-stream.HashSize:], hash)
+}
+
+// fillSpace appends as many pending postings as fit before end, and then padding up to end. If postings remain, it leaves
+// up to maxLead bytes for them.
+func (f *fillerLayout) fillSpace(end stream.Cursor, maxLead int) {
+	var last *Posting
+	for f.selectNext(f.getFreeSize(end)) {
+		last, f.pending = &f.pending[0], f.pending[1:]
+		f.Append(last.AppendTo(nil))
 	}
-	for getFreeSize() >= minPaddingSize {
-		size := getFreeSize()
+	spareSize := f.getFreeSize(end)
+	if len(f.pending) > 0 && maxLead > 0 {
+		if spareSize -= maxLead; spareSize <= 0 {
+			return
+		}
+		if last == nil {
+			spareSize = max(spareSize, minDeclaredPaddingSize)
+		}
+	}
+	if last != nil && spareSize < minPaddingSize {
+		// The last posting takes the rest as its name, which a summary or a grant does not use.
+		f.Records = f.Records[:len(f.Records)-getRecordSize(last)]
+		last.PaymentName = Name{text: make([]byte, spareSize)}
+		namePosition := headerSize + 1
+		if last.Kind > kindEscape {
+			namePosition++
+		}
+		f.appendReaching(last.AppendTo(nil), namePosition, spareSize, end.Hash)
+		return
+	}
+	for spareSize >= minDeclaredPaddingSize {
+		size := spareSize
 		if size > maxShortRecordSize {
 			size = min(maxShortRecordSize, size-minPaddingSize)
 		}
-		payload := make([]byte, size-shortRecordOverhead)
-		stream.SolveHash(payload, len(payload)-stream.HashSize, f.GetEnd().Hash, end.Hash)
-		f.Append(payload)
+		f.appendReaching(make([]byte, size-shortRecordOverhead), headerSize, size-minDeclaredPaddingSize, end.Hash)
+		spareSize -= size
 	}
-	if f.GetEnd() != end {
-		return fmt.Errorf("no records lead from cursor %+v to %+v of a net change: %w", f.GetEnd(), end, codec.ErrMalformed)
-	}
-	return nil
 }
 
-// appendPosting reports whether posting fits into freeSize bytes. If it leaves too few for a padding record, it takes those
-// as its name, which a summary or a grant does not use, and ends with endHash.
-func (f *fillerLayout) appendPosting(posting Posting, freeSize int, endHash uint32) bool {
-	if _, isUnopened := f.unopened[posting.Account]; isUnopened {
-		return false
+func getRecordSize(posting *Posting) int {
+	return len(stream.Cursor{}.AppendRecord(nil, posting.AppendTo(nil)))
+}
+
+// denseChoiceCount is the number of pending postings among which a dense layout takes the largest.
+const denseChoiceCount = 16
+
+// selectNext moves the next posting for freeSize bytes to the front of pending, and reports whether there is one. The postings
+// of one account keep their order.
+func (f *fillerLayout) selectNext(freeSize int) bool {
+	choices, best := f.pending[:min(len(f.pending), 1)], -1
+	if f.isDense {
+		choices = f.pending[:min(len(f.pending), denseChoiceCount)]
 	}
-	payload := posting.AppendTo(nil)
-	if spareSize := freeSize - len(stream.Cursor{}.AppendRecord(nil, payload)); spareSize < minPaddingSize {
-		if spareSize < stream.HashSize || freeSize > maxShortRecordSize {
-			return false
+	for index := range choices {
+		isFirstOfAccount := index == 0 || choices[index-1].Account != choices[index].Account
+		if isFirstOfAccount && f.canAppend(&choices[index], freeSize) && (best < 0 || getRecordSize(&choices[index]) > getRecordSize(&choices[best])) {
+			best = index
 		}
-		namePosition := headerSize + 1
-		if posting.Kind > kindEscape {
-			namePosition++
-		}
-		posting.PaymentName = Name{text: make([]byte, spareSize)}
-		payload = posting.AppendTo(nil)
-		stream.SolveHash(payload, namePosition, f.GetEnd().Hash, endHash)
 	}
-	f.Append(payload)
-	return true
+	for index := best; index > 0; index-- {
+		choices[index-1], choices[index] = choices[index], choices[index-1]
+	}
+	return best >= 0
+}
+
+// canAppend reports whether posting fits into freeSize bytes, so that the rest can be filled.
+func (f *fillerLayout) canAppend(posting *Posting, freeSize int) bool {
+	_, isUnopened := f.unopened[posting.Account]
+	spareSize := freeSize - getRecordSize(posting)
+	// A longer name must not lengthen the length field.
+	canTakeRest := (spareSize >= stream.HashSize || (f.isDense && spareSize >= 0)) &&
+		(freeSize <= maxShortRecordSize || getRecordSize(posting) > maxShortRecordSize)
+	return !isUnopened && (spareSize >= minPaddingSize || canTakeRest)
+}
+
+// appendReaching appends a record that ends with hash. payload has spareSize bytes without meaning at position.
+func (f *fillerLayout) appendReaching(payload []byte, position, spareSize int, hash uint32) {
+	if spareSize >= stream.HashSize {
+		stream.SolveHash(payload, position, f.GetEnd().Hash, hash)
+		f.Append(payload)
+	} else if f.isDense {
+		f.appendWithHash(payload, hash)
+	}
 }

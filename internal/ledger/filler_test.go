@@ -15,6 +15,7 @@ import (
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 func (c *testCluster) mintName() string {
@@ -24,13 +25,21 @@ func (c *testCluster) mintName() string {
 }
 
 // sendAsNets makes eu apply all that it lacks of us as net changes, and returns them by shard.
-func (c *testCluster) sendAsNets() (nets [testShardCount]*Net) {
+func (c *testCluster) sendAsNets() [testShardCount]*Net {
 	c.applyCut(us)
+	return c.sendAsNetsUntil(c.getStreamLengths())
+}
+
+// sendAsNetsUntil sends the records from ends on as they are. A shard without earlier ones to send has no net change.
+func (c *testCluster) sendAsNetsUntil(ends streamLengths) (nets [testShardCount]*Net) {
 	for shard, source := range c.replicas[us] {
 		target, budget := c.replicas[eu][shard], math.MaxInt
+		if ends[shard] == target.GetStreamEnd(us).Offset {
+			continue
+		}
 		builder, err := source.NewNetBuilder(us, target.GetStreamEnd(us).Offset, 16)
 		require.NoError(c.t, err)
-		require.NoError(c.t, builder.MoveEnd(source.GetStreamEnd(us).Offset))
+		require.NoError(c.t, builder.MoveEnd(ends[shard]))
 		require.NoError(c.t, builder.RunStep(&budget))
 		encoder := builder.NewEncoder(1)
 		encoder.RunStep(&budget)
@@ -38,10 +47,12 @@ func (c *testCluster) sendAsNets() (nets [testShardCount]*Net) {
 		nets[shard] = new(Net)
 		require.NoError(c.t, nets[shard].Extend(encoder.Records))
 	}
-	c.replicate()
-	for _, target := range c.replicas[eu] {
+	c.applyCut(us)
+	for shard, target := range c.replicas[eu] {
+		start := target.GetReceiveCursor(us)
+		c.applyEntry(target, AppendReplicate(nil, us, stream.Batch{Start: start, Records: c.readStream(us, shard)[start.Offset:]}))
 		next := *target.GetCut()
-		next.Number, next.Vector[us] = next.Number+1, target.origins[us].staged.tail.marker.Vector[us]
+		next.Number, next.Vector[us] = next.Number+1, c.replicas[us][shard].GetCut().Vector[us]
 		c.applyEntry(target, AppendCut(nil, &next, testRegionCount))
 	}
 	return nets
@@ -52,6 +63,9 @@ func (c *testCluster) sendAsNets() (nets [testShardCount]*Net) {
 func (c *testCluster) restoreFromNets(nets [testShardCount]*Net, backfilledCount int) []Repair {
 	var streams [testShardCount][]byte
 	for shard, net := range nets {
+		if streams[shard] = c.readStream(us, shard); net == nil {
+			continue
+		}
 		records, start, openings := c.readStream(us, shard), net.RangeStart.Offset, OpeningTable{}
 		for count := 0; count < backfilledCount && start+uint64(stream.GetRecordSize(records[start:])) < net.RangeEnd.Offset; count++ {
 			start += uint64(stream.GetRecordSize(records[start:]))
@@ -62,12 +76,15 @@ func (c *testCluster) restoreFromNets(nets [testShardCount]*Net, backfilledCount
 		require.NoError(c.t, openings.AddRecords(slices.Concat(records[:start], c.readStream(eu, shard))))
 		nextCut, _, err := FindFirstMarker(records[net.RangeEnd.Offset:], testRegionCount)
 		require.NoError(c.t, err)
-		filler, err := gap.BuildFiller(openings, &nextCut)
+		filler, err := gap.BuildFiller(openings, &nextCut, version.Latest)
 		require.NoError(c.t, err)
 		streams[shard] = slices.Concat(records[:start], filler, records[net.RangeEnd.Offset:])
 	}
 	repairs := c.rebuildRegion(streams)
 	for shard, net := range nets {
+		if net == nil {
+			continue
+		}
 		batch := stream.Batch{Start: net.RangeStart, Records: c.readStream(us, shard)[net.RangeStart.Offset:net.RangeEnd.Offset]}
 		require.NoError(c.t, ValidateRecords(batch.Records, testRegionCount))
 		c.applyEntry(c.replicas[eu][shard], AppendBackfill(nil, us, batch))
@@ -140,8 +157,9 @@ func TestRestoreFromNetsReleasesHoldsAndRejectsOldIDs(t *testing.T) {
 	nets := c.sendAsNets()
 	c.requireConfirmed(us, newCapture(payer, "second", "before", 10, true), newHold(payer, "after", farPayee, 5))
 	require.Equal(t, []Repair{
-		{ID: fmt.Sprintf("us.restore-%d-0", c.now), Kind: RepairVoid, PaymentID: "us.before", AccountID: payer, Amount: 37},
+		{ID: fmt.Sprintf("us.restore-%d-0", c.now), Kind: RepairVoid, PaymentID: "us.before", AccountID: payer},
 		{ID: fmt.Sprintf("us.restore-%d-1", c.now), Kind: RepairVoid, PaymentID: "us.before", AccountID: payer},
+		{ID: fmt.Sprintf("us.restore-%d-2", c.now), Kind: RepairRelease, AccountID: payer, Amount: 37},
 	}, c.restoreFromNets(nets, 0))
 	c.restartReplica(us, 0)
 	require.Equal(t, Summarized, c.applyWrites(us, transfer)[0].Outcome)

@@ -121,7 +121,8 @@ func (t *totals) addToDigest(record *Record, sign int64) {
 
 // isExternal reports whether p moves money into or out of the ledger.
 func (p *Posting) isExternal() bool {
-	return p.Kind == KindOpening || p.Kind == KindDeposit || p.Kind == KindWithdrawal
+	return p.Kind == KindOpening || p.Kind == KindDeposit || p.Kind == KindWithdrawal ||
+		p.Kind == KindSummaryDeposit || p.Kind == KindSummaryWithdrawal
 }
 
 // isPayment reports whether the audit counts p as a payment.

@@ -15,8 +15,9 @@ import (
 //	batch:  start cursor | packed records | 0 | the last running hash (4 bytes)
 //	record: payload length | kind | timestamp less the previous one | match | the payload's remaining bytes
 //
-// The other hashes are recomputed. A match stands for the start of the other account's name, if the previous record has
-// the same: its low 4 bits are a length, and its high 4 bits the position after matchBase.
+// The other hashes are recomputed, and a record that declares its hash ends with the difference (4 bytes). A match stands for
+// the start of the other account's name, if the previous record has the same: its low 4 bits are a length, and its
+// high 4 bits the position after matchBase.
 const (
 	// matchBase is the position of Detail in a posting with a recent name.
 	matchBase      = headerSize + 12 + 1
@@ -37,16 +38,20 @@ func appendPackedBatch(entry []byte, sender int, batch stream.Batch) []byte {
 		timestamp := GetTimestamp(payload)
 		entry = append(binary.AppendUvarint(entry, uint64(len(payload))), payload[0])
 		entry = binary.AppendVarint(entry, int64(timestamp-previousTimestamp))
-		records, previousTimestamp = records[size:], timestamp
 		if len(payload) <= matchBase {
 			entry = append(entry, payload[headerSize:]...)
-			continue
+		} else {
+			offset := max(0, bytes.IndexByte(payload[matchBase:min(len(payload), matchBase+maxMatchOffset+1)], '.'))
+			name := payload[matchBase+offset:]
+			length := getMatchLength(name, previousName)
+			entry = append(append(entry, byte(offset<<4|length)), payload[headerSize:matchBase+offset]...)
+			entry, previousName = append(entry, name[length:]...), name
 		}
-		offset := max(0, bytes.IndexByte(payload[matchBase:min(len(payload), matchBase+maxMatchOffset+1)], '.'))
-		name := payload[matchBase+offset:]
-		length := getMatchLength(name, previousName)
-		entry = append(append(entry, byte(offset<<4|length)), payload[headerSize:matchBase+offset]...)
-		entry, previousName = append(entry, name[length:]...), name
+		if payload[0]&declaredHashBit != 0 {
+			computed := batch.Start.Advance(batch.Records[:len(batch.Records)-len(records)]).AppendRecord(nil, payload)
+			entry = binary.LittleEndian.AppendUint32(entry, stream.GetHash(computed)^stream.GetHash(records[:size]))
+		}
+		records, previousTimestamp = records[size:], timestamp
 	}
 	return binary.LittleEndian.AppendUint32(append(entry, 0), batch.Start.Advance(batch.Records).Hash)
 }
@@ -70,12 +75,15 @@ func (l *Ledger) readPackedBatch(reader *codec.Reader, senderCount int) (sender 
 	records := l.batchBuffer[:0]
 	var timestamp uint64
 	var previousName []byte
+	// The first hashedSize bytes of records have their running hashes, and end at hashed.
+	hashed, hashedSize := batch.Start, 0
 	for {
 		size := int(reader.ReadUvarint(stream.MaxPayloadSize))
 		if size == 0 {
 			break
 		}
-		records = append(binary.AppendUvarint(records, uint64(size)), reader.ReadUint8())
+		first := reader.ReadUint8()
+		records = append(binary.AppendUvarint(records, uint64(size)), first)
 		timestamp += uint64(reader.ReadVarint())
 		records = binary.LittleEndian.AppendUint64(records, timestamp)
 		if size <= matchBase {
@@ -88,10 +96,14 @@ func (l *Ledger) readPackedBatch(reader *codec.Reader, senderCount int) (sender 
 			records = append(append(records, previousName[:length]...), reader.ReadRaw(size-position-length)...)
 			previousName = records[nameStart:]
 		}
-		records = binary.LittleEndian.AppendUint32(records, 0)
+		if records = binary.LittleEndian.AppendUint32(records, 0); first&declaredHashBit != 0 {
+			hashed = hashed.FillHashes(records[hashedSize:])
+			hashed.Hash, hashedSize = hashed.Hash^reader.ReadUint32(), len(records)
+			binary.LittleEndian.PutUint32(records[hashedSize-stream.HashSize:], hashed.Hash)
+		}
 	}
 	l.batchBuffer = records
-	if lastHash := reader.ReadUint32(); reader.Err() == nil && batch.Start.FillHashes(records).Hash == lastHash {
+	if lastHash := reader.ReadUint32(); reader.Err() == nil && hashed.FillHashes(records[hashedSize:]).Hash == lastHash {
 		batch.Records = records
 	}
 	return sender, batch

@@ -25,6 +25,8 @@ func TestPackedBatchRestoresItsRecords(t *testing.T) {
 		for _, payload := range rapid.SliceOfN(payloads, 1, 20).Draw(t, "payloads") {
 			backlog.Append(append(rapid.SliceOfN(rapid.Byte(), headerSize, matchBase).Draw(t, "header"), payload...))
 		}
+		// A declared hash cannot contradict its record, so the last one is computed.
+		backlog.Append(make([]byte, headerSize))
 		packed := appendPackedBatch(nil, 0, backlog.Batch)
 		records, err := unpackRecords(packed)
 		require.NoError(t, err)

@@ -55,7 +55,7 @@ func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
 	if origin != l.options.Region {
 		err = l.Apply(AppendReplicate(nil, origin, stream.Batch{Start: start, Records: records}))
 	} else {
-		err = stream.VisitRecords(records, func(payload []byte) error { return r.replayOwnRecord(l, payload) })
+		err = visitWholeRecords(records, func(record []byte) error { return r.replayOwnRecord(l, record) })
 	}
 	if err == nil && !r.isDeferring(shard) && l.GetReceiveCursor(origin) != start.Advance(records) {
 		err = fmt.Errorf("%w: the replay of origin %d differs from its stream after offset %d", ErrInvariant, origin, start.Offset)
@@ -63,7 +63,17 @@ func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
 	return err
 }
 
-func (r *Rebuilder) replayOwnRecord(l *Ledger, payload []byte) error {
+// visitWholeRecords is stream.VisitRecords, but includes the length and the running hash of each record.
+func visitWholeRecords(records []byte, visit func(record []byte) error) error {
+	return stream.VisitRecords(records, func([]byte) error {
+		record := records[:stream.GetRecordSize(records)]
+		records = records[len(record):]
+		return visit(record)
+	})
+}
+
+func (r *Rebuilder) replayOwnRecord(l *Ledger, encoded []byte) error {
+	payload, _ := stream.SplitRecord(encoded)
 	if isMarker(payload) {
 		marker, err := decodeMarker(payload, len(l.origins))
 		if err == nil {
@@ -79,19 +89,26 @@ func (r *Rebuilder) replayOwnRecord(l *Ledger, payload []byte) error {
 		l.cut.Number = marker.Number - 1
 		return l.applyCut(&marker)
 	}
-	if r.deferRecord(l, payload) {
+	if r.deferRecord(l, encoded) {
 		return nil
 	}
-	return r.replayOwnPosting(l, payload)
+	return r.replayOwnPosting(l, encoded)
 }
 
-func (r *Rebuilder) replayOwnPosting(l *Ledger, payload []byte) error {
-	var record Record
-	if err := record.Decode(payload); err != nil {
+// replayOwnPosting copies a stream record that is no marker, since its running hash may be a declared one.
+func (r *Rebuilder) replayOwnPosting(l *Ledger, encoded []byte) error {
+	own := &l.origins[l.options.Region]
+	record := Record{arrival: arrival{origin: l.options.Region, offset: own.length}}
+	own.appendRecords(encoded)
+	payload, _ := stream.SplitRecord(encoded)
+	if isPadding(payload) {
+		return nil
+	}
+	if err := record.decodeStreamRecord(encoded); err != nil {
 		return err
 	}
-	l.clock = max(l.clock, record.Timestamp)
-	if err := l.postEncoded(&record, payload); err != nil || record.IsRefused() || record.Timestamp <= r.Floor.Vector[l.options.Region] {
+	l.clock, own.latest = max(l.clock, record.Timestamp), max(own.latest, record.Timestamp)
+	if err := l.applyRecord(&record); err != nil || record.IsRefused() || record.Timestamp <= r.Floor.Vector[l.options.Region] {
 		return err
 	}
 	var posting Posting

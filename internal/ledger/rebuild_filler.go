@@ -29,9 +29,10 @@ func (r *Rebuilder) isDeferring(shard int) bool {
 	return r.fillers[shard] != nil && len(r.fillers[shard].deferred.Records) > 0
 }
 
-// deferRecord reports whether payload, which is no marker, must wait for the next marker.
-func (r *Rebuilder) deferRecord(l *Ledger, payload []byte) bool {
+// deferRecord reports whether a stream record, which is no marker, must wait for the next marker.
+func (r *Rebuilder) deferRecord(l *Ledger, record []byte) bool {
 	shard := l.options.Shard
+	payload, _ := stream.SplitRecord(record)
 	if !r.isDeferring(shard) && !isPadding(payload) && !isEncodedSummary(payload) && !l.needsLostCut(payload) {
 		return false
 	}
@@ -41,8 +42,8 @@ func (r *Rebuilder) deferRecord(l *Ledger, payload []byte) bool {
 	if r.fillers[shard] == nil {
 		r.fillers[shard] = new(fillerReplay)
 	}
-	r.fillers[shard].deferred.Start = l.GetStreamEnd(l.options.Region)
-	r.fillers[shard].deferred.Append(payload)
+	deferred := &r.fillers[shard].deferred
+	deferred.Start, deferred.Records = l.GetStreamEnd(l.options.Region), append(deferred.Records, record...)
 	return true
 }
 
@@ -67,13 +68,7 @@ func (r *Rebuilder) replayDeferred(l *Ledger, next *cut.Cut) error {
 	l.cut.Vector = next.Vector
 	records, earlierHolds := replay.deferred.Records, l.openHolds.Clone()
 	replay.deferred = stream.Backlog{}
-	err := stream.VisitRecords(records, func(payload []byte) error {
-		if isPadding(payload) {
-			l.appendOwnRecord(payload)
-			return nil
-		}
-		return r.replayOwnPosting(l, payload)
-	})
+	err := visitWholeRecords(records, func(record []byte) error { return r.replayOwnPosting(l, record) })
 	if period.Until = l.GetSummaryTimestamp(region); period.Until > period.After {
 		r.SummarizedPeriods = append(r.SummarizedPeriods, period)
 		earlierHolds.Ascend(func(hold OpenHold) bool {
@@ -84,7 +79,8 @@ func (r *Rebuilder) replayDeferred(l *Ledger, next *cut.Cut) error {
 	return err
 }
 
-// releaseSummarizedHolds voids the holds whose state a filler hides, and releases the held amounts that have no record.
+// releaseSummarizedHolds voids the holds whose state a filler hides. What each of them still held is unknown, so its void
+// releases nothing, and one release per account returns the held amount that no other hold explains.
 func (r *Rebuilder) releaseSummarizedHolds(l *Ledger) error {
 	replay := r.fillers[l.options.Shard]
 	if replay == nil {
@@ -109,8 +105,7 @@ func (r *Rebuilder) releaseSummarizedHolds(l *Ledger) error {
 				break
 			}
 			next := last.getNext(0, false)
-			next.Released = min(next.Released, unexplained[hold.Account].Clamp())
-			unexplained[hold.Account] = unexplained[hold.Account].AddAmount(-next.Released)
+			next.Released = 0
 			if err := r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, &next); err != nil {
 				return err
 			}

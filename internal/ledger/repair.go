@@ -111,6 +111,9 @@ func (r *Rebuilder) Repair() ([]Repair, error) {
 			err = l.restartLaggingHolds()
 		}
 	}
+	if err == nil {
+		err = r.postFeedCorrections()
+	}
 	return r.repairs, err
 }
 

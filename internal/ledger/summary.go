@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/codec"
@@ -16,7 +17,8 @@ import (
 type summaryDetail struct {
 	// held moves from the origin's share to its held amount.
 	held int64
-	// paymentCount and inflows are added to the audit's totals. One summary carries those of all accounts.
+	// paymentCount and inflows are added to the audit's totals. One summary carries those of all accounts, less what
+	// each KindSummaryDeposit and KindSummaryWithdrawal implies: one payment, and its amount.
 	paymentCount int64
 	inflows      map[money.Currency]money.Sum
 }
@@ -48,13 +50,30 @@ func (p *Posting) getSummaryDetail() (detail summaryDetail) {
 		currency := money.Currency(reader.ReadUvarint(math.MaxUint16))
 		detail.inflows[currency] = readSum(&reader)
 	}
+	if p.isExternal() {
+		detail.paymentCount++
+	}
 	return detail
+}
+
+// GetSummaryHeld returns what a summary adds to its account's held amount.
+func (p *Posting) GetSummaryHeld() int64 { return p.getSummaryDetail().held }
+
+// IsHoldStateUnknown reports whether a summary may include follow-ups of hold, and no later one has closed it. The restore
+// voids such a hold, and a region may show it before that void arrives.
+func (l *Ledger) IsHoldStateUnknown(hold *Hold) bool {
+	last := hold.Last.GetProgress()
+	// Any other void releases something. Earlier releases stored an estimate, under the name of the repair.
+	isRestoreVoid := hold.Last.Kind == KindVoid && (last.Released == 0 || strings.HasPrefix(hold.Last.PaymentName.String(), "restore-"))
+	return hold.Timestamp <= l.GetSummaryTimestamp(hold.origin) && (last.Remaining > 0 || isRestoreVoid)
 }
 
 // IsSummary reports whether p stands for lost postings.
 func (p *Posting) IsSummary() bool { return p.Kind.isSummary() }
 
-func (k Kind) isSummary() bool { return k == KindSummaryCredit || k == KindSummaryDebit }
+func (k Kind) isSummary() bool {
+	return k == KindSummaryCredit || k == KindSummaryDebit || k == KindSummaryDeposit || k == KindSummaryWithdrawal
+}
 
 func isEncodedSummary(payload []byte) bool {
 	return Kind(payload[0]&kindMask) == kindEscape && len(payload) > headerSize && Kind(payload[headerSize]).isSummary()

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -12,8 +13,18 @@ import (
 //
 // The feed is the shards' arrival logs, and its cursor is one position in each. A payment is listed where its
 // requested posting arrived, so it appears once, whenever it was merged. Shards keep no state for readers.
+//
+// The restore of any region ends every cursor, since its consumer may have read lost writes in that region's feed earlier.
 func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done func(response *wire.Response)) {
-	shardCount := r.turn.ShardCount
+	shardCount, restoreCount := r.turn.ShardCount, uint32(0)
+	for region := range r.turn.Cluster.Regions {
+		restoreCount += uint32(r.turn.Cluster.Regions[region].Restore.Count)
+	}
+	if request.Position != nil && request.Position.RestoreCount != restoreCount {
+		done(wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("cursor has restore_count %d, and the cluster has %d: a region was restored; "+
+			"discard what the feed gave, and rebuild it from the empty cursor", request.Position.RestoreCount, restoreCount)))
+		return
+	}
 	shards, requests := make([]int, shardCount), make([]*wire.Request, shardCount)
 	for shard := range shards {
 		shards[shard], requests[shard] = shard, &wire.Request{
@@ -25,7 +36,9 @@ func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done fu
 		}
 	}
 	r.CallAll(shards, requests, deadline, func(responses []*wire.Response) {
-		done(&wire.Response{Feed: mergeFeedPages(responses, int(request.PageSize))})
+		page := mergeFeedPages(responses, int(request.PageSize))
+		page.RestoreCount = restoreCount
+		done(&wire.Response{Feed: page})
 	}, done)
 }
 

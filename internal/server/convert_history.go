@@ -171,8 +171,9 @@ func (c *Converter) ConvertListChanges(source *pb.ListChangesRequest, target *wi
 
 // RenderChanges returns the result of a LIST_CHANGES request whose response has code OK.
 func (c *Converter) RenderChanges(_ *wire.Request, response *wire.Response) *pb.ListChangesResponse {
+	position := &wire.Position{FeedPositions: response.Feed.GetPositions(), RestoreCount: response.Feed.GetRestoreCount()}
 	return &pb.ListChangesResponse{
-		Changes: response.Feed.GetPayments(), HasMore: response.Feed.GetHasMore(),
-		NextCursor: c.formatToken(wire.Marshal(&wire.Position{FeedPositions: response.Feed.GetPositions()}), feedScope),
+		Changes: response.Feed.GetPayments(), HasMore: response.Feed.GetHasMore(), RestoreCount: position.RestoreCount,
+		NextCursor: c.formatToken(wire.Marshal(position), feedScope),
 	}
 }

@@ -18,11 +18,14 @@ type apiFixture struct {
 	t *testing.T
 }
 
-func startAPIFixture(t *testing.T, firstRegion, secondRegion string) apiFixture {
+func startAPIFixture(t *testing.T, firstRegion, secondRegion string, modifiers ...func(*scenario)) apiFixture {
 	s, regions := newSimulation(Options{Seed: 1}), []string{firstRegion, secondRegion}
 	s.scenario = drawScenario(s.random, s.options)
 	s.scenario.topology = &topology.Topology{Regions: regions, Links: []topology.Link{{Between: regions, RoundTripMillis: 80}}}
 	useOneShard(&s.scenario)
+	for _, modifyScenario := range modifiers {
+		modifyScenario(&s.scenario)
+	}
 	s.startCluster()
 	s.waitUntilRecovered()
 	return apiFixture{s, t}

@@ -130,6 +130,9 @@ func (f *feedReader) readPage(done func(isAtEnd bool)) {
 			f.s.checkTimes(page.GetChanges())
 			f.changes, f.query.Cursor = append(f.changes, page.GetChanges()...), page.GetNextCursor()
 		}
+		if response.GetCode() == wire.Code_RESTORED && f.s.hasRestoredRegion() {
+			f.changes, f.query.Cursor = nil, ""
+		}
 		done(response.GetCode() == wire.Code_OK && !page.GetHasMore())
 	})
 }

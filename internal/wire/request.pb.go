@@ -828,8 +828,10 @@ type FeedPage struct {
 	Payments []*v1.Payment          `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
 	// From a shard: the arrival index of each payment, and then the next index to read. From a gateway: the next index
 	// of each shard.
-	Positions     []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	HasMore       bool     `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Positions []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	HasMore   bool     `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// From a gateway: the number of restores of all regions.
+	RestoreCount  uint32 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +885,13 @@ func (x *FeedPage) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *FeedPage) GetRestoreCount() uint32 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
 }
 
 type Response struct {
@@ -1292,6 +1301,8 @@ type Position struct {
 	ArrivalCount    uint64 `protobuf:"varint,4,opt,name=arrival_count,json=arrivalCount,proto3" json:"arrival_count,omitempty"`
 	// By shard: the next arrival index of the change feed.
 	FeedPositions []uint64 `protobuf:"varint,8,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`
+	// The FeedPage.restore_count of feed_positions.
+	RestoreCount  uint32 `protobuf:"varint,9,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,6 +1370,13 @@ func (x *Position) GetFeedPositions() []uint64 {
 		return x.FeedPositions
 	}
 	return nil
+}
+
+func (x *Position) GetRestoreCount() uint32 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
 }
 
 type CurrencySums struct {
@@ -1558,11 +1576,12 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rrequested_end\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\frequestedEnd\"x\n" +
 	"\rStatementPage\x124\n" +
 	"\tstatement\x18\x01 \x01(\v2\x16.escrowdb.v1.StatementR\tstatement\x121\n" +
-	"\x04next\x18\x02 \x01(\v2\x1d.escrowdb.wire.StatementQueryR\x04next\"u\n" +
+	"\x04next\x18\x02 \x01(\v2\x1d.escrowdb.wire.StatementQueryR\x04next\"\x9a\x01\n" +
 	"\bFeedPage\x120\n" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xaa\b\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xaa\b\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -1604,14 +1623,15 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rResolvedPayee\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\x06R\x05clock\"\xb2\x01\n" +
+	"\x05clock\x18\x03 \x01(\x06R\x05clock\"\xd7\x01\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
 	"cut_number\x18\x01 \x01(\x04R\tcutNumber\x12\x10\n" +
 	"\x03cut\x18\x02 \x03(\x06R\x03cut\x12)\n" +
 	"\x10latest_timestamp\x18\x03 \x01(\x06R\x0flatestTimestamp\x12#\n" +
 	"\rarrival_count\x18\x04 \x01(\x04R\farrivalCount\x12%\n" +
-	"\x0efeed_positions\x18\b \x03(\x04R\rfeedPositions\"j\n" +
+	"\x0efeed_positions\x18\b \x03(\x04R\rfeedPositions\x12#\n" +
+	"\rrestore_count\x18\t \x01(\rR\frestoreCount\"j\n" +
 	"\fCurrencySums\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x1f\n" +
 	"\vbalance_sum\x18\x02 \x01(\tR\n" +

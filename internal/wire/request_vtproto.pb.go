@@ -586,6 +586,11 @@ func (m *FeedPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HasMore {
 		i--
 		if m.HasMore {
@@ -1062,6 +1067,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreCount))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.FeedPositions) > 0 {
 		var pksize2 int
 		for _, num := range m.FeedPositions {
@@ -1466,6 +1476,9 @@ func (m *FeedPage) SizeVT() (n int) {
 	if m.HasMore {
 		n += 2
 	}
+	if m.RestoreCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1662,6 +1675,9 @@ func (m *Position) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.RestoreCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3307,6 +3323,25 @@ func (m *FeedPage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4677,6 +4712,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedPositions", wireType)
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -6601,6 +6655,25 @@ func (m *FeedPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8000,6 +8073,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedPositions", wireType)
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

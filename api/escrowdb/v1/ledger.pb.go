@@ -257,6 +257,8 @@ const (
 	HoldState_captured          HoldState = 2
 	HoldState_voided            HoldState = 3
 	HoldState_expired           HoldState = 4
+	// A restore kept the hold's follow-ups only as a summary, and has closed it. captured, released and remaining are 0.
+	HoldState_unknown HoldState = 5
 )
 
 // Enum value maps for HoldState.
@@ -267,6 +269,7 @@ var (
 		2: "captured",
 		3: "voided",
 		4: "expired",
+		5: "unknown",
 	}
 	HoldState_value = map[string]int32{
 		"state_unspecified": 0,
@@ -274,6 +277,7 @@ var (
 		"captured":          2,
 		"voided":            3,
 		"expired":           4,
+		"unknown":           5,
 	}
 )
 
@@ -1869,6 +1873,8 @@ type Payment struct {
 	LiftedFreezeIds []string `protobuf:"bytes,30,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
 	// Marks a freeze or unfreeze that the first release stored. It lifts each such freeze of its account with an earlier time.
 	OrderedByTime *bool `protobuf:"varint,31,opt,name=ordered_by_time,json=orderedByTime,proto3,oneof" json:"ordered_by_time,omitempty"`
+	// What a summary adds to the held amount. It may be negative.
+	HeldChange    *int64 `protobuf:"varint,45,opt,name=held_change,json=heldChange,proto3,oneof" json:"held_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2029,6 +2035,13 @@ func (x *Payment) GetOrderedByTime() bool {
 	return false
 }
 
+func (x *Payment) GetHeldChange() int64 {
+	if x != nil && x.HeldChange != nil {
+		return *x.HeldChange
+	}
+	return 0
+}
+
 type GetHoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AccountId     string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -2088,7 +2101,7 @@ type Hold struct {
 	To        string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Currency  string                 `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
 	State     HoldState              `protobuf:"varint,5,opt,name=state,proto3,enum=escrowdb.v1.HoldState" json:"state,omitempty"`
-	// The sum of captured, released and remaining.
+	// The sum of captured, released and remaining, unless the state is unknown.
 	Amount        int64                  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
 	Captured      int64                  `protobuf:"varint,7,opt,name=captured,proto3" json:"captured,omitempty"`
 	Released      int64                  `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`
@@ -2546,7 +2559,8 @@ func (x *Balance) GetFinal() bool {
 
 type ListChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A next_cursor from this region, "latest" to start at the present, or empty to start at the first change.
+	// A next_cursor from this region, "latest" to start at the present, or empty to start at the first change. A cursor from
+	// before the restore of any region gets FAILED_PRECONDITION: discard what the feed gave, and start at the first change.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Default 1000, at most 10000. A page also ends at 2 MiB.
 	PageSize      int32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -2604,7 +2618,9 @@ type ListChangesResponse struct {
 	// Never empty.
 	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// Read on at once. A page may be short or empty although more follow.
-	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The number of restores of all regions. Changes that were read at different counts must not be combined.
+	RestoreCount  uint32 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2658,6 +2674,13 @@ func (x *ListChangesResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *ListChangesResponse) GetRestoreCount() uint32 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
 }
 
 type ListEntriesRequest struct {
@@ -4933,7 +4956,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xaf\x06\n" +
+	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xe5\x06\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -4956,12 +4979,15 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\vexpire_time\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\n" +
 	"expireTime\x88\x01\x01\x12*\n" +
 	"\x11lifted_freeze_ids\x18\x1e \x03(\tR\x0fliftedFreezeIds\x12+\n" +
-	"\x0fordered_by_time\x18\x1f \x01(\bH\x01R\rorderedByTime\x88\x01\x01\x1a;\n" +
+	"\x0fordered_by_time\x18\x1f \x01(\bH\x01R\rorderedByTime\x88\x01\x01\x12$\n" +
+	"\vheld_change\x18- \x01(\x03H\x02R\n" +
+	"heldChange\x88\x01\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
 	"\f_expire_timeB\x12\n" +
-	"\x10_ordered_by_time\"R\n" +
+	"\x10_ordered_by_timeB\x0e\n" +
+	"\f_held_change\"R\n" +
 	"\x0eGetHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
@@ -5021,12 +5047,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x05final\x18\x05 \x01(\bR\x05final\"I\n" +
 	"\x12ListChangesRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1b\n" +
-	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\"\x81\x01\n" +
+	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\"\xa6\x01\n" +
 	"\x13ListChangesResponse\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x97\x01\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x97\x01\n" +
 	"\x12ListEntriesRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1b\n" +
@@ -5242,14 +5269,15 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06freeze\x10\n" +
 	"\x12\f\n" +
 	"\bunfreeze\x10\v\x12\v\n" +
-	"\asummary\x10\f*S\n" +
+	"\asummary\x10\f*`\n" +
 	"\tHoldState\x12\x15\n" +
 	"\x11state_unspecified\x10\x00\x12\b\n" +
 	"\x04open\x10\x01\x12\f\n" +
 	"\bcaptured\x10\x02\x12\n" +
 	"\n" +
 	"\x06voided\x10\x03\x12\v\n" +
-	"\aexpired\x10\x04*\x88\x01\n" +
+	"\aexpired\x10\x04\x12\v\n" +
+	"\aunknown\x10\x05*\x88\x01\n" +
 	"\rReplayOutcome\x12\x17\n" +
 	"\x13outcome_unspecified\x10\x00\x12\v\n" +
 	"\askipped\x10\x01\x12\f\n" +

@@ -1505,6 +1505,13 @@ func (m *Payment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldChange != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.HeldChange))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.OrderedByTime != nil {
 		i--
 		if *m.OrderedByTime {
@@ -2221,6 +2228,11 @@ func (m *ListChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.HasMore {
 		i--
@@ -4959,6 +4971,9 @@ func (m *Payment) SizeVT() (n int) {
 	if m.OrderedByTime != nil {
 		n += 3
 	}
+	if m.HeldChange != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.HeldChange))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5200,6 +5215,9 @@ func (m *ListChangesResponse) SizeVT() (n int) {
 	}
 	if m.HasMore {
 		n += 2
+	}
+	if m.RestoreCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11543,6 +11561,26 @@ func (m *Payment) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.OrderedByTime = &b
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldChange", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeldChange = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13267,6 +13305,25 @@ func (m *ListChangesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23924,6 +23981,26 @@ func (m *Payment) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.OrderedByTime = &b
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldChange", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeldChange = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25736,6 +25813,25 @@ func (m *ListChangesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

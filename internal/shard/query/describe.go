@@ -28,8 +28,12 @@ var paymentKinds = map[ledger.Kind]pb.PaymentKind{
 	ledger.KindFreeze:     pb.PaymentKind_freeze,
 	ledger.KindUnfreeze:   pb.PaymentKind_unfreeze,
 
-	ledger.KindSummaryCredit: pb.PaymentKind_summary,
-	ledger.KindSummaryDebit:  pb.PaymentKind_summary,
+	ledger.KindSummaryCredit:     pb.PaymentKind_summary,
+	ledger.KindSummaryDebit:      pb.PaymentKind_summary,
+	ledger.KindSummaryDeposit:    pb.PaymentKind_summary,
+	ledger.KindSummaryWithdrawal: pb.PaymentKind_summary,
+	// The only grants that are described are feed corrections.
+	ledger.KindGrant: pb.PaymentKind_summary,
 }
 
 func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
@@ -51,7 +55,7 @@ func (r *Reader) getPaymentID(record *ledger.Record) string {
 		return string(record.AccountID)
 	case record.GetSource() == ledger.KindOpening:
 		return string(r.ledger.GetAccountID(record.Account))
-	case record.IsSummary():
+	case record.IsSummary() || record.Kind == ledger.KindGrant:
 		return r.formatID(record, fmt.Appendf(nil, "restore-summary-%d", record.GetSortKey().Offset))
 	default:
 		return r.formatID(record, []byte(record.PaymentName.String()))
@@ -103,8 +107,10 @@ func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
 		payment.ChangeId += fmt.Sprint("/", record.GetSortKey().Offset)
 	}
 	switch record.Kind {
-	case ledger.KindSummaryDebit:
-		payment.Amount = -record.Amount
+	case ledger.KindSummaryCredit, ledger.KindSummaryDebit, ledger.KindSummaryDeposit, ledger.KindSummaryWithdrawal:
+		payment.Amount, payment.HeldChange = record.GetBalanceChange(), new(record.GetSummaryHeld())
+	case ledger.KindGrant:
+		payment.Amount, payment.HeldChange = record.GetFeedCorrection(), new(int64(0))
 	case ledger.KindHold:
 		payment.ExpireTime = describeTime(record.GetProgress().Hold.Deadline)
 	case ledger.KindCapture:
@@ -141,6 +147,8 @@ func (r *Reader) DescribeHold(hold *ledger.Hold) *pb.Hold {
 		Reference: payment.Reference, Metadata: payment.Metadata,
 	}
 	switch {
+	case r.ledger.IsHoldStateUnknown(hold):
+		described.State, described.Captured, described.Released, described.Remaining = pb.HoldState_unknown, 0, 0, 0
 	case progress.Remaining > 0:
 		described.State = pb.HoldState_open
 	case hold.Last.Kind == ledger.KindCapture || hold.Last.Role == ledger.RoleCompletion:

@@ -37,8 +37,8 @@ func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
 	}
 	index := position >> feedChecksumBits
 	if index > arrivalCount || position != r.getFeedPosition(index) {
-		r.reply.SendFailure(operation, wire.Code_INVALID, "invalid cursor: the history of shard %d has been replaced since it was issued; "+
-			"read the feed from its start", r.shard)
+		r.reply.SendFailure(operation, wire.Code_RESTORED, "the history of shard %d has been replaced since cursor was issued; "+
+			"discard what the feed gave, and rebuild it from the empty cursor", r.shard)
 		return
 	}
 	// A token promises that the client's payments are listed, which netted ones are not yet.
@@ -55,7 +55,7 @@ func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
 			r.turn.RecordFailure(err)
 			return
 		}
-		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindGrant {
+		if !record.IsRefused() && record.Kind != ledger.KindCredit && (record.Kind != ledger.KindGrant || record.GetFeedCorrection() != 0) {
 			payment := r.DescribePayment(&record)
 			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, position)
 			remainingBytes -= payment.SizeVT()

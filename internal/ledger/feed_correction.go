@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// GetFeedCorrection returns the amount of a feed correction, or 0 if p is none.
+//
+// The feed lists a payment's credits as the payees of its debit, but a summary covers one shard. So it includes credits
+// that a surviving debit lists too, and hides the debits of credits that survive. A feed correction is the difference for one
+// account. It is stored as a grant of nothing, which has no effect at any cluster version, with the amount in Derived.
+func (p *Posting) GetFeedCorrection() int64 {
+	if p.Kind != KindGrant {
+		return 0
+	}
+	amount, _ := binary.Varint(p.Derived)
+	return amount
+}
+
+// postFeedCorrections makes the payees and corrections in the region's streams add up to their credits.
+func (r *Rebuilder) postFeedCorrections() error {
+	if len(r.fillers) == 0 {
+		return nil
+	}
+	unlisted := map[string]money.Sum{}
+	for _, l := range r.Shards {
+		if err := l.addUnlistedCredits(unlisted); err != nil {
+			return err
+		}
+	}
+	for _, accountID := range slices.Sorted(maps.Keys(unlisted)) {
+		l := r.getShard(accountID)
+		key, found := l.FindAccount([]byte(accountID))
+		if !found {
+			return fmt.Errorf("%w: the payee %q of a debit is unknown", ErrInvariant, accountID)
+		}
+		for _, amount := range splitSum(unlisted[accountID]) {
+			l.clock++
+			if err := l.appendPosting(&Posting{Kind: KindGrant, Timestamp: l.clock, Account: key, Derived: binary.AppendVarint(nil, amount)}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addUnlistedCredits adds this shard's own credits to unlisted, by account ID, and subtracts what the feed lists for them.
+func (l *Ledger) addUnlistedCredits(unlisted map[string]money.Sum) error {
+	addAmount := func(accountID []byte, amount int64) {
+		unlisted[string(accountID)] = unlisted[string(accountID)].AddAmount(amount)
+	}
+	span := l.GetSpan(l.options.Region, 0)
+	for offset := uint64(0); offset < span.GetEnd().Offset; {
+		records, err := stream.ReadRecords(&span, offset, scanChunkSize)
+		if err != nil {
+			return err
+		}
+		offset += uint64(len(records))
+		err = VisitStreamPostings(records, func(posting *Posting) {
+			switch {
+			case posting.IsRefused() || posting.Kind == KindHold:
+			case posting.Kind == KindCredit:
+				addAmount(l.GetAccountID(posting.Account), posting.Amount)
+			case posting.Kind == KindGrant:
+				addAmount(l.GetAccountID(posting.Account), -posting.GetFeedCorrection())
+			default:
+				posting.visitPayees(func(payeeID []byte, amount int64) { addAmount(payeeID, -amount) })
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
