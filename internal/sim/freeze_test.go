@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,8 +9,10 @@ import (
 	"google.golang.org/grpc/codes"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/topology"
 	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 func (r *clockRun) freezeAccount(region int, id string) {
@@ -94,4 +97,32 @@ func TestUnfreezeNeedsClusterVersion4(t *testing.T) {
 		require.Contains(t, failure.GetMessage(), "escrowdb cluster upgrade")
 	}
 	require.Equal(t, []string{"us.court", "us.card"}, r.listFreezeIDs(regionUS))
+}
+
+func TestFreezesAreLimitedPerAccountAndPerSnapshot(t *testing.T) {
+	t.Parallel()
+	const limit = 64
+	f, accountIDs := startAPIFixture(t, "us", "eu"), []string(nil)
+	newFreeze := func(accountID string, index int) *pb.Operation {
+		request := &pb.FreezeRequest{AccountId: accountID, Id: fmt.Sprint("us.f", index)}
+		return &pb.Operation{Request: &pb.Operation_FreezeAccount{FreezeAccount: request}}
+	}
+	for accountIndex := range limit + 1 {
+		accountID, freezes := fmt.Sprint("us.a", accountIndex), []*pb.Operation(nil)
+		f.confirmWrites(regionUS, fmt.Sprintf(`create_account {id: %q currency: "USD"}`, accountID))
+		for index := range limit {
+			freezes = append(freezes, newFreeze(accountID, index))
+		}
+		f.confirmOperations(regionUS, freezes...)
+		accountIDs = append(accountIDs, accountID)
+	}
+	result := blockingCluster{f.simulation}.Execute(regionUS, []*pb.Operation{newFreeze("us.a0", limit)})[0]
+	require.Equal(t, pb.Reason_too_many_freezes, result.GetWrite().GetReason())
+
+	snapshot := executeRead(f, regionUS, &pb.BatchGetAccountsRequest{Ids: accountIDs[:limit]},
+		(*server.Converter).ConvertBatchGetAccounts, (*server.Converter).RenderAccounts)
+	require.Len(t, snapshot.GetAccounts()[0].GetFreezes(), limit)
+	request := new(wire.Request)
+	require.NoError(t, f.regions[regionUS].converter.ConvertBatchGetAccounts(&pb.BatchGetAccountsRequest{Ids: accountIDs}, request))
+	require.ErrorContains(t, server.ConvertError(f.callNode(f.drawServer(regionUS), request)), "request fewer accounts")
 }
