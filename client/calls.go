@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
@@ -20,6 +21,7 @@ type CallOption func(*callOptions)
 type callOptions struct {
 	SubmitOptions
 	id        string
+	hasID     bool
 	localOnly bool
 	keepOpen  bool
 	frozen    bool
@@ -36,8 +38,9 @@ func collectOptions(options []CallOption) callOptions {
 	return collected
 }
 
-// WithID sets the ID of a payment, which is its idempotency key. By default the client mints one.
-func WithID(id string) CallOption { return func(o *callOptions) { o.id = id } }
+// WithID sets the ID of a payment, which is its idempotency key. Without this option the client mints one.
+// An empty id is [ErrInvalid], since minting one would turn a repeat into a second payment.
+func WithID(id string) CallOption { return func(o *callOptions) { o.id, o.hasID = id, true } }
 
 // WithLocalOnly refuses a debit at once, with rights_unavailable, instead of waiting for another region.
 func WithLocalOnly() CallOption { return func(o *callOptions) { o.localOnly = true } }
@@ -133,6 +136,9 @@ func (c *Client) GetPayment(ctx context.Context, accountID, paymentID string, op
 
 // executeWrite submits one write and waits for it. The error is nil only if the write is confirmed.
 func (c *Client) executeWrite(ctx context.Context, options callOptions, request *pb.Operation) (*pb.WriteResponse, error) {
+	if options.hasID && options.id == "" && request.GetCreateAccount() == nil {
+		return nil, fmt.Errorf(`%w: WithID is "", expected <region>.<name>; omit the option for a new ID`, ErrInvalid)
+	}
 	result, err := c.executeOperation(ctx, options, request)
 	response := result.GetWrite()
 	if response.GetStatus() == Refused {

@@ -9,20 +9,21 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
+// DefaultHoldTimeout is the timeout that the API selects for a hold without one.
+const DefaultHoldTimeout = 7 * 24 * time.Hour
+
 // WithKeepOpen keeps the rest of a hold for later captures. By default a capture releases it.
 func WithKeepOpen() CallOption { return func(o *callOptions) { o.keepOpen = true } }
 
 // CreateHold reserves amount minor units of the account payerID for the account payeeID, until it is captured or
-// voided, or timeout has passed. A timeout of 0 selects 7 days. The response's ID identifies the hold.
+// voided, or timeout has passed. timeout must be positive. The response's ID identifies the hold.
 func (c *Client) CreateHold(
 	ctx context.Context, payerID, payeeID string, amount int64, timeout time.Duration, options ...CallOption,
 ) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
 	request := &pb.CreateHoldRequest{
 		AccountId: payerID, Id: o.id, To: payeeID, Amount: amount, LocalOnly: o.localOnly, Reference: o.reference, Metadata: o.metadata,
-	}
-	if timeout != 0 {
-		request.Timeout = durationpb.New(timeout)
+		Timeout: durationpb.New(timeout),
 	}
 	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_CreateHold{CreateHold: request}})
 }

@@ -92,10 +92,6 @@ func (f *paymentFlags) runPayment(command *cobra.Command, accountID string, send
 	if err != nil {
 		return err
 	}
-	if command.Flags().Changed("id") && f.id == "" {
-		// An unset shell variable must not turn a retry into a second payment.
-		return errors.New(`--id is "", expected <region>.<name>; omit the flag for a new ID`)
-	}
 	return f.runWithClient(cmp.Or(f.id, accountID), func(ledger *client.Client) error {
 		id := cmp.Or(f.id, ledger.MintID())
 		options = append(options, client.WithID(id))

@@ -30,8 +30,7 @@ func newHoldCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// The SDK takes 0 as the default lifetime.
-			if command.Flags().Changed("expires-in") && lifetime <= 0 {
+			if lifetime <= 0 {
 				return fmt.Errorf("--expires-in is %s, expected a positive duration", lifetime)
 			}
 			return flags.runPayment(command, arguments[0],
@@ -41,7 +40,7 @@ func newHoldCreateCommand() *cobra.Command {
 		},
 	}
 	flags.registerDebitFlags(command)
-	command.Flags().DurationVar(&lifetime, "expires-in", 0, "how long the hold lasts (default 7 days)")
+	command.Flags().DurationVar(&lifetime, "expires-in", client.DefaultHoldTimeout, "how long the hold lasts")
 	return command
 }
 

@@ -57,3 +57,16 @@ func TestZeroFlagValueDoesNotSelectTheDefault(t *testing.T) {
 		})
 	}
 }
+
+func TestHoldLastsSevenDaysByDefault(t *testing.T) {
+	requests := make(chan *pb.CreateHoldRequest, 100)
+	cluster := startScriptedCluster(t, func(_ string, node *clienttest.Node) {
+		node.HandleOperation = func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result {
+			requests <- operation.GetCreateHold()
+			return clienttest.Confirm(batch, operation)
+		}
+	})
+	_, err := cluster.runCommand(t, "hold create us.a us.b 1")
+	require.NoError(t, err)
+	require.Equal(t, 7*24*time.Hour, (<-requests).GetTimeout().AsDuration())
+}
