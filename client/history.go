@@ -63,6 +63,7 @@ func (c *Client) ListChanges(
 
 // FollowChanges yields the pages of the change feed from cursor, empty ones included, until an error or the end of
 // ctx, which it yields as an error. To process each change once, store a page's NextCursor atomically with its effects.
+// [ErrRestored] means that a region was restored: discard all that the feed gave, and follow it from the empty cursor.
 func (c *Client) FollowChanges(ctx context.Context, cursor string, options ...CallOption) iter.Seq2[*pb.ListChangesResponse, error] {
 	return func(yield func(*pb.ListChangesResponse, error) bool) {
 		request := &pb.ListChangesRequest{Cursor: cursor, PageSize: MaxFeedPageSize}
