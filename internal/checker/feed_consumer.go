@@ -1,11 +1,8 @@
 package checker
 
 import (
-	"cmp"
 	"fmt"
 	"math/big"
-	"slices"
-	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
@@ -19,17 +16,10 @@ type FeedConsumer struct {
 }
 
 type rebuiltAccount struct {
-	currency                   string
-	balance, held              big.Int
-	freezeIDs, liftedFreezeIDs []string
-	// lastOrderedByTime is the latest freeze or unfreeze with ordered_by_time.
-	lastOrderedByTime *pb.Payment
-}
-
-func (a *rebuiltAccount) isFrozen() bool {
-	isActive := func(freezeID string) bool { return !slices.Contains(a.liftedFreezeIDs, freezeID) }
-	return slices.ContainsFunc(a.freezeIDs, isActive) ||
-		(a.lastOrderedByTime.GetKind() == pb.PaymentKind_freeze && isActive(a.lastOrderedByTime.GetId()))
+	currency      string
+	balance, held big.Int
+	// freezeChanges holds the freezes and unfreezes.
+	freezeChanges []*pb.Payment
 }
 
 // NewFeedConsumer returns a consumer without accounts. regions is in the order of the configuration.
@@ -76,30 +66,19 @@ func (c *FeedConsumer) applyChange(change *pb.Payment) {
 			addAmount(&c.getAccount(payee.GetTo()).balance, payee.GetAmount())
 		}
 	case pb.PaymentKind_freeze, pb.PaymentKind_unfreeze:
-		account.liftedFreezeIDs = append(account.liftedFreezeIDs, change.GetLiftedFreezeIds()...)
-		if last := account.lastOrderedByTime; change.GetOrderedByTime() && (last == nil || c.compareFreezes(change, last) > 0) {
-			account.lastOrderedByTime = change
-		} else if !change.GetOrderedByTime() && change.GetKind() == pb.PaymentKind_freeze {
-			account.freezeIDs = append(account.freezeIDs, change.GetId())
-		}
+		account.freezeChanges = append(account.freezeChanges, change)
 	default:
 	}
 }
 
-func (c *FeedConsumer) compareFreezes(a, b *pb.Payment) int {
-	getOwner := func(change *pb.Payment) int {
-		region, _, _ := strings.Cut(change.GetId(), ".")
-		return slices.Index(c.regions, region)
-	}
-	return cmp.Or(a.GetTime().AsTime().Compare(b.GetTime().AsTime()), cmp.Compare(getOwner(a), getOwner(b)))
-}
-
-// CompareAccount returns an error unless the changes so far give the currency, balance, held amount and freeze of actual.
+// CompareAccount returns an error unless the changes so far give the currency, balance, held amount and freezes of actual.
 func (c *FeedConsumer) CompareAccount(actual *pb.Account) error {
-	const format = "currency %s, balance %s, held %s, frozen %t"
+	const format = "currency %s, balance %s, held %s, frozen %t by %q"
 	account := c.getAccount(actual.GetId())
-	rebuilt := fmt.Sprintf(format, account.currency, &account.balance, &account.held, account.isFrozen())
-	if read := fmt.Sprintf(format, actual.GetCurrency(), actual.GetBalance(), actual.GetHeld(), actual.GetFrozen()); read != rebuilt {
+	freezeIDs := c.listFreezeIDs(account.freezeChanges)
+	rebuilt := fmt.Sprintf(format, account.currency, &account.balance, &account.held, len(freezeIDs) > 0, freezeIDs)
+	read := fmt.Sprintf(format, actual.GetCurrency(), actual.GetBalance(), actual.GetHeld(), actual.GetFrozen(), getSortedFreezeIDs(actual))
+	if read != rebuilt {
 		return fmt.Errorf("account %s has %s, and the feed gives %s", actual.GetId(), read, rebuilt)
 	}
 	return nil

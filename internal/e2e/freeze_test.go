@@ -21,7 +21,7 @@ func TestCommandLineLiftsOneOfTwoFreezes(t *testing.T) {
 	require.Contains(t, output, "freeze_id_required")
 	output, err = runAccountCommand("unfreeze", "--freeze-id", "")
 	require.Error(t, err)
-	require.Contains(t, output, "invalid freeze_id")
+	require.Contains(t, output, `--freeze-id is ""`)
 	output, err = runAccountCommand("unfreeze", "--freeze-id", "us.opening-freeze")
 	require.NoError(t, err, output)
 	require.Contains(t, output, "LIFTED FREEZE\nus.opening-freeze\n")
