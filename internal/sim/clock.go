@@ -47,7 +47,10 @@ func (i *injector) isolateWithWrongClocks() {
 			i.raiseCounts(s.listLinksBetween(home, peer), duration, getBlockedCount)
 		}
 	}
-	if s.random.drawChance(0.75) {
+	// A wrong majority ends the checks of checkTimes, so only every second seed may reach one here.
+	wrongRegions := s.listWrongRegions()
+	keepsRightMajority := slices.Contains(wrongRegions, home) || len(wrongRegions) < len(s.regions)/2
+	if s.random.drawChance(0.75) && (keepsRightMajority || s.options.Seed%2 == 0) {
 		i.stepClocks(home.nodes)
 	}
 }
@@ -75,6 +78,11 @@ func (m *clockMonitor) countSteppedServers(home *region) (count int) {
 	return count
 }
 
+// listWrongRegions returns the regions in which more than one server has had a wrong clock.
+func (s *simulation) listWrongRegions() []*region {
+	return slices.DeleteFunc(slices.Clone(s.regions), func(home *region) bool { return s.clockMonitor.countSteppedServers(home) <= 1 })
+}
+
 // listInformedProcesses returns the processes of the servers of home, or nil if one has never had an agreed time.
 func listInformedProcesses(home *region) (processes []*process) {
 	for _, target := range home.servers {
@@ -97,8 +105,7 @@ func (s *simulation) recordTimedWrite(write checker.Write) {
 
 // checkTimes takes changes that a feed has just returned.
 func (s *simulation) checkTimes(changes []*pb.Payment) {
-	m := &s.clockMonitor
-	wrongRegions := slices.DeleteFunc(slices.Clone(s.regions), func(home *region) bool { return m.countSteppedServers(home) <= 1 })
+	m, wrongRegions := &s.clockMonitor, s.listWrongRegions()
 	if len(wrongRegions) > len(s.regions)/2 {
 		return
 	}
