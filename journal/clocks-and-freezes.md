@@ -109,6 +109,9 @@ load, and a sweep of 60 seeds had not ended after 10 minutes. It now restarts a 
 the heal, so the regions could not converge. The fault now delivers its queue when it ends. With the limit on a date's lag cut from
 10 s to 1 s, `ignore_round_trip` fails at seed 4.
 
+`expire_without_postponement`, once caught by seed 1, then survived 200 seeds. In 38 of 40 seeds `clock_partition` had stepped a majority
+of the regions, which ends the checks of time. Odd seeds now keep a right majority under that fault.
+
 Two planted bugs survived 25 seeds each. One let a single host set its region's clock, which the majority of regions masks in
 every drawn topology; `TestHostWithAWitnessHasOneVote` covers it. The other stored freezes in the old format, which the feed
 then reports consistently. Its replacement keeps the format, and lifts by timestamp.
