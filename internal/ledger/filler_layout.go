@@ -72,13 +72,15 @@ func (f *fillerLayout) buildRecords(kept []keptRecord, end stream.Cursor) ([]byt
 		}
 	}
 	f.fillSpace(end, 0)
-	// A gap that is too short for a summary without effect holds no confirmed write.
-	hasEffect := func(posting Posting) bool { return posting.Amount != 0 || len(posting.Detail) > 0 }
 	if !isValid || f.GetEnd() != end || slices.ContainsFunc(f.pending, hasEffect) {
 		return nil, fmt.Errorf("from offset %d to %d, %w", f.Start.Offset, end.Offset, errGapTooShort)
 	}
 	return f.Records, nil
 }
+
+// hasEffect is false for the summary that only marks a gap. That one comes last, and may be left out: a gap that is too short
+// for it holds no payment.
+func hasEffect(posting Posting) bool { return posting.Amount != 0 || len(posting.Detail) > 0 }
 
 func (f *fillerLayout) getFreeSize(end stream.Cursor) int {
 	return int(int64(end.Offset - f.GetEnd().Offset))
@@ -100,7 +102,7 @@ func (f *fillerLayout) fillSpace(end stream.Cursor, maxLead int) {
 		f.Append(last.AppendTo(nil))
 	}
 	spareSize := f.getFreeSize(end)
-	if len(f.pending) > 0 && maxLead > 0 {
+	if slices.ContainsFunc(f.pending, hasEffect) && maxLead > 0 {
 		if spareSize -= maxLead; spareSize <= 0 {
 			return
 		}
@@ -144,8 +146,8 @@ func (f *fillerLayout) selectNext(freeSize int) bool {
 		choices = f.pending[:min(len(f.pending), denseChoiceCount)]
 	}
 	for index := range choices {
-		isFirstOfAccount := index == 0 || choices[index-1].Account != choices[index].Account
-		if isFirstOfAccount && f.canAppend(&choices[index], freeSize) && (best < 0 || getRecordSize(&choices[index]) > getRecordSize(&choices[best])) {
+		mayBeNext := index == 0 || (choices[index-1].Account != choices[index].Account && hasEffect(choices[index]))
+		if mayBeNext && f.canAppend(&choices[index], freeSize) && (best < 0 || getRecordSize(&choices[index]) > getRecordSize(&choices[best])) {
 			best = index
 		}
 	}
