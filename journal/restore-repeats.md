@@ -1,4 +1,4 @@
-# Repeating writes after a restore
+# Repeating and replaying writes after a restore
 
 ## Problem
 
@@ -57,3 +57,27 @@ nothing. When no region survives, nothing confirms that time, and only the token
 
 60 simulated restores made 197 credits, 138 debits, 36 openings, 18 holds, 34 advances, 15 voids and 105 releases, with 27
 summarized periods. All 5,935 repeated writes were in effect at most once, and 954 of them got the error of a summarized ID.
+
+## Replay instead of repeats
+
+A repeat was decided anew, and the ledger guessed from the time in its ID whether a summary had it. So a plain ID from a
+summarized period paid twice, and so did a time-ordered one whose region's timestamps lagged. The 1 s margin of that guess
+rejected lost deposits. Summarized refunds did not count toward their limit. A repeated unfreeze lifted freezes that it had never
+seen, and a repeated capture failed once its hold had expired. All of these lack one input: what the write was answered.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which timestamp decides | The answer's consistency token is merged with the request's, so it is only an upper bound: a summarized write could look lost, and pay twice. | Answers carry the exact `timestamp`. With only a token, a write after the period is `ambiguous` until the shard has no unreplayed payment. |
+| What an unfreeze lifts | The freezes with a lower timestamp include a concurrent one of another region. | Answers carry `lifted_freeze_ids`. |
+| How to record without effect | A flag on the posting needs a test in every reader of postings: shares, audit, net changes, entries, feed, rebuild. | One posting kind wraps the write. It has no effect by default, and only index lookups unwrap it. |
+| A capture whose hold has expired | Suspending expiry does not cover a replay after the opening, nor the holds that a restore voids. | The capture takes its amount from the share. The feed shows a negative `released`, so consumers need no new rule. |
+| The refund limit | Storing the remainder in each refund fails when a summary hides one in the middle. | A recorded refund takes the first missing sequence number, and the limit is summed up to there. |
+| A write that was replayed, and then summarized by a second restore | Keeping replayed postings in net changes would change catch-up for a rare case. | It is `ambiguous` while a later period has unreplayed payments, so it never pays twice. |
+
+Completion by an ordinary retry stays. A write that survives in part may never have been answered, so no replay covers it, and
+released Raft entries contain such retries. It now stores the whole body even if nothing is left to post, since the ID had
+confirmed a second body with a further payee. That and the new rule for old IDs apply only to a shard whose state a restore at
+cluster version 4 wrote, so older entries apply as before.
+
+A replayed hold gets its whole timeout again. Its original deadline is unknown if the region's timestamps lagged, and late is the
+safe side.

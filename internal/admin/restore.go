@@ -16,6 +16,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // Restore rebuilds the disks of some regions, whose nodes must be stopped.
@@ -89,6 +90,9 @@ func (r *Restore) listPeers() (peers []int) {
 
 func (r *Restore) rebuildAndFence(ctx context.Context) (_ *RestoreReport, err error) {
 	stopTime := time.Now()
+	// A closed region and replays need version.V4. checkInputs has found that the surviving nodes support it.
+	r.Cluster = r.Cluster.Clone()
+	r.Cluster.ClusterVersion = max(r.Cluster.GetClusterVersion(), version.V4)
 	merged, err := backup.Open(filepath.Join(r.OutputDirectory, ".streams"), r.Cluster, true)
 	if err != nil {
 		return nil, err
@@ -168,7 +172,7 @@ func (r *Restore) rebuildRegion(gatherer *backup.Gatherer, region int, scratchDi
 		return nil, err
 	}
 	resumeTimestamp := gatherer.GetResumeTimestamp(r.Cluster, region)
-	return gatherer.Archive.Rebuild(r.Cluster, region, resumeTimestamp, scratch, func(node config.NodeID) (storage.FS, error) {
+	return gatherer.Archive.Rebuild(r.Cluster, region, resumeTimestamp, time.Now(), scratch, func(node config.NodeID) (storage.FS, error) {
 		return openDirectory(filepath.Join(r.OutputDirectory, r.Cluster.GetNode(node).Name))
 	})
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // CheckPreconditions changes nothing. It accepts running nodes of a region that does not serve, which Run does not.
@@ -40,6 +42,16 @@ func (r *Restore) checkInputs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	if r.Cluster.GetClusterVersion() >= version.V4 {
+		return nil
+	}
+	statuses := map[string]*pb.NodeStatus{}
+	for _, peer := range r.listPeers() {
+		maps.Copy(statuses, r.Peers.FetchStatuses(ctx, peer))
+	}
+	if err := checkVersionSupport(r.Cluster, statuses, version.V4, r.Regions...); err != nil {
+		return fmt.Errorf("a restore raises the cluster version from %d: %w", r.Cluster.GetClusterVersion(), err)
 	}
 	return nil
 }

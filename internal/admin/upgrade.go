@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
@@ -26,7 +27,7 @@ func (o *Operator) RaiseClusterVersion(ctx context.Context, target version.Numbe
 
 // checkVersionSupport returns an error that names the nodes not known to support target. A witness has no API, so the
 // wire version of another node's connection stands for it.
-func checkVersionSupport(cluster *config.Cluster, statuses map[string]*pb.NodeStatus, target version.Number) error {
+func checkVersionSupport(cluster *config.Cluster, statuses map[string]*pb.NodeStatus, target version.Number, ignoredRegions ...int) error {
 	maxVersions := map[string]version.Number{}
 	for name, status := range statuses {
 		maxVersions[name] = max(status.GetVersion().GetMaxVersion(), version.Initial)
@@ -35,7 +36,10 @@ func checkVersionSupport(cluster *config.Cluster, statuses map[string]*pb.NodeSt
 		}
 	}
 	var outdated, unreachable []string
-	for _, node := range cluster.IterateNodes() {
+	for id, node := range cluster.IterateNodes() {
+		if slices.Contains(ignoredRegions, id.Region()) {
+			continue
+		}
 		if maxVersion, found := maxVersions[node.Name]; !found {
 			unreachable = append(unreachable, node.Name)
 		} else if maxVersion < target {

@@ -13,6 +13,7 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -29,7 +30,7 @@ type RegionReport struct {
 	SummarizedPeriods []SummarizedPeriod `json:"summarized_periods"`
 }
 
-// SummarizedPeriod is a period whose writes on one shard are in effect, but have no IDs any more, so they must not be repeated.
+// SummarizedPeriod is a period whose writes on one shard are in effect, but have no IDs until they are replayed.
 type SummarizedPeriod struct {
 	Shard int       `json:"shard"`
 	After time.Time `json:"after"`
@@ -38,11 +39,11 @@ type SummarizedPeriod struct {
 
 // Rebuild writes the disk of every node of a region, whose restore cluster must already record. It builds the shards
 // in scratch, which must be empty, and copies them to the empty disks that openDisk returns. Later writes are dated after
-// resumeTimestamp.
-func (a *Archive) Rebuild(cluster *config.Cluster, region int, resumeTimestamp cut.Timestamp, scratch storage.FS,
+// resumeTimestamp. restoreTime is the present.
+func (a *Archive) Rebuild(cluster *config.Cluster, region int, resumeTimestamp cut.Timestamp, restoreTime time.Time, scratch storage.FS,
 	openDisk func(node config.NodeID) (storage.FS, error),
 ) (*RegionReport, error) {
-	report, checkpoints, err := a.buildShards(cluster, region, resumeTimestamp, scratch)
+	report, checkpoints, err := a.buildShards(cluster, region, resumeTimestamp, restoreTime, scratch)
 	if err != nil {
 		return nil, fmt.Errorf("rebuild region %s: %w", cluster.Regions[region].Name, err)
 	}
@@ -67,7 +68,7 @@ func (a *Archive) Rebuild(cluster *config.Cluster, region int, resumeTimestamp c
 	return report, nil
 }
 
-func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimestamp cut.Timestamp, scratch storage.FS,
+func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimestamp cut.Timestamp, restoreTime time.Time, scratch storage.FS,
 ) (*RegionReport, []replica.Checkpoint, error) {
 	scheduler, settings := new(storage.InlineScheduler), cluster.Regions[region]
 	rebuilder := &ledger.Rebuilder{
@@ -78,6 +79,9 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimesta
 		opened, err := ledger.Open(ledger.Options{
 			Region: region, RegionCount: len(cluster.Regions), Shard: shard, ShardCount: len(a.Shards), FS: scratch, Scheduler: scheduler,
 		}, nil, nil)
+		if err == nil && cluster.GetClusterVersion() >= version.V4 {
+			opened.EnableReplay(restoreTime)
+		}
 		rebuilder.Shards = append(rebuilder.Shards, opened)
 		for step := 1; err == nil && step <= len(cluster.Regions); step++ {
 			origin := (region + step) % len(cluster.Regions)

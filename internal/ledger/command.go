@@ -34,6 +34,7 @@ const (
 	commandPeerOffset  = 11
 	commandAgreedTime  = 12
 	commandElapsedTime = 13
+	commandReplay      = 14
 	commandLaggingTime = 17
 )
 
@@ -55,6 +56,8 @@ type Write struct {
 	Payees []Payee
 	// OriginalAmount is, for a refund, what the original payment gave the account, or 0 if there is no such payment.
 	OriginalAmount int64
+	// Answer is set for a replay.
+	Answer *Answer
 }
 
 // AppendClock appends the command that raises the shard's clock to the leader's wall time.
@@ -67,7 +70,12 @@ func AppendWrite(entry []byte, write *Write) []byte {
 	if write.Kind.changesFreezes() && len(write.Derived) == 0 {
 		write.Derived = encodeFreezeList(nil) // Without a list, it would be a command of the first release.
 	}
-	entry = write.appendFields(append(entry, commandWrite), false)
+	if write.Answer != nil {
+		entry = write.Answer.appendTo(entry)
+	} else {
+		entry = append(entry, commandWrite)
+	}
+	entry = write.appendFields(entry, false)
 	entry = binary.AppendUvarint(binary.AppendUvarint(entry, uint64(write.Reserve)), uint64(len(write.Payees)))
 	for _, payee := range write.Payees {
 		entry = binary.AppendUvarint(entry, uint64(payee.Shard))
@@ -183,6 +191,8 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		l.applyElapsedTime(reader.ReadUint64(), command == commandLaggingTime)
 	case commandWrite:
 		return l.applyWrites(reader)
+	case commandReplay:
+		return l.applyReplay(reader)
 	case commandExpire:
 		if offset := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
 			return l.applyExpire(offset)
@@ -246,6 +256,8 @@ const (
 	Summarized
 	// RestRefused means that a restore has kept a part of the write, and that the rest cannot be executed now.
 	RestRefused
+	// NotReplayed means that a replay recorded nothing; see Result.Replay.
+	NotReplayed
 )
 
 // IsDeferred reports whether the write must wait for another region.
@@ -259,7 +271,9 @@ func HashWriteID(accountID, paymentName string) uint64 {
 // Result answers one write command.
 type Result struct {
 	Outcome Outcome
-	// Refusal and Timestamp are set for Decided, and Refusal for RestRefused.
+	// Replay is set for a replay that is Decided, RestRefused or NotReplayed.
+	Replay pb.ReplayOutcome
+	// Refusal and Timestamp are set for Decided, and Refusal for RestRefused and NotReplayed.
 	Refusal   pb.Reason
 	Timestamp cut.Timestamp
 	// PaidAmount is the part of an undecided write that a restore has kept.

@@ -165,6 +165,6 @@ func TestRestoreFromNetsReleasesHoldsAndRejectsOldIDs(t *testing.T) {
 	require.Equal(t, Summarized, c.applyWrites(us, transfer)[0].Outcome)
 	c.requireOutcome(us, newCapture(payer, "third", "before", 1, true), pb.Reason_hold_closed)
 	c.requireBalance(us, payer, 880, 5)
-	c.now += cut.Timestamp(2 * maxClientClockLead)
+	c.now += cut.Timestamp(2 * version3ClockLead)
 	c.requireConfirmed(us, newCapture(payer, c.mintName(), "after", 5, false))
 }

@@ -119,21 +119,26 @@ func (l *Ledger) findLastFollowUp(sibling *Posting, origin int, last *Record) (b
 			sequence = max(1, 2*present)
 		}
 		var record Record
-		found, err := l.findRecord(newFollowUpKey(sibling, origin, sequence), &record, func() bool {
-			return record.Account == sibling.Account && record.origin == origin && !record.IsRefused() &&
-				record.Kind.followsHold() == sibling.Kind.followsHold() && record.Kind != KindCredit &&
-				bytes.Equal(record.getSubject(), sibling.getSubject()) && record.GetProgress().Sequence == sequence
-		})
+		found, err := l.findFollowUp(sibling, origin, sequence, &record)
 		switch {
 		case err != nil:
 			return false, err
-		case found == 0:
+		case !found:
 			missing = sequence
 		default:
 			present, *last = sequence, record
 		}
 	}
 	return present > 0, nil
+}
+
+func (l *Ledger) findFollowUp(sibling *Posting, origin int, sequence uint64, record *Record) (bool, error) {
+	found, err := l.findRecord(newFollowUpKey(sibling, origin, sequence), record, func() bool {
+		return record.Account == sibling.Account && record.origin == origin && !record.IsRefused() &&
+			record.Kind.followsHold() == sibling.Kind.followsHold() && record.Kind != KindCredit &&
+			bytes.Equal(record.getSubject(), sibling.getSubject()) && record.GetProgress().Sequence == sequence
+	})
+	return found != 0, err
 }
 
 // AppendRefundDetail appends the Detail of a refund of the payment originalName. payees holds that payment's payer.
@@ -151,6 +156,9 @@ func (l *Ledger) prepareRefund(write *Write, exists bool) (Result, error) {
 	progress := Progress{Remaining: write.OriginalAmount}
 	if found {
 		progress = last.GetProgress()
+	}
+	if err == nil && l.replay != nil && (write.Answer != nil || last.IsPartial()) {
+		progress, err = l.sumRefunds(write)
 	}
 	if err != nil || write.Amount > progress.Remaining {
 		return Result{Refusal: pb.Reason_amount_exceeds_payment}, err

@@ -163,6 +163,10 @@ func (l *Ledger) indexRecord(record *Record, account row, self link) {
 	}
 	if record.Kind.followsHold() || record.Kind == KindRefund {
 		l.index.Insert(newFollowUpKey(&record.Posting, record.origin, record.GetProgress().Sequence), uint64(self))
+	} else if record.Kind == KindRecorded {
+		if write := record.Posting; write.unwrapRecorded() == nil && write.Kind == KindRefund {
+			l.index.Insert(newFollowUpKey(&write, record.origin, write.GetProgress().Sequence), uint64(self))
+		}
 	}
 	if record.ordinal%anchorInterval == 0 {
 		l.index.Insert(newAnchorKey(record.Account, record.ordinal), uint64(self))
@@ -177,6 +181,9 @@ func (l *Ledger) findRecord(key storage.IndexKey, record *Record, matches func()
 	}
 	for _, candidate := range l.candidates {
 		if err := l.readRecord(link(candidate), record); err != nil {
+			return 0, err
+		}
+		if err := record.unwrapRecorded(); err != nil {
 			return 0, err
 		}
 		if matches() {

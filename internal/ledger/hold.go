@@ -59,6 +59,19 @@ func (p *Posting) keepsHoldOpen() bool {
 	return p.Kind == KindCapture && p.Detail[len(p.Detail)-1] == 1
 }
 
+func (p *Posting) getHoldTimeout() uint64 {
+	timeout, _ := binary.Uvarint(p.Detail)
+	return timeout
+}
+
+// GetReleased returns what a capture, void or expiry moves from the held amount to the share.
+func (p *Posting) GetReleased() int64 {
+	if p.Role == RoleUnreserved {
+		return -p.Amount
+	}
+	return p.GetProgress().Released
+}
+
 // CountOpenHolds returns the number of this region's open holds.
 func (l *Ledger) CountOpenHolds() int { return l.openHolds.Len() }
 
@@ -81,7 +94,9 @@ func (l *Ledger) FindHold(accountID []byte, origin int, holdName []byte, hold *H
 func (l *Ledger) loadLastChange(hold *Hold) error {
 	var detail [1 + ids.MaxNameLength]byte
 	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName.String())}
-	hold.Last = hold.Record
+	if hold.Last = hold.Record; hold.Role == RoleRecorded {
+		return nil // The restore has released it, whatever its surviving follow-ups say.
+	}
 	_, err := l.findLastFollowUp(&sibling, hold.origin, &hold.Last)
 	// After a restore, a part of a hold can be newer than its captures.
 	if hold.Role != 0 && hold.Last.GetProgress().Sequence <= hold.GetProgress().Sequence {
@@ -94,9 +109,8 @@ func (l *Ledger) loadLastChange(hold *Hold) error {
 func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 	result := l.checkWrite(write, write.Account, exists)
 	if result.Outcome == Decided && result.Refusal == pb.Reason_none {
-		reader := codec.NewReader(write.Detail)
 		// The hold takes the next timestamp.
-		open := OpenHold{Deadline: l.clock + 1 + reader.ReadUvarint(math.MaxInt64), Offset: l.origins[l.options.Region].length}
+		open := OpenHold{Deadline: l.clock + 1 + write.getHoldTimeout(), Offset: l.origins[l.options.Region].length}
 		l.setProgress(&write.Posting, &Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
 		l.expiry.observeHold(open)
 	}

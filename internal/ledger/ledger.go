@@ -236,7 +236,7 @@ func (l *Ledger) applyRecord(record *Record) error {
 		} else {
 			l.totals.add(record, account.getCurrency(), 1)
 		}
-		if record.Role != 0 || record.IsSummary() || len(l.advances.debts) > 0 {
+		if record.Role != 0 || record.IsSummary() || record.Kind == KindRecorded || len(l.advances.debts) > 0 {
 			l.updateRepairState(record)
 		}
 	}
@@ -251,6 +251,9 @@ func (l *Ledger) applyRecord(record *Record) error {
 func (l *Ledger) updateRepairState(record *Record) {
 	if log := &l.origins[record.origin]; record.IsSummary() {
 		log.summaryTimestamp = max(log.summaryTimestamp, record.Timestamp)
+	}
+	if l.replay != nil && record.origin == l.options.Region && (record.IsSummary() || record.Kind == KindRecorded) {
+		l.updateSummarizedPeriods(&record.Posting)
 	}
 	l.advances.observePosting(&record.Posting, record.origin == l.options.Region)
 }

@@ -3,11 +3,9 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
@@ -15,7 +13,7 @@ import (
 //
 // A surviving credit proves that a write was confirmed, but not all of its body: not the other payees of a transfer, the
 // balance of an opening, the amount of a hold, or whether a capture was final. So a restore posts what is proven, under the
-// write's own ID, as RolePartial. A repeat of the write that agrees with that posts only the rest, as RoleCompletion.
+// write's own ID, as RolePartial. A replay or retry of the write that agrees with that posts only the rest, as RoleCompletion.
 type RepairRole uint8
 
 const (
@@ -25,6 +23,10 @@ const (
 	RoleCompletion RepairRole = 2
 	// RoleAdvance is a deposit that funds a RolePartial posting, or a withdrawal that repays it; see advanceTable.
 	RoleAdvance RepairRole = 3
+	// RoleUnreserved is a replayed capture whose hold had been released. It takes its amount from the share.
+	RoleUnreserved RepairRole = 4
+	// RoleRecorded marks a write that a lookup has taken out of a KindRecorded posting. It is not stored.
+	RoleRecorded RepairRole = 255
 )
 
 // IsPartial reports whether p is a write that a restore has reconstructed, and that no repeat has completed.
@@ -45,10 +47,15 @@ func (l *Ledger) mergeParts(key storage.IndexKey, record *Record, matches func()
 		return err
 	}
 	slices.SortFunc(parts, func(a, b Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-	if *record = parts[len(parts)-1]; record.Role == RoleCompletion {
-		l.expandCompletion(&record.Posting)
-		return nil
+	for _, part := range slices.Backward(parts) {
+		if *record = part; record.Role == RoleCompletion {
+			l.expandCompletion(&record.Posting)
+		}
+		if !record.IsPartial() {
+			return nil
+		}
 	}
+	*record = parts[len(parts)-1]
 	var payees []*pb.Payee
 	record.Amount = 0
 	for index := range parts {
@@ -121,6 +128,14 @@ func (l *Ledger) completeWrite(write Write, partial Record) error {
 		hasRest = rest.Amount > 0
 		prepareDebitCompletion(&rest, write.GetPayees(), &partial.Posting)
 	}
+	if err == nil && !hasRest && l.replay != nil {
+		// Until its whole body is stored, the ID would also confirm any other write of which partial is a part.
+		write.Role, write.Account, write.Derived = RoleCompletion, partial.Account, nil
+		if write.Kind == KindCapture {
+			write.Derived = partial.Derived
+		}
+		return l.recordWrite(&write.Posting, result)
+	}
 	if err != nil || !hasRest {
 		return cmp.Or(err, l.addResult(result))
 	}
@@ -161,12 +176,14 @@ func (l *Ledger) prepareHoldCompletion(rest *Write) error {
 	if _, err := l.FindHold(rest.AccountID, l.options.Region, []byte(rest.PaymentName.String()), &hold); err != nil {
 		return err
 	}
-	last, reader := hold.Last.GetProgress(), codec.NewReader(rest.Detail)
+	last := hold.Last.GetProgress()
 	progress := Progress{Sequence: last.Sequence, Remaining: rest.Amount, PayeeKey: last.PayeeKey, Hold: OpenHold{
-		Deadline: l.clock + 1 + reader.ReadUvarint(math.MaxInt64), Offset: l.origins[l.options.Region].length,
+		Deadline: l.clock + 1 + rest.getHoldTimeout(), Offset: l.origins[l.options.Region].length,
 	}}
 	if !hold.Last.keepsHoldOpen() {
 		rest.Amount, progress.Remaining, progress.Released = 0, 0, rest.Amount
+	} else if l.replay != nil {
+		l.expiry.observeHold(progress.Hold)
 	}
 	l.setProgress(&rest.Posting, &progress)
 	return nil

@@ -36,6 +36,7 @@ const (
 	kindEscape            Kind = 15 // not a kind; see kindMask
 	KindSummaryCredit     Kind = 18 // a summaryDetail
 	KindSummaryDebit      Kind = 19 // a summaryDetail
+	KindRecorded          Kind = 20 // an encoded posting, which has no effect; see recordWrite
 	KindSummaryDeposit    Kind = 22 // a summaryDetail; see markExternalSummaries
 	KindSummaryWithdrawal Kind = 23 // a summaryDetail
 	KindUnfreeze          Kind = 24 // empty, or the origin (1 byte) and the name of a freeze
@@ -179,7 +180,7 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 		p.Derived = reader.ReadBytes()
 	}
 	if flags&flagRole != 0 {
-		p.Role, p.WholeAmount = RepairRole(reader.ReadUvarint(uint64(RoleAdvance))), int64(reader.ReadUvarint(math.MaxInt64))
+		p.Role, p.WholeAmount = RepairRole(reader.ReadUvarint(uint64(RoleUnreserved))), int64(reader.ReadUvarint(math.MaxInt64))
 	}
 	if flags >= flagLimit {
 		reader.FailWith(fmt.Errorf("posting flags %#x are %w", flags, version.ErrUnsupported))
@@ -263,7 +264,7 @@ func (p *Posting) visitChanges(origin int, visit func(region int, share, held in
 	case KindHold:
 		visit(origin, -p.Amount, p.Amount)
 	case KindCapture, KindVoid, KindExpiry:
-		released := p.GetProgress().Released
+		released := p.GetReleased()
 		visit(origin, released, -released-p.Amount)
 	case KindSummaryCredit, KindSummaryDebit, KindSummaryDeposit, KindSummaryWithdrawal:
 		held := p.getSummaryDetail().held

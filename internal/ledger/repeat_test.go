@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,6 +64,7 @@ func (c *testCluster) rebuildRegion(streams [testShardCount][]byte) []Repair {
 		if require.NoError(c.t, err); summary.Marker.Number < rebuilder.Floor.Number {
 			rebuilder.Floor = summary.Marker
 		}
+		c.replicas[us][shard].EnableReplay(time.Unix(0, int64(c.now)))
 		rebuilder.Shards = append(rebuilder.Shards, c.replicas[us][shard].Ledger)
 	}
 	for shard, records := range streams {
@@ -140,7 +142,7 @@ func TestRepeatedWritesReproduceTheLostState(t *testing.T) {
 	}
 }
 
-// Openings and deposits come first, as docs/backup.md requires of repeats.
+// Openings and deposits come first, since a retry that lacks funds is refused for good.
 func TestRepeatsThatAreLostAgainPayOnce(t *testing.T) {
 	writes, payments := listOpenings(), listRepeatedWrites()
 	for _, name := range []string{"funding", "transfer", "several payees", "final capture", "void", "refund", "open capture"} {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
@@ -65,7 +64,7 @@ func (l *Ledger) IsHoldStateUnknown(hold *Hold) bool {
 	last := hold.Last.GetProgress()
 	// Any other void releases something. Earlier releases stored an estimate, under the name of the repair.
 	isRestoreVoid := hold.Last.Kind == KindVoid && (last.Released == 0 || strings.HasPrefix(hold.Last.PaymentName.String(), "restore-"))
-	return hold.Timestamp <= l.GetSummaryTimestamp(hold.origin) && (last.Remaining > 0 || isRestoreVoid)
+	return hold.Role == RoleRecorded || (hold.Timestamp <= l.GetSummaryTimestamp(hold.origin) && (last.Remaining > 0 || isRestoreVoid))
 }
 
 // IsSummary reports whether p stands for lost postings.
@@ -100,14 +99,4 @@ func negateSum(sum money.Sum) money.Sum {
 // the start of the lost postings and that timestamp is a consistent state.
 func (l *Ledger) GetSummaryTimestamp(origin int) cut.Timestamp {
 	return l.origins[origin].summaryTimestamp
-}
-
-// maxClientClockLead is how far the time in an ID may be after the timestamp of its posting, for MayBeSummarized.
-const maxClientClockLead = time.Second
-
-// MayBeSummarized reports whether name is time-ordered, and so old that a summary of origin may include its write. There
-// is no lower bound, since a write can be decided any time after its ID was minted.
-func (l *Ledger) MayBeSummarized(origin int, name *Name) bool {
-	end := l.origins[origin].summaryTimestamp
-	return end > 0 && name.packed.IsValid() && name.packed.GetOrder()-1 <= (end+uint64(maxClientClockLead))/uint64(time.Millisecond)
 }

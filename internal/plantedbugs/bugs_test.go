@@ -95,11 +95,11 @@ var plantedBugs = []plantedBug{
 	{"ignore_consistency_token", "", []substitution{
 		{"shard/read.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},
 	}},
-	{"repeat_pays_twice", "restore", []substitution{
-		{"ledger/write.go", "return l.completeWrite(*write, first)", "if found = write.Kind == KindOpening; found {\nreturn l.completeWrite(*write, first)\n}"},
+	{"replay_pays_twice", "restore", []substitution{
+		{"ledger/replay.go", "case isPartial && !isSummarized:", "case isPartial && !isSummarized && write.Kind != KindDebit:"},
 	}},
-	{"repeat_of_summary_pays_twice", "restore", []substitution{
-		{"ledger/write.go", "if l.MayBeSummarized(l.options.Region, &write.PaymentName) {", "if false {"},
+	{"replay_of_summary_pays_twice", "restore", []substitution{
+		{"ledger/replay.go", "case l.findSummarizedPeriod(answer.Timestamp) != nil:", "case false:"},
 	}},
 	{"lose_grant", "", []substitution{
 		{"ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},

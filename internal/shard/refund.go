@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -13,10 +15,14 @@ func (l *Leader) resolveOriginal(operation *call.Operation) {
 	payerID := operation.Payees[0].To
 	lookup := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: payerID, PaymentId: operation.Terms.GetRelatedId()}
 	l.callAll(operation, []int{l.turn.GetShard(payerID)}, []*wire.Request{lookup}, func(responses []*wire.Response) {
-		if operation.OriginalAmount = getRefundableAmount(responses[0].Payment, operation.Account); operation.OriginalAmount > 0 {
-			l.resolvePayees(operation)
-		} else {
+		switch operation.OriginalAmount = getRefundableAmount(responses[0].Payment, operation.Account); {
+		case operation.OriginalAmount == 0:
 			l.proposeFirstAttempt(operation)
+		case operation.Replay == nil && l.ledger.MayHidePaymentsAfter(responses[0].Timestamp):
+			l.replyAfterFailedLookup(operation, wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf(
+				"payment %q may have refunds in a summarized period whose writes have not all been replayed", lookup.PaymentId)))
+		default:
+			l.resolvePayees(operation)
 		}
 	}, func(failure *wire.Response) {
 		if failure.Code == wire.Code_NOT_FOUND {

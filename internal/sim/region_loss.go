@@ -6,13 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/backup"
 	"woodhaven.example/escrowdb/internal/checker"
-	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/token"
@@ -21,13 +19,13 @@ import (
 
 const lossRoundCount = 7
 
-// regionLoss is the last phase of a run with the restore fault. A region confirms writes, is lost and restored, and its
-// client repeats the writes. Each must then be in effect exactly once, which the phase checks itself, since
+// regionLoss is the last phase of a run with the restore fault. A region confirms writes, is lost and restored, and the
+// writes are replayed. Each must then be in effect exactly once, which the phase checks itself, since
 // internal/checker allows no lost write.
 type regionLoss struct {
 	restoreWorkload
-	// rounds holds the confirmed writes.
-	rounds [][]*repeatedWrite
+	// rounds holds the writes with their answers.
+	rounds [][]*replayedWrite
 	report *backup.RegionReport
 	// balances is the expected balance, by account ID.
 	balances map[string]int64
@@ -52,12 +50,15 @@ func (s *simulation) loseAndRestoreRegion() {
 	// A region may count a peer as unreachable for a second after it returns.
 	s.runFor(time.Second)
 	l.checkLostToken()
+	l.replayWrites()
 	s.openRegion(l.region)
-	l.repeatWrites()
+	l.checkRetries()
+	l.checkRefundLimits()
 	l.waitForEqualAudits()
 	for _, accountID := range l.accountIDs {
 		l.checkAccount(s.random.IntN(len(s.regions)), accountID)
 	}
+	s.checkFeedsAfterRestore(l.region)
 }
 
 // changeIsolation adds 1 or -1 to the faults that block the links between the region and the others.
@@ -78,7 +79,7 @@ func (l *regionLoss) writeUntilLoss(salvaged *backup.Archive) {
 	for shard := range salvageRounds {
 		salvageRounds[shard] = drawElement(random, lossRoundCount-1, random.IntN(lossRoundCount)-1)
 	}
-	l.runRound([]*repeatedWrite{l.newOpening(l.region), l.newOpening((l.region + 1) % len(s.regions))})
+	l.runRound([]*replayedWrite{l.newOpening(l.region), l.newOpening((l.region + 1) % len(s.regions))})
 	for round := range lossRoundCount {
 		if round == isolationRound {
 			l.changeIsolation(1)
@@ -117,7 +118,7 @@ func (l *regionLoss) salvageShard(archive *backup.Archive, shard int) {
 }
 
 // executeWrites retries writes until none has a retryable error.
-func (l *regionLoss) executeWrites(region int, writes []*repeatedWrite) []*pb.Result {
+func (l *regionLoss) executeWrites(region int, writes []*replayedWrite) []*pb.Result {
 	var operations []*pb.Operation
 	for _, write := range writes {
 		operations = append(operations, write.operation)
@@ -134,26 +135,22 @@ func (l *regionLoss) executeWrites(region int, writes []*repeatedWrite) []*pb.Re
 	}
 }
 
-func (l *regionLoss) runRound(writes []*repeatedWrite) {
-	var confirmed []*repeatedWrite
+func (l *regionLoss) runRound(writes []*replayedWrite) {
 	for index, result := range l.executeWrites(l.region, writes) {
 		write := writes[index]
-		if result.GetError() != nil {
+		if write.answer = result.GetWrite(); write.answer == nil {
 			failRun("{%v} returned {%v}", write.operation, result)
 		}
-		if result.GetWrite().GetStatus() == pb.Status_confirmed {
-			if write.token = result.GetWrite().GetConsistencyToken(); l.s.getOwner(write.id) == l.region {
-				write.timestamp = l.s.newRequest(write.token).Token[l.region]
-			}
+		if write.answer.Status == pb.Status_confirmed {
 			l.recordConfirmation(write)
-			confirmed = append(confirmed, write)
+			l.addEffect(write)
 		}
 	}
-	l.rounds = append(l.rounds, confirmed)
+	l.rounds = append(l.rounds, writes)
 }
 
-func (l *regionLoss) mayBeLost(write *repeatedWrite) bool {
-	return write.timestamp > uint64(l.report.CompleteUntil.UnixNano())
+func (l *regionLoss) mayBeLost(write *replayedWrite) bool {
+	return l.s.getOwner(write.id) == l.region && write.answer.Timestamp > uint64(l.report.CompleteUntil.UnixNano())
 }
 
 func (l *regionLoss) readAccount(region int, accountID, consistencyToken string) *wire.Response {
@@ -167,8 +164,8 @@ func (l *regionLoss) checkLostToken() {
 	period, region := l.s.cluster.Regions[l.region].Restore.LostPeriods[0], l.s.random.IntN(len(l.s.regions))
 	writes := slices.Concat(l.rounds...)
 	// Only a clock fault dates a write after the period.
-	if last := writes[len(writes)-1]; l.mayBeLost(last) && (last.timestamp <= period.Until || len(l.s.options.Faults) == 1) {
-		response := l.readAccount(region, l.accountIDs[1], last.token)
+	if last := writes[len(writes)-1]; l.mayBeLost(last) && (last.answer.Timestamp <= period.Until || len(l.s.options.Faults) == 1) {
+		response := l.readAccount(region, l.accountIDs[1], last.answer.ConsistencyToken)
 		replacement := token.FindReplacement(response.GetMessage())
 		if replacement == "" || l.readAccount(region, l.accountIDs[1], replacement).GetCode() == wire.Code_RESTORED {
 			failRun("a read with the token of the lost write %s returned {%v}, expected an error with a valid replacement", last.id, response)
@@ -177,56 +174,7 @@ func (l *regionLoss) checkLostToken() {
 	}
 }
 
-// repeatWrites repeats the openings, then the deposits, and then the other writes in their order, each twice.
-func (l *regionLoss) repeatWrites() {
-	batches := make([][]*repeatedWrite, 2+len(l.rounds))
-	for round, writes := range l.rounds {
-		for _, write := range writes {
-			batch := 2 + round
-			switch {
-			case !l.mayBeLost(write) && len(l.report.SummarizedPeriods) > 0 && uint64(epoch.Add(write.mintTime).UnixNano()) > write.timestamp:
-				// An ID from a clock that is ahead of the ledger's is not recognized as summarized.
-				l.addEffect(write)
-				continue
-			case write.operation.GetCreateAccount() != nil:
-				batch = 0
-			case write.isFunding():
-				batch = 1
-			}
-			batches[batch] = append(batches[batch], write)
-		}
-	}
-	for _, writes := range batches {
-		results := l.executeWrites(l.region, writes)
-		for index, second := range l.executeWrites(l.s.random.IntN(len(l.s.regions)), writes) {
-			l.s.counters["sim_restore_repeats"]++
-			if first := results[index]; checker.ParseResult(first) != checker.ParseResult(second) {
-				failRun("two repeats of {%v} returned {%v} and {%v}", writes[index].operation, first, second)
-			}
-			l.checkRepeat(writes[index], second)
-		}
-	}
-}
-
-func (l *regionLoss) checkRepeat(write *repeatedWrite, result *pb.Result) {
-	hasSummaries := len(l.report.SummarizedPeriods) > 0
-	hasVoids := slices.ContainsFunc(l.report.Repairs, func(repair ledger.Repair) bool { return repair.Kind == ledger.RepairVoid })
-	lacksParent := slices.Contains([]pb.Reason{pb.Reason_hold_closed, pb.Reason_hold_not_found, pb.Reason_payment_not_found},
-		result.GetWrite().GetReason())
-	switch {
-	case result.GetWrite().GetStatus() == pb.Status_confirmed:
-		l.addEffect(write)
-	case hasSummaries && codes.Code(result.GetError().GetCode()) == codes.FailedPrecondition:
-		if l.s.counters["sim_restore_summarized_ids"]++; !l.mayBeLost(write) {
-			l.addEffect(write)
-		}
-	case l.mayBeLost(write) && lacksParent && (hasVoids || hasSummaries):
-	default:
-		failRun("after a restore, a repeat of the confirmed write {%v} returned {%v}", write.operation, result)
-	}
-}
-
-func (l *regionLoss) addEffect(write *repeatedWrite) {
+func (l *regionLoss) addEffect(write *replayedWrite) {
 	for accountID, change := range write.balanceChanges {
 		l.balances[accountID] += change
 	}
@@ -269,7 +217,7 @@ func (l *regionLoss) checkAccount(region int, accountID string) {
 		}
 	}
 	if expected := l.balances[accountID]; debt < 0 || entrySum-debt != expected {
-		failRun("after a restore and repeated writes, %s has %d with an advance of %d in region %d, expected %d: %v",
+		failRun("after a restore and a replay, %s has %d with an advance of %d in region %d, expected %d: %v",
 			accountID, entrySum, debt, region, expected, page.GetEntries())
 	}
 	if response := l.readAccount(region, accountID, ""); len(response.Accounts) == 0 || response.Accounts[0].Balance != fmt.Sprint(entrySum) {

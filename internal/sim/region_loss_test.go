@@ -11,7 +11,7 @@ import (
 func TestRestoreFaultReachesEveryRepair(t *testing.T) {
 	missing := []string{
 		"repair_credit", "repair_debit", "repair_opening", "repair_hold", "repair_advance", "repair_void", "repair_release",
-		"summarized_ids", "lost_tokens",
+		"replay_skipped", "replay_recorded", "replay_applied", "refund_limits", "lost_tokens",
 	}
 	for seed := uint64(1); seed <= 100 && len(missing) > 0; seed++ {
 		result := Run(Options{Seed: seed, Faults: []string{"restore"}, Duration: time.Second})

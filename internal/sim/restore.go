@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -63,6 +64,8 @@ func (s *simulation) openArchive() (archive *backup.Archive, remove func()) {
 
 // restoreRegion fences a region whose nodes are stopped, rebuilds it from its peers and sources, and starts it.
 func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup.RegionReport, []string) {
+	s.cluster = s.cluster.Clone()
+	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V4)
 	merged, remove := s.openArchive()
 	defer remove()
 	gatherer, stopTime := &backup.Gatherer{Archive: merged, Peers: restorePeers{s}, Sources: sources}, epoch.Add(s.now)
@@ -93,7 +96,7 @@ func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup
 }
 
 func (s *simulation) rebuildRegion(merged *backup.Archive, region int, resumeTimestamp uint64) *backup.RegionReport {
-	report, err := merged.Rebuild(s.cluster, region, resumeTimestamp, memfs.New(), func(id config.NodeID) (storage.FS, error) {
+	report, err := merged.Rebuild(s.cluster, region, resumeTimestamp, epoch.Add(s.now), memfs.New(), func(id config.NodeID) (storage.FS, error) {
 		target := s.regions[region].nodes[id.Index()]
 		target.replaceDisk(memfs.New())
 		target.cluster = s.cluster

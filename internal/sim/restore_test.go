@@ -173,7 +173,7 @@ func TestRestoredRegionWithoutPeersDatesWritesAfterItsLostPeriod(t *testing.T) {
 		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, budgets: map[string]int64{}}}
 		loss.changeIsolation(1)
 		opening := loss.newOpening(0)
-		loss.runRound([]*repeatedWrite{opening})
+		loss.runRound([]*replayedWrite{opening})
 		page, err := blockingCluster{r.simulation}.ListEntries(0, &pb.ListEntriesRequest{AccountId: opening.id, PageSize: 1})
 		require.NoError(r.t, err)
 		require.Greater(r.t, uint64(page.GetEntries()[0].GetTime().AsTime().UnixNano()), r.cluster.Regions[0].Restore.LostPeriods[0].Until)

@@ -5,25 +5,25 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
-// repeatedWrite is a write of a restoreWorkload.
-type repeatedWrite struct {
+// replayedWrite is a write of a restoreWorkload.
+type replayedWrite struct {
 	operation     *pb.Operation
 	id, accountID string
-	mintTime      time.Duration
 	// payees is that of a transfer, hold or capture.
 	payees []*pb.Payee
 	// balanceChanges is the write's effect, by account ID.
 	balanceChanges map[string]int64
-	// token and timestamp are those of the first confirmation.
-	token     string
-	timestamp uint64
+	// answer is that from before the restore.
+	answer *pb.WriteResponse
 }
 
 // restoreWorkload draws rounds of writes in one region, on accounts of its own. A write depends only on the confirmed
-// writes of earlier rounds. An account spends only its opening balance and its deposits, so no repeat lacks funds.
+// writes of earlier rounds. An account spends only its opening balance and its deposits, so no replay lacks funds in the end.
 type restoreWorkload struct {
 	s      *simulation
 	region int
@@ -31,22 +31,22 @@ type restoreWorkload struct {
 	budgets    map[string]int64
 	accountIDs []string
 	// followed holds the holds, transfers and captures that may get a follow-up.
-	followed     []*repeatedWrite
-	openingCount int
+	followed                   []*replayedWrite
+	openingCount, plainIDCount int
 }
 
-func (w *restoreWorkload) newOpening(owner int) *repeatedWrite {
+func (w *restoreWorkload) newOpening(owner int) *replayedWrite {
 	w.openingCount++
 	request := &pb.CreateAccountRequest{
 		Id: fmt.Sprintf("%s.repeat-%d", w.s.cluster.Regions[owner].Name, w.openingCount), Currency: "USD", OpeningBalance: w.s.random.Int64N(3000),
 	}
-	return &repeatedWrite{
+	return &replayedWrite{
 		operation: &pb.Operation{Request: &pb.Operation_CreateAccount{CreateAccount: request}}, id: request.Id, accountID: request.Id,
 		balanceChanges: map[string]int64{request.Id: request.OpeningBalance},
 	}
 }
 
-func (w *restoreWorkload) drawRound() (round []*repeatedWrite) {
+func (w *restoreWorkload) drawRound() (round []*replayedWrite) {
 	random := w.s.random
 	for range 1 + random.IntN(3) {
 		round = append(round, w.newOpening(w.region))
@@ -59,23 +59,26 @@ func (w *restoreWorkload) drawRound() (round []*repeatedWrite) {
 			round = append(round, w.drawFollowUp(parent))
 		}
 	}
-	return slices.DeleteFunc(round, func(write *repeatedWrite) bool { return write == nil })
+	return slices.DeleteFunc(round, func(write *replayedWrite) bool { return write == nil })
 }
 
-func (w *restoreWorkload) newWrite(accountID string) *repeatedWrite {
-	return &repeatedWrite{
-		operation: new(pb.Operation), id: w.s.mintOrderedID(w.region), accountID: accountID, mintTime: w.s.now, balanceChanges: map[string]int64{},
+func (w *restoreWorkload) newWrite(accountID string) *replayedWrite {
+	write := &replayedWrite{operation: new(pb.Operation), id: w.s.mintOrderedID(w.region), accountID: accountID, balanceChanges: map[string]int64{}}
+	if w.s.random.drawChance(0.5) {
+		w.plainIDCount++
+		write.id = fmt.Sprintf("%s.plain-%d", w.s.cluster.Regions[w.region].Name, w.plainIDCount)
 	}
+	return write
 }
 
-func (w *repeatedWrite) addPayee(payeeID string, amount int64) {
+func (w *replayedWrite) addPayee(payeeID string, amount int64) {
 	w.payees = append(w.payees, &pb.Payee{To: payeeID, Amount: amount})
 	w.balanceChanges[w.accountID] -= amount
 	w.balanceChanges[payeeID] += amount
 }
 
 // spendBudget returns write, or nil if its account may not spend amount.
-func (w *restoreWorkload) spendBudget(write *repeatedWrite, amount int64) *repeatedWrite {
+func (w *restoreWorkload) spendBudget(write *replayedWrite, amount int64) *replayedWrite {
 	if w.budgets[write.accountID] < amount {
 		return nil
 	}
@@ -83,7 +86,7 @@ func (w *restoreWorkload) spendBudget(write *repeatedWrite, amount int64) *repea
 	return write
 }
 
-func (w *restoreWorkload) drawPayment(accountID string) *repeatedWrite {
+func (w *restoreWorkload) drawPayment(accountID string) *replayedWrite {
 	random, write := w.s.random, w.newWrite(accountID)
 	others := slices.DeleteFunc(slices.Clone(w.accountIDs), func(other string) bool { return other == accountID })
 	switch amount := 1 + random.Int64N(300); random.IntN(5) {
@@ -94,7 +97,9 @@ func (w *restoreWorkload) drawPayment(accountID string) *repeatedWrite {
 	case 1, 2:
 		write.payees = []*pb.Payee{{To: drawElement(random, others...), Amount: amount}}
 		write.operation.Request = &pb.Operation_CreateHold{
-			CreateHold: &pb.CreateHoldRequest{AccountId: accountID, Id: write.id, To: write.payees[0].To, Amount: amount},
+			CreateHold: &pb.CreateHoldRequest{AccountId: accountID, Id: write.id, To: write.payees[0].To, Amount: amount,
+				// A short timeout passes during the restore.
+				Timeout: durationpb.New(drawElement(random, time.Hour, time.Hour, 2*time.Second))},
 		}
 		return w.spendBudget(write, amount)
 	default:
@@ -106,18 +111,22 @@ func (w *restoreWorkload) drawPayment(accountID string) *repeatedWrite {
 	}
 }
 
-func (w *restoreWorkload) drawFollowUp(parent *repeatedWrite) *repeatedWrite {
+func (w *restoreWorkload) newRefund(parent *replayedWrite, payeeID string, amount int64) *replayedWrite {
+	write := w.newWrite(payeeID)
+	write.addPayee(parent.accountID, amount)
+	write.operation.Request = &pb.Operation_Refund{
+		Refund: &pb.RefundRequest{AccountId: payeeID, Id: write.id, Payer: parent.accountID, PaymentId: parent.id, Amount: amount},
+	}
+	return write
+}
+
+func (w *restoreWorkload) drawFollowUp(parent *replayedWrite) *replayedWrite {
 	random := w.s.random
 	payee := drawElement(random, parent.payees...)
 	write, amount := w.newWrite(parent.accountID), drawElement(random, payee.Amount, 1+payee.Amount/3, 1+payee.Amount/4)
 	switch {
 	case parent.operation.GetCreateHold() == nil:
-		write.accountID = payee.To
-		write.addPayee(parent.accountID, amount)
-		write.operation.Request = &pb.Operation_Refund{
-			Refund: &pb.RefundRequest{AccountId: payee.To, Id: write.id, Payer: parent.accountID, PaymentId: parent.id, Amount: amount},
-		}
-		return w.spendBudget(write, amount)
+		return w.spendBudget(w.newRefund(parent, payee.To, amount), amount)
 	case random.drawChance(0.15):
 		write.operation.Request = &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{AccountId: write.accountID, HoldId: parent.id, Id: write.id}}
 	default:
@@ -129,11 +138,11 @@ func (w *restoreWorkload) drawFollowUp(parent *repeatedWrite) *repeatedWrite {
 	return write
 }
 
-func (w *repeatedWrite) isFunding() bool {
+func (w *replayedWrite) isFunding() bool {
 	return w.operation.GetCreateAccount() != nil || w.operation.GetDeposit() != nil
 }
 
-func (w *restoreWorkload) recordConfirmation(write *repeatedWrite) {
+func (w *restoreWorkload) recordConfirmation(write *replayedWrite) {
 	if write.operation.GetCreateAccount() != nil {
 		w.accountIDs = append(w.accountIDs, write.accountID)
 	}

@@ -114,7 +114,7 @@ func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
 	case ledger.KindHold:
 		payment.ExpireTime = describeTime(record.GetProgress().Hold.Deadline)
 	case ledger.KindCapture:
-		payment.Released = record.GetProgress().Released
+		payment.Released = record.GetReleased()
 	case ledger.KindVoid, ledger.KindExpiry:
 		payment.Released = record.GetProgress().Released
 		payment.Amount = payment.Released

@@ -10,8 +10,8 @@ import (
 
 // NewSummarizedFailure returns the failure of a request whose ID a restore may have summarized.
 func NewSummarizedFailure(id string) *wire.Response {
-	return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q is from a period that a restore kept only as summaries: "+
-		"if it was confirmed then, it is in effect and must not be repeated", id))
+	return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q is from before a restore that kept some payments only as summaries, "+
+		"and not all of those were replayed: if it was confirmed, replay it", id))
 }
 
 // NewNotFoundFailure returns the failure of a lookup of an ID of origin that shard lacks.

@@ -55,7 +55,8 @@ func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
 			r.turn.RecordFailure(err)
 			return
 		}
-		if !record.IsRefused() && record.Kind != ledger.KindCredit && (record.Kind != ledger.KindGrant || record.GetFeedCorrection() != 0) {
+		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindRecorded &&
+			(record.Kind != ledger.KindGrant || record.GetFeedCorrection() != 0) {
 			payment := r.DescribePayment(&record)
 			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, position)
 			remainingBytes -= payment.SizeVT()

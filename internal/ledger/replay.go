@@ -1,0 +1,240 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/cut"
+)
+
+// Answer is what a client was told about a write before a restore. A write with an Answer is a replay: it is not decided
+// again, but gets that outcome, or leaves no record.
+type Answer struct {
+	Refusal   pb.Reason
+	Timestamp cut.Timestamp
+	Bound     TimestampBound
+	// LiftedFreezes, without timestamps, are those of an unfreeze.
+	LiftedFreezes []Freeze
+}
+
+// TimestampBound relates Answer.Timestamp to that of the write's posting. The values are stored.
+type TimestampBound uint8
+
+const (
+	// BoundExact means that they are equal.
+	BoundExact TimestampBound = 0
+	// BoundUpper is for a timestamp from a consistency token, which may include later writes.
+	BoundUpper TimestampBound = 1
+	// BoundLower is for a write that an earlier restore may have lost, and a replay then have posted again.
+	BoundLower TimestampBound = 2
+)
+
+// appendTo appends the start of a replay command. The fields of a write command follow.
+func (a *Answer) appendTo(entry []byte) []byte {
+	entry = binary.LittleEndian.AppendUint64(append(entry, commandReplay, byte(a.Bound)), a.Timestamp)
+	entry = codec.AppendBytes(entry, encodeFreezeList(a.LiftedFreezes))
+	if a.Refusal == pb.Reason_none {
+		return append(entry, 0)
+	}
+	return append(entry, 1, byte(toStoredReason(a.Refusal)))
+}
+
+func (l *Ledger) applyReplay(reader *codec.Reader) error {
+	write := Write{Answer: &Answer{
+		Bound: TimestampBound(reader.ReadUvarint(uint64(BoundLower))), Timestamp: reader.ReadUint64(),
+		LiftedFreezes: decodeFreezeList(reader.ReadBytes()),
+	}}
+	if reader.ReadUint8() != 0 {
+		write.Answer.Refusal = readReason(reader)
+	}
+	if l.readWrite(reader, &write); reader.Err() != nil {
+		return reader.Err()
+	}
+	outcome, err := l.replayWrite(&write)
+	if err != nil {
+		return err
+	}
+	switch result := &l.results[len(l.results)-1]; {
+	case result.Outcome == RestRefused:
+		result.Replay = pb.ReplayOutcome_unfunded
+	case result.Outcome == Decided || result.Outcome == NotReplayed:
+		result.Replay = outcome
+	}
+	return nil
+}
+
+// replayWrite adds one Result, and returns the outcome that applies if that is Decided or NotReplayed.
+func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
+	answer, exists := write.Answer, false
+	write.Account, exists = l.accounts.find(write.AccountID)
+	var first Record
+	found, err := l.findNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
+	isPartial := found && first.IsPartial() && first.isPartOf(&write.Posting)
+	isSummarized, isAmbiguous := l.locateAnswer(write)
+	switch {
+	case err != nil:
+		return 0, err
+	case found && (first.IsRefused() != (answer.Refusal != pb.Reason_none) || (!isPartial && !first.HasSameBody(&write.Posting))):
+		return pb.ReplayOutcome_conflict, l.addResult(Result{Outcome: Conflict})
+	case found && !isPartial:
+		return pb.ReplayOutcome_skipped, l.addResult(first.getResult())
+	case l.replay == nil:
+		return pb.ReplayOutcome_invalid, l.addResult(Result{Outcome: NotReplayed})
+	case answer.Refusal != pb.Reason_none:
+		return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: answer.Refusal})
+	case isAmbiguous:
+		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
+	case isPartial && !isSummarized:
+		return pb.ReplayOutcome_applied, l.completeWrite(*write, first)
+	}
+
+	var result Result
+	switch {
+	case !exists && write.Kind != KindOpening && !write.Kind.followsHold():
+		result = l.checkWrite(write, write.Account, exists)
+	case isSummarized:
+		result, err = l.prepareRecord(write, isPartial)
+	case write.Kind.followsHold():
+		result, isSummarized, err = l.prepareReplayedSettlement(write)
+	case write.Kind.changesFreezes():
+		result, err = l.prepareReplayedFreezeChange(write)
+	default:
+		result, err = l.prepareWrite(write, exists)
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case result.Refusal != pb.Reason_none:
+		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: result.Refusal})
+	case isSummarized && result.Outcome == Decided:
+		result.Timestamp = answer.Timestamp
+		return pb.ReplayOutcome_recorded, l.recordWrite(&write.Posting, result)
+	default:
+		return pb.ReplayOutcome_applied, l.postWrite(write, result)
+	}
+}
+
+// locateAnswer reports whether a summary has the effect of a confirmed write without a record, or whether that is unknown.
+// Openings and freezes keep their records in a summarized period.
+func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
+	answer := write.Answer
+	switch {
+	case write.Kind == KindOpening || write.Kind.changesFreezes():
+		// An answer without a timestamp does not list the lifted freezes either.
+		return false, write.Kind.isUnfreeze() && answer.Bound == BoundUpper
+	case answer.Bound == BoundLower:
+		return false, l.MayHidePaymentsAfter(answer.Timestamp)
+	case l.findSummarizedPeriod(answer.Timestamp) != nil:
+		return true, false
+	default:
+		return false, answer.Bound == BoundUpper && l.CountUnreplayedPayments() > 0
+	}
+}
+
+// recordWrite posts write, with the timestamp of result, inside a KindRecorded posting, and adds result.
+func (l *Ledger) recordWrite(write *Posting, result Result) error {
+	inner := *write
+	inner.Timestamp, inner.Refusal, inner.AccountID = result.Timestamp, pb.Reason_none, nil
+	l.clock++
+	err := l.appendPosting(&Posting{
+		Kind: KindRecorded, Timestamp: l.clock, Account: write.Account, PaymentName: write.PaymentName, Detail: inner.AppendTo(nil),
+	})
+	return cmp.Or(err, l.addResult(result))
+}
+
+// unwrapRecorded replaces a KindRecorded posting with the write in it, which gets RoleRecorded.
+func (p *Posting) unwrapRecorded() error {
+	if p.Kind != KindRecorded {
+		return nil
+	}
+	err := p.Decode(p.Detail)
+	p.Role = RoleRecorded
+	return err
+}
+
+// prepareRecord sets the Progress of a write from a summarized period. A recorded hold is closed, since the restore has
+// released it. A partial refund is in its payment's sequence already.
+func (l *Ledger) prepareRecord(write *Write, isPartial bool) (result Result, err error) {
+	var progress Progress
+	switch {
+	case write.Kind == KindHold && len(write.Payees) == 0:
+		result.Refusal = pb.Reason_account_not_found
+	case write.Kind == KindHold:
+		progress.PayeeKey, progress.Hold.Deadline = write.Payees[0].Key, write.Answer.Timestamp+write.getHoldTimeout()
+	case write.Kind == KindCapture:
+		var hold Hold
+		found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+		if !found {
+			return Result{Refusal: pb.Reason_hold_not_found}, err
+		}
+		hold.visitPayees(func(payeeID []byte, _ int64) { progress.PayeeID, result.PayeeID = payeeID, payeeID })
+	case write.Kind == KindRefund && write.OriginalAmount == 0:
+		result.Refusal = pb.Reason_payment_not_found
+	case write.Kind == KindRefund && !isPartial:
+		progress, err = l.sumRefunds(write)
+		progress.Sequence, progress.Remaining = progress.Sequence+1, max(0, progress.Remaining-write.Amount)
+	case write.Kind != KindRefund && write.Kind != KindVoid:
+		return result, nil
+	}
+	l.setProgress(&write.Posting, &progress)
+	return result, err
+}
+
+// sumRefunds returns the Progress of the payment that refund follows, up to the first missing sequence number. Unlike the
+// stored Progress, it is right if a summary has hidden the payment or one of its refunds.
+func (l *Ledger) sumRefunds(refund *Write) (Progress, error) {
+	for progress := (Progress{Remaining: refund.OriginalAmount}); ; progress.Sequence++ {
+		var record Record
+		if found, err := l.findFollowUp(&refund.Posting, l.options.Region, progress.Sequence+1, &record); !found {
+			return progress, err
+		}
+		progress.Remaining = max(0, progress.Remaining-record.Amount)
+	}
+}
+
+// prepareReplayedSettlement is prepareSettlement for a lost capture or void, whose hold may have been released since. The
+// capture then takes its amount from the share, and the void is only recorded. The leader resolves the capture's payee,
+// whose key differs from that in the hold if its opening was lost.
+func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecorded bool, err error) {
+	var hold Hold
+	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+	if err != nil || !found || hold.IsPartial() {
+		return Result{Refusal: pb.Reason_hold_not_found}, false, err
+	}
+	last := hold.Last.GetProgress()
+	next := last.getNext(write.Amount, write.keepsHoldOpen())
+	switch {
+	case last.Remaining == 0 && write.Kind == KindVoid:
+		return result, true, nil
+	case write.Kind == KindCapture && len(write.Payees) == 0:
+		return Result{Refusal: pb.Reason_account_not_found}, false, nil
+	case last.Remaining == 0:
+		result = l.checkWrite(write, write.Account, true)
+		write.Role, next.Remaining, next.Released = RoleUnreserved, 0, max(0, last.Released-write.Amount)
+	case last.Remaining < write.Amount:
+		result.Refusal = pb.Reason_amount_exceeds_hold
+	}
+	if write.Kind == KindCapture {
+		hold.visitPayees(func(payeeID []byte, _ int64) { next.PayeeID, result.PayeeID = payeeID, payeeID })
+		next.PayeeKey = write.Payees[0].Key
+	}
+	l.setProgress(&write.Posting, &next)
+	return result, false, nil
+}
+
+// prepareReplayedFreezeChange makes write lift those of its answer's freezes that are in force, and no other.
+func (l *Ledger) prepareReplayedFreezeChange(write *Write) (Result, error) {
+	for _, lifted := range write.Answer.LiftedFreezes {
+		if found, err := l.FindPayment(write.AccountID, lifted.Origin, []byte(lifted.Name), new(Record)); !found {
+			return Result{Refusal: pb.Reason_freeze_not_found}, err
+		}
+	}
+	freezes, err := l.ListFreezes(write.Account)
+	write.Derived = encodeFreezeList(slices.DeleteFunc(freezes, func(freeze Freeze) bool {
+		return !slices.Contains(write.Answer.LiftedFreezes, Freeze{Origin: freeze.Origin, Name: freeze.Name})
+	}))
+	return Result{}, err
+}

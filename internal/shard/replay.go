@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// serveReplay resolves what a replay of one of this region's IDs names, and proposes it.
+func (l *Leader) serveReplay(operation *call.Operation) {
+	var hold ledger.Hold
+	switch {
+	case operation.Replay.Reason != pb.Reason_none:
+		l.proposeFirstAttempt(operation)
+	case operation.Operation == wire.Operation_REFUND:
+		l.resolveOriginal(operation)
+	case operation.Operation == wire.Operation_CAPTURE && l.findHold(operation, &hold):
+		operation.Request = proto.CloneOf(operation.Request)
+		operation.Payees = hold.GetPayees()
+		fallthrough
+	default:
+		l.resolvePayees(operation)
+	}
+}
+
+// buildAnswer returns the ledger's form of replay, or nil for an ordinary write.
+func (l *Leader) buildAnswer(replay *wire.Replay) *ledger.Answer {
+	if replay == nil {
+		return nil
+	}
+	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp}
+	periods := l.turn.Cluster.Regions[l.turn.Region].Restore.LostPeriods
+	if replay.IsUpperBound {
+		answer.Bound = ledger.BoundUpper
+	} else if slices.ContainsFunc(periods[:max(0, len(periods)-1)], func(period config.LostPeriod) bool {
+		return period.After < replay.Timestamp && replay.Timestamp <= period.Until
+	}) {
+		answer.Bound = ledger.BoundLower
+	}
+	for _, freezeID := range replay.LiftedFreezeIds {
+		_, name := ids.Split(freezeID)
+		answer.LiftedFreezes = append(answer.LiftedFreezes, ledger.Freeze{Origin: l.turn.GetOwner(freezeID), Name: name})
+	}
+	return answer
+}
+
+// newReplayFailure returns the response to a replay that left no record.
+func newReplayFailure(operation *call.Operation, result *ledger.Result) *wire.Response {
+	cause := fmt.Sprintf("it fails with %v", result.Refusal)
+	switch {
+	case result.Replay == pb.ReplayOutcome_invalid:
+		cause = "its region does not have it, and has had no restore at cluster version 4 or later"
+	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Operation == wire.Operation_UNFREEZE:
+		cause = "its answer has no timestamp, and so does not list the freezes that it lifted; send a new unfreeze"
+	case result.Replay == pb.ReplayOutcome_ambiguous:
+		cause = "its answer does not tell whether it is one of the unreplayed payments of a summarized period"
+	}
+	response := wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q was not replayed: %s", operation.GetWriteID(), cause))
+	response.ReplayOutcome = result.Replay
+	return response
+}
