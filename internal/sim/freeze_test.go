@@ -55,6 +55,10 @@ func TestUnfreezeNamesItsFreeze(t *testing.T) {
 
 	require.Equal(t, []string{"eu.court"}, r.unfreezeAccount(regionUS, "us.u5", nil).GetWrite().GetLiftedFreezeIds())
 	require.Empty(t, r.listFreezeIDs(regionEU))
+	for id, expectedFreezeID := range map[string]string{"us.u1": "", "us.u2": "eu.card", "eu.u3": "us.card", "us.u5": "eu.court"} {
+		result := r.executeOperation(regionUS, `{"get_payment": {"account_id": "us.payer", "payment_id": %q}}`, id)
+		require.Equal(t, expectedFreezeID, result.GetPayment().GetRelatedId(), id)
+	}
 }
 
 func TestUnfreezeWaitsForAFreezeThatItsRegionHasNotApplied(t *testing.T) {

@@ -28,6 +28,7 @@ var paymentKinds = map[ledger.Kind]pb.PaymentKind{
 	ledger.KindFreeze:     pb.PaymentKind_freeze,
 	ledger.KindUnfreeze:   pb.PaymentKind_unfreeze,
 
+	ledger.KindUnfreezeAll:       pb.PaymentKind_unfreeze,
 	ledger.KindSummaryCredit:     pb.PaymentKind_summary,
 	ledger.KindSummaryDebit:      pb.PaymentKind_summary,
 	ledger.KindSummaryDeposit:    pb.PaymentKind_summary,
@@ -73,6 +74,9 @@ func (r *Reader) describeAccount(accountID string, account *ledger.Account) *wir
 	for region := range state.Shares {
 		state.Shares[region] = account.Shares[region].String()
 	}
+	if account.Frozen {
+		state.Freezes = r.describeFreezes(accountID)
+	}
 	if account.IsAnnotated {
 		var opening ledger.Record
 		_, err := r.ledger.FindPayment([]byte(accountID), r.turn.GetOwner(accountID), nil, &opening)
@@ -90,12 +94,7 @@ func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
 		RelatedId: r.formatID(record, record.GetRelatedName()),
 	}
 	payment.Reference, payment.Metadata = annotation.Decode(record.Annotation)
-	if record.IsTimeOrderedFreeze() {
-		payment.OrderedByTime = new(true)
-	}
-	for _, lifted := range record.GetLiftedFreezes() {
-		payment.LiftedFreezeIds = append(payment.LiftedFreezeIds, r.turn.Cluster.Regions[lifted.Origin].Name+"."+lifted.Name)
-	}
+	r.describeFreezeChange(record, payment)
 	if record.IsRefused() {
 		payment.Status, payment.AccountId = pb.Status_refused, string(record.AccountID)
 		return payment

@@ -4,24 +4,13 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/annotation"
 	"woodhaven.example/escrowdb/internal/ledger"
-	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // maxFreezesPerSnapshot keeps the freezes in a shard's part of a snapshot below 2 MiB. One account cannot reach it.
 const maxFreezesPerSnapshot = 4096
 
-func init() { paymentKinds[ledger.KindUnfreezeAll] = pb.PaymentKind_unfreeze }
-
 func (r *Reader) formatFreezeID(freeze ledger.Freeze) string {
 	return r.turn.Cluster.Regions[freeze.Origin].Name + "." + freeze.Name
-}
-
-func (r *Reader) describeAccountWithFreezes(accountID string, account *ledger.Account) *wire.AccountState {
-	state := r.describeAccount(accountID, account)
-	if account.Frozen {
-		state.Freezes = r.describeFreezes(accountID)
-	}
-	return state
 }
 
 // describeFreezes returns the freezes that nothing has lifted from an account, which must exist.
@@ -37,4 +26,19 @@ func (r *Reader) describeFreezes(accountID string) (described []*pb.Freeze) {
 		described = append(described, &pb.Freeze{Id: r.formatFreezeID(freeze), Time: describeTime(freeze.Timestamp), Reference: reference})
 	}
 	return described
+}
+
+// describeFreezeChange sets the fields of payment that only a freeze or unfreeze has.
+func (r *Reader) describeFreezeChange(record *ledger.Record, payment *pb.Payment) {
+	if record.IsTimeOrderedFreeze() {
+		payment.OrderedByTime = new(true)
+	}
+	for _, lifted := range record.GetLiftedFreezes() {
+		payment.LiftedFreezeIds = append(payment.LiftedFreezeIds, r.formatFreezeID(lifted))
+	}
+	if named, isNamed := record.GetNamedFreeze(); isNamed {
+		payment.RelatedId = r.formatFreezeID(named)
+	} else if record.Kind == ledger.KindUnfreeze && len(payment.LiftedFreezeIds) > 0 {
+		payment.RelatedId = payment.LiftedFreezeIds[0]
+	}
 }

@@ -34,7 +34,7 @@ func (r *Reader) Tick() {
 
 // ReplyWithAccount answers GET_ACCOUNT.
 func (r *Reader) ReplyWithAccount(operation *call.Operation, account *ledger.Account) {
-	r.reply(operation, &wire.Response{Accounts: []*wire.AccountState{r.describeAccountWithFreezes(operation.Account, account)}})
+	r.reply(operation, &wire.Response{Accounts: []*wire.AccountState{r.describeAccount(operation.Account, account)}})
 }
 
 // ReplyWithPosition answers with the shard's applied cut and the end of its history.
@@ -68,7 +68,7 @@ func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
 			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "account %q is not in the snapshot", accountID)
 			return
 		}
-		state := r.describeAccountWithFreezes(accountID, &account)
+		state := r.describeAccount(accountID, &account)
 		if freezeCount += len(state.Freezes); freezeCount > maxFreezesPerSnapshot {
 			r.reply.SendFailure(operation, wire.Code_INVALID, "ids: the accounts on shard %d have over %d freezes; request fewer accounts",
 				r.shard, maxFreezesPerSnapshot)
