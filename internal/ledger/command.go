@@ -271,7 +271,7 @@ func HashWriteID(accountID, paymentName string) uint64 {
 // Result answers one write command.
 type Result struct {
 	Outcome Outcome
-	// Replay is set for a replay that is Decided, RestRefused or NotReplayed.
+	// Replay is set for a replay that is not deferred, and no Conflict.
 	Replay pb.ReplayOutcome
 	// Refusal and Timestamp are set for Decided, and Refusal for RestRefused and NotReplayed.
 	Refusal   pb.Reason

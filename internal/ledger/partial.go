@@ -112,6 +112,10 @@ func (p *Posting) listUnpaidIndexes(payees []*pb.Payee) (indexes []int) {
 
 // completeWrite posts what write has beyond partial. A refusal is not recorded, since a part of the write stays in effect.
 func (l *Ledger) completeWrite(write Write, partial Record) error {
+	// A later restore may have summarized the completion, which the summary's payment count does not show.
+	if l.replay != nil && partial.Timestamp <= l.GetSummaryTimestamp(l.options.Region) {
+		return l.addResult(Result{Outcome: Summarized})
+	}
 	rest, result := write, Result{Timestamp: partial.Timestamp}
 	rest.Role, rest.Account, rest.WholeAmount, rest.Amount = RoleCompletion, partial.Account, write.Amount, write.Amount-partial.Amount
 	var err error

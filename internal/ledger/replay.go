@@ -60,6 +60,8 @@ func (l *Ledger) applyReplay(reader *codec.Reader) error {
 	switch result := &l.results[len(l.results)-1]; {
 	case result.Outcome == RestRefused:
 		result.Replay = pb.ReplayOutcome_unfunded
+	case result.Outcome == Summarized:
+		result.Replay = pb.ReplayOutcome_ambiguous
 	case result.Outcome == Decided || result.Outcome == NotReplayed:
 		result.Replay = outcome
 	}
@@ -130,7 +132,8 @@ func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
 	case l.findSummarizedPeriod(answer.Timestamp) != nil:
 		return true, false
 	default:
-		return false, answer.Bound == BoundUpper && l.CountUnreplayedPayments() > 0
+		// A write from before a summarized period has no record only if an earlier restore lost it.
+		return false, l.MayHidePaymentsAfter(answer.Timestamp) || (answer.Bound == BoundUpper && l.CountUnreplayedPayments() > 0)
 	}
 }
 

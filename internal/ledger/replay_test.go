@@ -241,6 +241,30 @@ func TestReplayThatASummaryMayIncludeIsAmbiguous(t *testing.T) {
 	c.requireBalance(us, payer, 870, 0)
 }
 
+func TestReplayedWriteThatASecondRestoreSummarizesIsAmbiguous(t *testing.T) {
+	c := newOpenedCluster(t)
+	lost := c.loseWrites(newTransfer(payer, "replayed", farPayee, 30))
+	c.requireReplay(pb.ReplayOutcome_ambiguous, c.summarizeReplays(lost...)...)
+	c.requireBalance(us, payer, 970, 0)
+
+	// The rest of a partial write is not among the summary's payments.
+	c = newOpenedCluster(t)
+	lengths := streamLengths{c.getStreamLengths()[0], wholeStream}
+	partial := c.executeWrites(newSplitTransfer(7, 11))
+	c.restoreRegion(lengths)
+	c.requireReplay(pb.ReplayOutcome_ambiguous, c.summarizeReplays(partial...)...)
+	require.Equal(t, Summarized, c.applyWrites(us, newSplitTransfer(7, 11))[0].Outcome)
+	c.requireBalance(us, payer, 982, 0)
+}
+
+// summarizeReplays applies the replays of writes, restores us with only summaries of those, and returns writes.
+func (c *testCluster) summarizeReplays(writes ...Write) []Write {
+	c.replicate()
+	c.requireReplay(pb.ReplayOutcome_applied, writes...)
+	c.restoreFromNets(c.sendAsNets(), 0)
+	return writes
+}
+
 func TestReplayWithoutARestoreIsInvalid(t *testing.T) {
 	deposit := newWrite(KindDeposit, payer, "deposit", 5, nil)
 	deposit.Answer = &Answer{Timestamp: 1}

@@ -61,7 +61,7 @@ func newReplayFailure(operation *call.Operation, result *ledger.Result) *wire.Re
 	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Operation == wire.Operation_UNFREEZE:
 		cause = "its answer has no timestamp, and so does not list the freezes that it lifted; send a new unfreeze"
 	case result.Replay == pb.ReplayOutcome_ambiguous:
-		cause = "its answer does not tell whether it is one of the unreplayed payments of a summarized period"
+		cause = "its answer does not tell whether a summary includes it; check the account's entries"
 	}
 	response := wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q was not replayed: %s", operation.GetWriteID(), cause))
 	response.ReplayOutcome = result.Replay
