@@ -22,7 +22,7 @@ Only the last two rows were built. The others were rejected on reading the code.
 | The overflow at the end of the stream | The records after the gap depend on it. Each region must apply it only if it lacks the net change, also through relayed net changes, and a second loss can keep the gap without the overflow. |
 | The overflow in the configuration | The state machine would depend on data outside its log. |
 | Summaries that are no larger than the records they replace, placed in order | 3 of 30,000 random gaps failed, and after a change to the padding 26 of 100,000. All had a large posting behind a small one. |
-| The same, with the largest of the next 16 first | Chosen. None of 200,000 failed. |
+| The same, with the largest of the next 16 first | Chosen. None of 200,000 failed, also when a part of the filler was lost again. |
 
 This **dense** filler is built only if the ordinary one does not fit, and only at cluster version 4:
 

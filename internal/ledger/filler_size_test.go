@@ -24,14 +24,17 @@ func newShortIDCluster(t *testing.T) *testCluster {
 	return c
 }
 
-// requireExactRestore loses all records since the last replicate, and restores us twice.
-func (c *testCluster) requireExactRestore(accountIDs []string) {
+// requireExactRestore loses all records since the last replicate, and restores us. It then loses all but backfilledCount records
+// of the filler, and restores us again.
+func (c *testCluster) requireExactRestore(accountIDs []string, backfilledCount int) {
 	expected := map[string]money.Sum{}
 	for _, accountID := range accountIDs {
 		expected[accountID] = new(c.getAccount(us, accountID)).GetBalance()
 	}
-	c.restoreFromNets(c.sendAsNetsUntil(c.getStreamLengths()), 0)
-	require.Empty(c.t, c.restoreRegion(streamLengths{wholeStream, wholeStream}), "repairs of a second restore")
+	nets := c.sendAsNetsUntil(c.getStreamLengths())
+	c.rebuildFromNets(nets, 0)
+	c.restoreFromNets(nets, backfilledCount)
+	require.Empty(c.t, c.restoreRegion(streamLengths{wholeStream, wholeStream}), "repairs of a restore without loss")
 	c.describeAccounts()
 	for accountID, balance := range expected {
 		for region := range testRegionCount {
@@ -45,7 +48,7 @@ func TestGapOfOneDepositIsRestored(t *testing.T) {
 		for _, amount := range []int64{1, 128, math.MaxInt64} {
 			c := newShortIDCluster(t)
 			c.requireConfirmed(us, newWrite(KindDeposit, "us.a", fmt.Sprintf("%0*d", nameLength, 0), amount, nil))
-			c.requireExactRestore(shortAccountIDs)
+			c.requireExactRestore(shortAccountIDs, 0)
 		}
 	}
 }
@@ -83,7 +86,7 @@ func TestGapOfEverySmallSizeIsRestored(t *testing.T) {
 					c.applyWrites(us, newVoid(from, name, "held"))
 				}
 			}
-			c.requireExactRestore(accountIDs)
+			c.requireExactRestore(accountIDs, random.IntN(6))
 		})
 	}
 }

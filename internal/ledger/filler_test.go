@@ -58,9 +58,8 @@ func (c *testCluster) sendAsNetsUntil(ends streamLengths) (nets [testShardCount]
 	return nets
 }
 
-// restoreFromNets restores us without the records that nets stand for, except for at most backfilledCount at their start.
-// It then backfills eu.
-func (c *testCluster) restoreFromNets(nets [testShardCount]*Net, backfilledCount int) []Repair {
+// rebuildFromNets restores us without the records that nets stand for, except for at most backfilledCount at their start.
+func (c *testCluster) rebuildFromNets(nets [testShardCount]*Net, backfilledCount int) []Repair {
 	var streams [testShardCount][]byte
 	for shard, net := range nets {
 		if streams[shard] = c.readStream(us, shard); net == nil {
@@ -80,7 +79,12 @@ func (c *testCluster) restoreFromNets(nets [testShardCount]*Net, backfilledCount
 		require.NoError(c.t, err)
 		streams[shard] = slices.Concat(records[:start], filler, records[net.RangeEnd.Offset:])
 	}
-	repairs := c.rebuildRegion(streams)
+	return c.rebuildRegion(streams)
+}
+
+// restoreFromNets is rebuildFromNets, and then backfills eu.
+func (c *testCluster) restoreFromNets(nets [testShardCount]*Net, backfilledCount int) []Repair {
+	repairs := c.rebuildFromNets(nets, backfilledCount)
 	for shard, net := range nets {
 		if net == nil {
 			continue
@@ -167,4 +171,22 @@ func TestRestoreFromNetsReleasesHoldsAndRejectsOldIDs(t *testing.T) {
 	c.requireBalance(us, payer, 880, 5)
 	c.now += cut.Timestamp(2 * version3ClockLead)
 	c.requireConfirmed(us, newCapture(payer, c.mintName(), "after", 5, false))
+}
+
+func TestReplayedCaptureLeavesASummarizedHoldUnknown(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireConfirmed(us, append(listOpenings(), newHold(payer, "hold", farPayee, 50))...)
+	c.replicate()
+	c.requireConfirmed(us, newCapture(payer, "summarized", "hold", 10, true))
+	nets := c.sendAsNets()
+	lost := newCapture(payer, "lost", "hold", 5, true)
+	lost.Answer = &Answer{Timestamp: c.now + 1}
+	c.restoreFromNets(nets, 0)
+	require.Equal(t, pb.ReplayOutcome_applied, c.replayWrite(lost))
+
+	var hold Hold
+	source := c.getReplica(us, payer)
+	_, err := source.FindHold([]byte(payer), us, []byte("hold"), &hold)
+	require.NoError(t, err)
+	require.True(t, source.IsHoldStateUnknown(&hold))
 }

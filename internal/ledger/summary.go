@@ -64,7 +64,8 @@ func (l *Ledger) IsHoldStateUnknown(hold *Hold) bool {
 	last := hold.Last.GetProgress()
 	// Any other void releases something. Earlier releases stored an estimate, under the name of the repair.
 	isRestoreVoid := hold.Last.Kind == KindVoid && (last.Released == 0 || strings.HasPrefix(hold.Last.PaymentName.String(), "restore-"))
-	return hold.Role == RoleRecorded || (hold.Timestamp <= l.GetSummaryTimestamp(hold.origin) && (last.Remaining > 0 || isRestoreVoid))
+	isClosedByRestore := isRestoreVoid || hold.Last.Role == RoleUnreserved
+	return hold.Role == RoleRecorded || (hold.Timestamp <= l.GetSummaryTimestamp(hold.origin) && (last.Remaining > 0 || isClosedByRestore))
 }
 
 // IsSummary reports whether p stands for lost postings.

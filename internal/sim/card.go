@@ -173,8 +173,16 @@ func (f *feedReader) verifyRebuiltAccounts() {
 		}
 	}
 	for deadline := f.s.now + recoveryTimeout; len(reads) > 0; {
+		results, appliedCount := blockingCluster{f.s}.Execute(f.region, reads), len(f.changes)
+		// A replayed hold may expire between the two reads.
+		if f.s.hasRestoredRegion() {
+			if f.readToEnd(); len(f.changes) > appliedCount {
+				consumer.ApplyChanges(f.changes[appliedCount:])
+				continue
+			}
+		}
 		var failedReads []*pb.Operation
-		for index, result := range (blockingCluster{f.s}).Execute(f.region, reads) {
+		for index, result := range results {
 			if result.GetAccount() == nil {
 				if failedReads = append(failedReads, reads[index]); f.s.now > deadline {
 					failRun("{%v} still fails after %v: %v", reads[index], recoveryTimeout, result)

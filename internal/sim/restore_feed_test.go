@@ -14,18 +14,19 @@ import (
 
 func TestFeedAndHoldsAreExactAfterASummary(t *testing.T) {
 	t.Parallel()
-	f := startAPIFixture(t, "us", "eu", func(s *scenario) { s.tuning.NetThreshold, s.tuning.NetAge = 64, time.Nanosecond })
+	const survivor = 1
+	f := startAPIFixture(t, "us", "sa", func(s *scenario) { s.tuning.NetThreshold, s.tuning.NetAge = 64, time.Nanosecond })
 	f.checker = checker.New(checker.Options{Regions: f.scenario.topology.Regions})
+	f.confirmWrites(survivor, `create_account {id: "us.b" currency: "USD"}`)
 	f.confirmWrites(regionUS,
 		`create_account {id: "us.a" currency: "USD" opening_balance: 9000}`,
-		`create_account {id: "us.b" currency: "USD"}`,
 		`create_hold {account_id: "us.a" id: "us.voided" to: "us.b" amount: 7}`,
 		`void_hold {account_id: "us.a" hold_id: "us.voided" id: "us.v"}`,
 		`create_hold {account_id: "us.a" id: "us.captured" to: "us.b" amount: 140}`,
 		`create_hold {account_id: "us.a" id: "us.expired" to: "us.b" amount: 60 timeout {seconds: 3}}`,
 	)
 	f.runFor(time.Second)
-	for _, region := range []int{regionUS, regionEU} {
+	for _, region := range []int{regionUS, survivor} {
 		f.client.feedReaders = append(f.client.feedReaders, &feedReader{s: f.simulation, region: region})
 		f.client.feedReaders[region].readToEnd()
 	}
@@ -50,7 +51,7 @@ func TestFeedAndHoldsAreExactAfterASummary(t *testing.T) {
 	f.waitUntilRecovered()
 	f.checkFeedsAfterRestore(regionUS)
 
-	for _, region := range []int{regionUS, regionEU} {
+	for _, region := range []int{regionUS, survivor} {
 		for holdID, expected := range map[string]pb.HoldState{
 			"us.voided": pb.HoldState_voided, "us.captured": pb.HoldState_unknown, "us.expired": pb.HoldState_unknown,
 		} {
