@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"woodhaven.example/escrowdb/internal/admin"
+)
+
+func newOpenCommand() *cobra.Command {
+	var acceptUnreplayed bool
+	command := newAdminCommand(&cobra.Command{
+		Use:   "open REGION...",
+		Short: "Let restored regions accept writes again",
+		Long: `A restored region is closed, so that no new write takes the money of a lost one. Run "escrowdb replay" first.
+Opening cannot be undone. It is refused while payments of a summarized period remain unreplayed, since their IDs are unknown.`,
+		Args: requireArguments(func(count int) bool { return count > 0 }),
+	}, func(ctx context.Context, s *adminSession, names []string) error {
+		err := s.OpenRegions(ctx, names, acceptUnreplayed)
+		if errors.Is(err, admin.ErrUnreplayed) {
+			return fmt.Errorf("%w; run `escrowdb replay` with the records of all clients, or pass --accept-unreplayed", err)
+		}
+		return err
+	})
+	command.Flags().BoolVar(&acceptUnreplayed, "accept-unreplayed", false,
+		"open although summarized payments are unreplayed: a retry of one pays again, unless its ID is time-ordered")
+	cobra.CheckErr(command.Flags().MarkHidden("region"))
+	return command
+}

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/admin"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/replay"
+)
+
+const (
+	replayBatchTimeout     = 2 * time.Minute
+	replayProgressInterval = 3 * time.Second
+)
+
+func newReplayCommand() *cobra.Command {
+	var flags apiFlags
+	command := &cobra.Command{
+		Use:   "replay FILE...",
+		Short: "Bring back the writes that a restore lost, from the clients' record of requests and answers",
+		Long: `Each line of a FILE has a write and the body of its answer, or null if none came:
+
+  {"request": {"deposit": {"account_id": "us.alice", "id": "us.d1", "amount": "500"}},
+   "answer": {"id": "us.d1", "status": "confirmed", "timestamp": "1767225600000000000"}}
+
+A write that survived is skipped, one from a summarized period is recorded without effect, and a lost one gets the effect that
+it was confirmed with. Pass the files of all clients together. The command needs an admin token, and can be run again. It
+exits with 1 if a write needs attention. Afterwards, run "escrowdb open".`,
+		Args: requireArguments(func(count int) bool { return count > 0 }),
+		RunE: func(command *cobra.Command, paths []string) error {
+			report, err := replayFiles(command.Context(), &flags, paths, log.New(command.ErrOrStderr(), "", 0))
+			if err != nil {
+				return err
+			}
+			return printReplayReport(command.OutOrStdout(), &flags, report)
+		},
+	}
+	flags.registerConnectionFlags(command, replayBatchTimeout, "`region` whose writes to replay (default: every region that has been restored)")
+	return command
+}
+
+func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *log.Logger) (*replay.Report, error) {
+	endpoints, err := flags.loadEndpoints()
+	if err != nil {
+		return nil, err
+	}
+	operator, err := admin.Connect(ctx, endpoints, logger)
+	if err != nil {
+		return nil, err
+	}
+	regions, err := selectReplayRegions(operator, flags.region)
+	if err != nil {
+		return nil, err
+	}
+	writes, err := readRecords(operator.Cluster, paths)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was replayed:\n%w", err)
+	}
+	clients := map[int]*client.Client{}
+	for _, region := range regions {
+		if clients[region], err = flags.openClient(endpoints, operator.Cluster.Regions[region].Name); err != nil {
+			return nil, err
+		}
+		defer clients[region].Close()
+	}
+	sentCount, logTime := 0, time.Now()
+	return replay.Run(ctx, operator.Cluster, regions, writes,
+		func(ctx context.Context, region int, batch []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
+			if time.Since(logTime) >= replayProgressInterval {
+				logTime = time.Now()
+				logger.Printf("Sent %d replays for %d lines", sentCount, len(writes))
+			}
+			sentCount += len(batch)
+			return clients[region].ReplayWrites(ctx, batch)
+		})
+}
+
+// selectReplayRegions returns the restored regions, or only the named one.
+func selectReplayRegions(operator *admin.Operator, name string) (regions []int, err error) {
+	for index, region := range operator.Cluster.Regions {
+		if region.Restore.Count > 0 && (name == "" || name == region.Name) {
+			regions = append(regions, index)
+		}
+	}
+	switch {
+	case len(regions) > 0:
+		return regions, nil
+	case name == "":
+		return nil, errors.New("no region has been restored, so there is nothing to replay")
+	}
+	if _, err := operator.FindRegion(name); err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("region %s has not been restored, so there is nothing to replay", name)
+}
+
+func readRecords(cluster *config.Cluster, paths []string) (writes []*replay.Write, err error) {
+	for _, path := range paths {
+		file, openError := os.Open(path)
+		if openError != nil {
+			return nil, openError
+		}
+		parsed, parseError := replay.Parse(cluster, path, file)
+		writes, err = append(writes, parsed...), errors.Join(err, parseError, file.Close())
+	}
+	return writes, err
+}
+
+func printReplayReport(output io.Writer, flags *apiFlags, report *replay.Report) error {
+	counts, problems := outputTable{{"OUTCOME", "WRITES"}}, outputTable{{"LINE", "ACCOUNT", "ID", "OUTCOME", "CAUSE"}}
+	for _, outcome := range slices.Sorted(maps.Keys(report.Counts)) {
+		counts.addRow(outcome, report.Counts[outcome])
+	}
+	for _, problem := range report.Problems {
+		problems.addRow(fmt.Sprintf("%s:%d", problem.File, problem.Line), problem.Account, problem.ID, problem.Outcome, problem.Message)
+	}
+	err := flags.printOutput(output, report, counts, problems)
+	if err == nil && len(report.Problems) > 0 {
+		err = fmt.Errorf("the replay is complete, except for the %d listed writes", len(report.Problems))
+	}
+	return err
+}

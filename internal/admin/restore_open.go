@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// ErrUnreplayed means that a region has summarized payments that no replay has recorded.
+var ErrUnreplayed = errors.New("summarized payments remain unreplayed")
+
+// OpenRegions lets the named regions accept writes after a restore. Unless acceptUnreplayed is set, it opens none if one
+// has unreplayed payments.
+func (o *Operator) OpenRegions(ctx context.Context, names []string, acceptUnreplayed bool) error {
+	next := o.Cluster
+	var regions []int
+	for _, name := range names {
+		region, err := o.FindRegion(name)
+		if regions = append(regions, region); err != nil {
+			return err
+		}
+		if !next.IsClosed(region) {
+			continue
+		}
+		if err := o.checkReplayed(ctx, region); acceptUnreplayed && errors.Is(err, ErrUnreplayed) {
+			o.logger.Printf("Accepted: %v", err)
+		} else if err != nil {
+			return err
+		}
+		next = next.NewOpenSuccessor(region)
+	}
+	// This also completes an interrupted call.
+	if err := o.Apply(ctx, next); err != nil {
+		return err
+	}
+	for index, region := range regions {
+		if err := o.waitUntil(ctx, func() (string, error) { return o.findClosedNode(ctx, region), nil }); err != nil {
+			return err
+		}
+		o.logger.Printf("Region %s is open.", names[index])
+	}
+	return nil
+}
+
+// findClosedNode returns an obstacle unless some nodes of region answer, and all of those are open.
+func (o *Operator) findClosedNode(ctx context.Context, region int) (obstacle string) {
+	statuses := o.FetchStatuses(ctx, region)
+	for name, status := range statuses {
+		if status.GetClosed() {
+			return name + " is still closed"
+		}
+	}
+	if len(statuses) == 0 {
+		return fmt.Sprintf("no node of region %s answers", o.Cluster.Regions[region].Name)
+	}
+	return ""
+}
+
+// checkReplayed asks each shard's leader. A count only falls, so an outdated one cannot open the region early.
+func (o *Operator) checkReplayed(ctx context.Context, region int) error {
+	var unreplayed []string
+	err := o.waitUntil(ctx, func() (string, error) {
+		counts := map[string]uint64{}
+		for _, status := range o.FetchStatuses(ctx, region) {
+			for _, replica := range status.GetReplicas() {
+				// A node with a fenced disk is not closed.
+				if status.GetClosed() && replica.GetRole() == "leader" {
+					counts[replica.GetGroup()] = replica.GetUnreplayedPaymentCount()
+				}
+			}
+		}
+		unreplayed = nil
+		for shard := range o.Cluster.ShardCount {
+			group := o.Cluster.GetGroupName(shard)
+			if count, found := counts[group]; !found {
+				return fmt.Sprintf("%s of region %s has no leader", group, o.Cluster.Regions[region].Name), nil
+			} else if count > 0 {
+				unreplayed = append(unreplayed, fmt.Sprintf("%d on %s", count, group))
+			}
+		}
+		return "", nil
+	})
+	if err == nil && len(unreplayed) > 0 {
+		err = fmt.Errorf("%w in region %s: %s", ErrUnreplayed, o.Cluster.Regions[region].Name, strings.Join(unreplayed, ", "))
+	}
+	return err
+}

@@ -1,0 +1,148 @@
+package replay
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config/configtest"
+	"woodhaven.example/escrowdb/internal/server"
+	"woodhaven.example/escrowdb/internal/token"
+)
+
+var testCluster = configtest.NewCluster(1, 3, 3, "us", "eu", "sa")
+
+func formatLine(kind, id string, amount int, answer string) string {
+	return fmt.Sprintf(`{"request":{%q:{"account_id":"us.a","id":%q,"amount":"%d"}},"answer":%s}`, kind, id, amount, answer)
+}
+
+func formatConfirmation(timestamp int) string {
+	return fmt.Sprintf(`{"status":"confirmed","reason":"","timestamp":"%d"}`, timestamp)
+}
+
+func parseLines(t *testing.T, lines ...string) []*Write {
+	writes, err := Parse(testCluster, "record", strings.NewReader(strings.Join(lines, "\n")))
+	require.NoError(t, err)
+	return writes
+}
+
+func TestParseAcceptsWhatClientsLog(t *testing.T) {
+	answer, err := server.MarshalJSON(&pb.WriteResponse{Id: "us.d1", Status: pb.Status_confirmed, Timestamp: 1<<60 + 1})
+	require.NoError(t, err)
+	writes := parseLines(t,
+		byteOrderMark+formatLine("deposit", "us.d1", 1, strings.TrimSpace(string(answer)))+"\r", "\r", "  ",
+		byteOrderMark+formatLine("deposit", "eu.d2", 1, fmt.Sprintf(`{"status":"confirmed","consistencyToken":%q}`, token.Format([]uint64{7, 8}))),
+		formatLine("withdraw", "us.w1", 1, `{"status":"refused","reason":"insufficient_funds","timestamp":9}`),
+		formatLine("deposit", "us.rejected", -1, `{"code":3,"message":"invalid amount"}`),
+		formatLine("deposit", "us.d3", 1, `{"code":14,"message":"unavailable"}`),
+		`{"request":{"create_account":{"id":"sa.b","currency":"USD"}}}`)
+	var summaries []string
+	for _, write := range writes {
+		summaries = append(summaries, fmt.Sprintf("%d %s %d %d %t", write.Line, write.ID, write.region, write.timestamp, write.message.Answer != nil))
+	}
+	require.Equal(t, []string{
+		"1 us.d1 0 1152921504606846977 true", "4 eu.d2 1 8 true", "5 us.w1 0 9 true", "7 us.d3 0 0 false", "8 sa.b 2 0 false",
+	}, summaries)
+}
+
+var badLines = map[string]string{
+	`{"request":{"deposit":{"account_id":"us.a"`:    "expected {",
+	`{"request":{"deposit":{}},"anwser":null}`:      "anwser",
+	formatLine("deposit", "us.d", 1, "null") + "{}": "unexpected data",
+	`{"answer":null}`: "request is missing",
+	`{"request":{"get_account":{"id":"us.a"}}}`:                              "expected a write",
+	`{"request":{"deposit":{"account_id":"us.a","id":"us.d","amount":1e3}}}`: "amount",
+	"{\"request\":\"\xff\"}":                                                 "UTF-8",
+	formatLine("payout", "us.d", 1, "null"):                                  "payout",
+	formatLine("deposit", "xx.d", 1, "null"):                                 "xx.d",
+	formatLine("deposit", "us.d", 1, `"ok"`):                                 "answer",
+	formatLine("deposit", "us.d", 1, `{}`):                                   "answer.status",
+	formatLine("deposit", "us.d", 1, `{"status":"confirmed"}`):               "answer.timestamp",
+	formatLine("deposit", "us.d", 1, `{"id":"us.e","status":"confirmed"}`):   "answer.id",
+	formatLine("deposit", "us.d", 1, `{"status":"refused","reason":"x"}`):    "answer.reason",
+}
+
+func TestParseNamesEachBadLine(t *testing.T) {
+	valid := formatLine("deposit", "us.d", 1, formatConfirmation(1))
+	for line, expected := range badLines {
+		writes, err := Parse(testCluster, "record", strings.NewReader(strings.Join([]string{valid, "", line, line}, "\n")))
+		require.Nil(t, writes)
+		for _, part := range []string{"record:3: ", "record:4: ", expected} {
+			require.ErrorContains(t, err, part, line)
+		}
+	}
+	_, err := Parse(testCluster, "record", strings.NewReader(valid+"\n"+strings.Repeat("x", maxLineSize+1)))
+	require.ErrorContains(t, err, "record:2: the line exceeds")
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(formatLine("deposit", "us.d", 1, formatConfirmation(1)) + "\r\n" + formatLine("withdraw", "eu.w", 1, `{"code":14}`))
+	for line := range badLines {
+		f.Add(line)
+	}
+	f.Fuzz(func(t *testing.T, content string) {
+		writes, err := Parse(testCluster, "record", strings.NewReader(content))
+		if err != nil {
+			require.Regexp(t, `^record:\d+: `, err.Error())
+		}
+		for _, write := range writes {
+			require.True(t, strings.HasPrefix(write.ID, testCluster.Regions[write.region].Name+"."))
+			require.True(t, write.message.Answer.GetStatus() != pb.Status_confirmed || write.timestamp > 0)
+		}
+	})
+}
+
+// fakeLedger has one account.
+type fakeLedger struct {
+	balance    int64
+	appliedIDs []string
+	batchSizes []int
+}
+
+func (l *fakeLedger) send(_ context.Context, _ int, writes []*pb.AnsweredWrite) (results []*pb.ReplayResult, _ error) {
+	l.batchSizes = append(l.batchSizes, len(writes))
+	for _, write := range writes {
+		deposit, withdrawal := write.GetRequest().GetDeposit(), write.GetRequest().GetWithdraw()
+		result := &pb.ReplayResult{Outcome: pb.ReplayOutcome_unfunded}
+		if balance := l.balance + deposit.GetAmount() - withdrawal.GetAmount(); balance >= 0 {
+			l.balance, l.appliedIDs, result.Outcome = balance, append(l.appliedIDs, deposit.GetId()+withdrawal.GetId()), pb.ReplayOutcome_applied
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+func TestRunOrdersByTimestampAndRetriesWhileItProgresses(t *testing.T) {
+	var ledger fakeLedger
+	report, err := Run(t.Context(), testCluster, []int{0, 1}, parseLines(t,
+		formatLine("withdraw", "us.unfunded", 99, formatConfirmation(5)),
+		formatLine("withdraw", "us.w1", 5, "null"),
+		formatLine("withdraw", "us.w2", 7, formatConfirmation(4)),
+		formatLine("withdraw", "us.w1", 5, formatConfirmation(2)),
+		formatLine("deposit", "us.d1", 5, formatConfirmation(1)),
+		formatLine("deposit", "eu.d2", 7, formatConfirmation(3)),
+		formatLine("deposit", "sa.d3", 1, formatConfirmation(1)),
+		formatLine("deposit", "us.unanswered", 1, "null"),
+		formatLine("deposit", "us.unanswered", 1, `{"code":4}`),
+	), ledger.send)
+	require.NoError(t, err)
+	require.Equal(t, []string{"us.d1", "us.w1", "eu.d2", "us.w2"}, ledger.appliedIDs)
+	require.Equal(t, map[string]int{"applied": 4, "unfunded": 1, Unanswered: 1, OtherRegion: 1}, report.Counts)
+	require.Len(t, report.Problems, 2)
+	require.Equal(t, []string{"us.unfunded", "us.unanswered"}, []string{report.Problems[0].ID, report.Problems[1].ID})
+}
+
+func TestRunSplitsBatches(t *testing.T) {
+	var ledger fakeLedger
+	var lines []string
+	for index := range server.MaxReplayWrites + 1 {
+		lines = append(lines, formatLine("deposit", fmt.Sprint("us.d", index), 1, formatConfirmation(1+index)))
+	}
+	_, err := Run(t.Context(), testCluster, []int{0}, parseLines(t, lines...), ledger.send)
+	require.NoError(t, err)
+	require.Equal(t, []int{server.MaxReplayWrites, 1}, ledger.batchSizes)
+}
