@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -66,5 +67,50 @@ func TestRestoredDiskRejectsTheConfigurationFromBeforeTheRestore(t *testing.T) {
 			target.startProcess()
 			r.runFor(5 * time.Second)
 		}), "install the restored cluster.json")
+	})
+}
+
+// The survivors restart without a majority, so their timestamps lag by their downtime.
+func TestTokenOfALostWriteFailsWhenTheSurvivorsLag(t *testing.T) {
+	forEachRestoreSeed(t, func(r restoreRun) {
+		r.client.isLoading = false
+		r.client.waitForCalls()
+		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, budgets: map[string]int64{}}}
+		kept, lost, later := loss.newOpening(0), loss.newOpening(0), loss.newOpening(0)
+		loss.runRound([]*repeatedWrite{kept})
+		r.runFor(3 * time.Second)
+		survivors := r.nodes[len(r.regions[0].nodes):]
+		for _, survivor := range survivors {
+			survivor.cutPower()
+		}
+		r.runFor(time.Minute)
+		loss.runRound([]*repeatedWrite{lost})
+		for _, target := range r.regions[0].nodes {
+			target.cutPower()
+		}
+		changeIsolations := func(change int) {
+			for region := 1; region < len(r.regions); region++ {
+				for _, path := range r.listRegionLinks(region) {
+					path.blocked += change
+				}
+			}
+		}
+		changeIsolations(1)
+		for _, survivor := range survivors {
+			survivor.startProcess()
+		}
+		r.runFor(3 * time.Second)
+		r.restoreRegion(nil)
+		changeIsolations(-1)
+		r.waitUntilRecovered()
+		r.runFor(3 * time.Second)
+		loss.runRound([]*repeatedWrite{later})
+		for region := range r.regions {
+			failure := loss.readAccount(region, kept.id, lost.token)
+			require.Equal(r.t, wire.Code_RESTORED, failure.GetCode())
+			for _, text := range []string{kept.token, later.token, token.FindReplacement(failure.GetMessage())} {
+				require.Equal(r.t, wire.Code_OK, loss.readAccount(region, kept.id, text).GetCode())
+			}
+		}
 	})
 }
