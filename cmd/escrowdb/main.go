@@ -50,6 +50,8 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newSalvageCommand(),
 		newRestoreCommand(),
+		newReplayCommand(),
+		newOpenCommand(),
 		newTokenCommand(),
 		newCertificateCommand(),
 		newDevCommand(),

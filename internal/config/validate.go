@@ -93,6 +93,9 @@ func (c *Cluster) validateRegion(index int) error {
 	if restore := region.Restore; restore.Count > MaxRestoreCount || restore.Version > region.Version {
 		return fmt.Errorf("restore is %+v, expected a count of at most %d and a version of at most %d", restore, MaxRestoreCount, region.Version)
 	}
+	if !region.Restore.hasValidTokenShifts() {
+		return fmt.Errorf("the token shifts in restore.lost_periods exceed %d; check the clock of the machine that restores", maxTotalTokenShift)
+	}
 	if state := region.Restore.State; state != "" && (!slices.Contains(restoreStates, state) || region.Restore.Count == 0) {
 		return fmt.Errorf("restore.state is %q, expected %q or %q, and only in a restored region", state, RestoreClosed, RestoreOpen)
 	}

@@ -4,6 +4,7 @@ package faultsuite
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/server"
 )
 
 func TestRestoreRefusesAHealthyRegion(t *testing.T) {
@@ -72,12 +74,13 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	first, err := us.Deposit(ctx, "eu.shop", 7)
 	require.NoError(t, err)
 	// The backlog must be 3 s old to be sent as a net change. With 1 KB of metadata per deposit, its backfill takes seconds.
-	backlogAge, metadata := time.After(4*time.Second), client.WithMetadata(map[string]string{"note": strings.Repeat("x", 1000)})
+	backlogAge, metadata := time.After(4*time.Second), map[string]string{"note": strings.Repeat("x", 1000)}
 	var workers errgroup.Group
-	for range workerCount {
+	answers := make([]*pb.WriteResponse, depositCount)
+	for worker := range workerCount {
 		workers.Go(func() (err error) {
-			for count := 0; count < depositCount/workerCount && err == nil; count++ {
-				_, err = us.Deposit(ctx, "eu.shop", 1, metadata)
+			for index := worker; index < depositCount && err == nil; index += workerCount {
+				answers[index], err = us.Deposit(ctx, "eu.shop", 1, client.WithMetadata(metadata))
 			}
 			return err
 		})
@@ -94,8 +97,29 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	c.applyFaults("isolate us")
 	c.destroyDisks(listProcesses("us")...)
 	c.applyFaults("heal")
-	require.Contains(t, c.runCommand("restore us --accept-data-loss"), "do not repeat them")
+	require.Contains(t, c.runCommand("restore us --accept-data-loss"), "has only summaries")
 
+	// The record lacks the first deposit.
+	var record []byte
+	for _, answer := range answers {
+		deposit := &pb.DepositRequest{AccountId: "eu.shop", Id: answer.GetId(), Amount: 1, Metadata: metadata}
+		line, err := server.MarshalJSON(&pb.AnsweredWrite{Request: &pb.Operation{Request: &pb.Operation_Deposit{Deposit: deposit}}, Answer: answer})
+		require.NoError(t, err)
+		record = append(record, line...)
+	}
+	recordPath := filepath.Join(t.TempDir(), "record.jsonl")
+	require.NoError(t, os.WriteFile(recordPath, record, 0o600))
+	replayOutput := c.runCommand("replay " + recordPath)
+	require.Contains(t, replayOutput, "recorded")
+	require.NotContains(t, replayOutput, "applied")
+	output, err := exec.CommandContext(ctx, executable, "open", "us", "--data-dir", c.directory).CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), "summarized payments remain unreplayed in region us: 1 on ")
+	require.True(t, c.getStatuses("us")[0].GetClosed())
+	c.runCommand("open us --accept-unreplayed")
+
+	_, err = us.Deposit(ctx, "eu.shop", 1, client.WithMetadata(metadata), client.WithID(answers[0].GetId()))
+	require.NoError(t, err, "the replay has recorded this deposit")
 	_, err = us.Deposit(ctx, "eu.shop", 7, client.WithID(first.GetId()))
 	require.ErrorIs(t, err, client.ErrRestored, "the first deposit is in a summary")
 	require.Equal(t, fmt.Sprint(7+depositCount), c.waitForEqualAudits().GetTotals()[0].GetBalanceSum())

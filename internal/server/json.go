@@ -31,6 +31,9 @@ func newJSONMarshaler() *jsonMarshaler {
 // MarshalJSON returns message as the HTTP API writes it.
 func MarshalJSON(message proto.Message) ([]byte, error) { return newJSONMarshaler().Marshal(message) }
 
+// UnmarshalJSON reads message as the HTTP API does.
+func UnmarshalJSON(data []byte, message proto.Message) error { return unmarshalStrict(data, message) }
+
 // Marshal returns one line of JSON.
 func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
 	data, err := m.JSONPb.Marshal(value)

@@ -33,6 +33,10 @@ CARDS = [f"{region}.card{index}" for region in REGIONS for index in range(3)]
 BULK = [f"us.bulk{index}" for index in range(32)]
 BASE62_DIGITS = string.digits + string.ascii_uppercase + string.ascii_lowercase
 CLIENT_COUNT = 40
+OPERATIONS_BY_ROUTE = {
+    "deposits": "deposit", "withdrawals": "withdraw", "transfers": "transfer", "holds": "create_hold", "captures": "capture_hold",
+    "voids": "void_hold", "refunds": "refund", "freezes": "freeze_account", "unfreezes": "unfreeze_account",
+}
 FINAL_STATUSES = (200, 400, 401, 402, 404, 409, 413)
 
 binary, directory, seed, load_seconds = sys.argv[1], Path(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4])
@@ -506,12 +510,35 @@ def back_up_region(region: str) -> Path:
     return archive
 
 
+def format_replay_line(call: Json) -> str:
+    """Returns a write and its answer in the format of `escrowdb replay`."""
+    _, account, *route = call["path"].split("/")
+    body = {**call["body"], "account_id": account} | ({"hold_id": route[1]} if len(route) == 3 else {})
+    return json.dumps({"request": {OPERATIONS_BY_ROUTE[route[-1]]: body}, "answer": call["response"] or None}) + "\n"
+
+
+def replay_and_open(regions: list[str]) -> None:
+    """Requires that regions are closed, and that a replay of every write changes nothing, since none was lost."""
+    for region in regions:
+        retry_request(region, "audit", label="ready")
+        rejection = send_request(region, f"accounts/{region}.names/deposits", {"id": mint_id(region), "amount": 1}, label="closed")
+        if rejection["status"] != 503:
+            raise AssertionError(f"a write in a closed region got {rejection}, expected status 503")
+    path = directory / "writes.jsonl"
+    path.write_text("".join(format_replay_line(call) for call in calls if call["label"] == "write"))
+    report = subprocess.run([binary, "replay", "--data-dir", data_directory, "--json", path], stdout=subprocess.PIPE, text=True, check=False)
+    if report.returncode != 0 or set(json.loads(report.stdout)["counts"]) - {"other_region"} != {"skipped"}:
+        raise AssertionError(f"the replay reported {report.stdout[:2000]}, expected only skipped writes")
+    subprocess.run([binary, "open", "--data-dir", data_directory, *regions], check=True)
+
+
 def restore_regions(regions: list[str], archive: Path) -> None:
-    """Destroys the disks of regions, and restores them from archive and the other regions."""
+    """Destroys the disks of regions, restores them from archive and the other regions, and opens them."""
     for node in list_nodes(regions):
         run_fault("kill", node)
         shutil.rmtree(data_directory / node)
     subprocess.run([binary, "restore", "--data-dir", data_directory, *regions, "--from", archive, "--accept-data-loss"], check=True)
+    replay_and_open(regions)
     for node in list_nodes(regions):
         record_fault("start", node)
 
