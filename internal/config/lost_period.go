@@ -2,6 +2,7 @@ package config
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/version"
@@ -60,9 +61,11 @@ func (r *Restore) EncodeToken(timestamp uint64) uint64 {
 	return timestamp + r.sumTokenShifts(timestamp)
 }
 
+// sumTokenShifts moves the gap of a restore to that of a later one from an older backup, which loses the tokens between.
 func (r *Restore) sumTokenShifts(timestamp uint64) (sum uint64) {
-	for _, period := range r.LostPeriods {
-		if period.After < timestamp {
+	after := uint64(math.MaxUint64)
+	for _, period := range slices.Backward(r.LostPeriods) {
+		if after = min(after, period.After); after < timestamp {
 			sum += period.TokenShift
 		}
 	}
