@@ -38,6 +38,7 @@ func newRestoreCommand() *cobra.Command {
 the history: in the other regions, which must all be up, in backups, and in disks read by "escrowdb salvage".
 Writes that are in none of them are lost. Stop the regions' nodes first: a healthy region is refused. A node that
 lost only its own disk needs no restore. Naming every region returns the whole cluster to a backup, with new tokens and certificates.
+A restored region accepts no writes until "escrowdb open"; run "escrowdb replay" before that.
 
 On a dev cluster it also stops the nodes, salvages their disks, installs the new ones and starts the nodes.`,
 		Args: requireArguments(func(count int) bool { return count > 0 }),
@@ -157,15 +158,21 @@ func (r *restoreCommand) printReport(report *admin.RestoreReport) {
 		}
 		r.Logger.Printf("%s has every write until %s. Later ones may be lost.", region.Region, region.CompleteUntil.Format(time.RFC3339Nano))
 		r.Logger.Printf("  Completed from their other half: %d credits, %d debits", counts[ledger.RepairCredit], counts[ledger.RepairDebit])
-		r.Logger.Printf("  Settled once the lost writes are repeated: %d openings, %d holds, %d advances",
+		r.Logger.Printf("  Settled once the lost writes are replayed: %d openings, %d holds, %d advances",
 			counts[ledger.RepairOpening], counts[ledger.RepairHold], counts[ledger.RepairAdvance])
 		r.Logger.Printf("  To reconcile: %d voided holds, %d released amounts", counts[ledger.RepairVoid], counts[ledger.RepairRelease])
 		for _, period := range region.SummarizedPeriods {
-			r.Logger.Printf("  Shard %d has only summaries of the writes from %s to %s. Those are applied: do not repeat them.",
+			r.Logger.Printf("  Shard %d has only summaries of the writes from %s to %s. Replay them, so that their IDs are known again.",
 				period.Shard, period.After.Format(time.RFC3339Nano), period.Until.Format(time.RFC3339Nano))
 		}
 	}
 	r.Logger.Printf("The details are in %s.", filepath.Join(r.OutputDirectory, "report.json"))
+	for _, region := range r.Regions {
+		if r.Cluster.IsClosed(region) {
+			r.Logger.Printf("%s starts closed: run `escrowdb replay` with the clients' records, and then `escrowdb open %[1]s`.",
+				r.Cluster.Regions[region].Name)
+		}
+	}
 }
 
 func (r *restoreCommand) listNodeNames() (names []string) {

@@ -35,8 +35,10 @@ type pendingCall struct {
 	startTime            time.Duration
 	deadline, resendTime time.Duration
 	isBlocked            bool
-	index                int
-	done                 responseHandler
+	// isFromClient means that the timestamp of the response becomes a consistency token.
+	isFromClient bool
+	index        int
+	done         responseHandler
 }
 
 func (c *pendingCall) isWrite() bool {
@@ -68,7 +70,8 @@ func New(context *turn.Context, messages *outbox.Outbox) *Router {
 func (r *Router) countPending() int { return len(r.slots) - len(r.freeSlots) }
 
 // callShard sends request to the leader of shard, and calls done with its response, or with a timeout by the deadline.
-func (r *Router) callShard(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) {
+// The result is valid until the next call.
+func (r *Router) callShard(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) *pendingCall {
 	if len(r.freeSlots) == 0 {
 		r.freeSlots, r.slots = append(r.freeSlots, len(r.slots)), append(r.slots, pendingCall{})
 	}
@@ -80,6 +83,7 @@ func (r *Router) callShard(shard int, request *wire.Request, deadline time.Durat
 		startTime: r.turn.Now, deadline: deadline,
 	}
 	r.sendCall(&r.slots[slot])
+	return &r.slots[slot]
 }
 
 func (r *Router) sendCall(call *pendingCall) {
@@ -112,6 +116,9 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 	default:
 		if call, response := &r.slots[slot], reply.Response; call.isWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
 			r.admission.observeWrite(r.turn.Now - call.startTime)
+		}
+		if r.slots[slot].isFromClient {
+			encodeToken(r.turn.Cluster, reply.Response)
 		}
 		r.finishCall(slot, reply.Response)
 	}

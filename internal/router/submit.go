@@ -1,8 +1,11 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/token"
@@ -12,7 +15,8 @@ import (
 // Submit starts a client's validated request. It calls done with index and the response by the request's timeout.
 func (r *Router) Submit(request *wire.Request, index int, done func(index int, response *wire.Response)) {
 	deadline := r.turn.Now + time.Duration(request.TimeoutMs)*time.Millisecond
-	switch lostToken := checkLostToken(r.turn.Cluster, request); {
+	request, lostToken := decodeToken(r.turn.Cluster, request)
+	switch {
 	case lostToken != nil:
 		done(index, lostToken)
 	case !r.admission.admitRequest(r.countPending()):
@@ -26,7 +30,7 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	case request.Operation == wire.Operation_READ_STREAM:
 		r.callShard(int(request.Stream.GetShard()), request, deadline, index, done)
 	default:
-		r.callShard(r.turn.GetShard(request.Account), request, deadline, index, done)
+		r.callShard(r.turn.GetShard(request.Account), request, deadline, index, done).isFromClient = true
 	}
 }
 
@@ -52,23 +56,40 @@ func (r *Router) CallAll(shards []int, requests []*wire.Request, deadline time.D
 	}
 }
 
-// checkLostToken returns the failure of a read whose token is that of a write in a lost period, or nil. Writes ignore tokens.
-func checkLostToken(cluster *config.Cluster, request *wire.Request) *wire.Response {
-	if len(request.Token) == 0 || request.Operation == wire.Operation_OPEN || request.PaymentId != "" {
-		return nil
-	}
-	var replacement []uint64
-	var regionName string
-	for origin, timestamp := range request.Token[:min(len(request.Token), len(cluster.Regions))] {
-		if next := cluster.Regions[origin].Restore.SkipLostPeriods(timestamp); next != timestamp {
-			if replacement == nil {
-				replacement, regionName = slices.Clone(request.Token), cluster.Regions[origin].Name
-			}
-			replacement[origin] = next
+// encodeToken replaces the timestamp of response by the component of its consistency token.
+func encodeToken(cluster *config.Cluster, response *wire.Response) {
+	if origin := int(response.Origin); origin < len(cluster.Regions) {
+		if component := cluster.Regions[origin].Restore.EncodeToken(response.Timestamp); component != response.Timestamp {
+			response.WriteTimestamp, response.Timestamp = cmp.Or(response.WriteTimestamp, response.Timestamp), component
 		}
 	}
-	if replacement == nil {
-		return nil
+}
+
+// decodeToken returns a read with timestamps in place of its token, or the failure for the token of a write that a restore
+// may have lost. It does not modify request, from which the response's token is formatted. Writes ignore tokens.
+func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.Request, failure *wire.Response) {
+	if request.Operation == wire.Operation_OPEN || request.PaymentId != "" {
+		return request, nil
 	}
-	return wire.NewFailure(wire.Code_RESTORED, token.FormatLostMessage(regionName, replacement))
+	decoded = request
+	var replacement []uint64
+	var regionName string
+	for origin, component := range request.Token[:min(len(request.Token), len(cluster.Regions))] {
+		region := &cluster.Regions[origin]
+		if timestamp, isLost := region.Restore.DecodeToken(component); isLost {
+			if replacement == nil {
+				replacement, regionName = slices.Clone(request.Token), region.Name
+			}
+			replacement[origin] = region.Restore.EncodeToken(timestamp)
+		} else if timestamp != component {
+			if decoded == request {
+				decoded = proto.CloneOf(request)
+			}
+			decoded.Token[origin] = timestamp
+		}
+	}
+	if replacement != nil {
+		return nil, wire.NewFailure(wire.Code_RESTORED, token.FormatLostMessage(regionName, replacement))
+	}
+	return decoded, nil
 }
