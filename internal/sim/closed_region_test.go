@@ -43,6 +43,7 @@ func TestRestoredRegionTakesNoWriteAndGrantsNothingUntilOpened(t *testing.T) {
 		require.Equal(r.t, "1000", read.GetAccounts()[0].GetBalance())
 		for _, target := range r.regions[0].servers {
 			require.Zero(r.t, target.process.host.GetCounters()["grants"])
+			require.True(r.t, r.callNode(target, &wire.Request{Operation: wire.Operation_STATUS}).GetStatus().GetClosed())
 		}
 
 		r.openRegion(0)
