@@ -241,8 +241,7 @@ func (g *Gatherer) NewFence(cluster *config.Cluster, regions []int, stopTime tim
 	next := cluster.NewSuccessor()
 	for _, region := range regions {
 		next.MarkRestored(region)
-		restore := &next.Regions[region].Restore
-		restore.LostPeriods = append(slices.Clip(restore.LostPeriods), g.getLostPeriod(region, stopTime))
+		next.AddLostPeriod(region, g.getLostPeriod(region, stopTime), stopTime)
 	}
 	if peerTimestamp := g.getPeerTimestamp(); peerTimestamp >= cut.MinWallTimestamp {
 		g.requiredTimestamp = min(uint64(stopTime.UnixNano()), peerTimestamp+uint64(maxMarkerAge))

@@ -75,6 +75,7 @@ func TestReleasedBackup(t *testing.T) {
 			require.NoError(t, os.Rename(filepath.Join(outputDirectory, entry.Name()), path))
 		}
 		cluster.startProcesses(t)
+		cluster.requireSuccess(t, "open", "us", "eu")
 		cluster.requireAnswers(t, answers.Backup)
 		cluster.requireNewWrites(t)
 	})

@@ -79,6 +79,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
+	sendGauge("closed", "1 while the region is closed after a restore.", convertBoolToFloat(nodeStatus.GetClosed()), nil)
 	sendGauge("alarms", "Number of active alarms.", float64(len(nodeStatus.GetAlarms())), nil)
 	sendGauge("configuration_version", "Version of the running configuration.", float64(nodeStatus.GetConfigurationVersion()), nil)
 	for name, value := range nodeStatus.GetCounters() {

@@ -76,16 +76,16 @@ func TestTokenOfALostWriteFailsWhenTheSurvivorsLag(t *testing.T) {
 	forEachRestoreSeed(t, func(r restoreRun) {
 		r.client.isLoading = false
 		r.client.waitForCalls()
-		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, budgets: map[string]int64{}}}
+		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, budgets: map[string]int64{}}, balances: map[string]int64{}}
 		kept, lost, later := loss.newOpening(0), loss.newOpening(0), loss.newOpening(0)
-		loss.runRound([]*repeatedWrite{kept})
+		loss.runRound([]*replayedWrite{kept})
 		r.runFor(3 * time.Second)
 		survivors := r.nodes[len(r.regions[0].nodes):]
 		for _, survivor := range survivors {
 			survivor.cutPower()
 		}
 		r.runFor(time.Minute)
-		loss.runRound([]*repeatedWrite{lost})
+		loss.runRound([]*replayedWrite{lost})
 		for _, target := range r.regions[0].nodes {
 			target.cutPower()
 		}
@@ -105,11 +105,13 @@ func TestTokenOfALostWriteFailsWhenTheSurvivorsLag(t *testing.T) {
 		changeIsolations(-1)
 		r.waitUntilRecovered()
 		r.runFor(3 * time.Second)
-		loss.runRound([]*repeatedWrite{later})
+		loss.runRound([]*replayedWrite{later})
 		for region := range r.regions {
-			failure := loss.readAccount(region, kept.id, lost.token)
+			failure := loss.readAccount(region, kept.id, lost.answer.GetConsistencyToken())
 			require.Equal(r.t, wire.Code_RESTORED, failure.GetCode())
-			for _, text := range []string{kept.token, later.token, token.FindReplacement(failure.GetMessage())} {
+			for _, text := range []string{
+				kept.answer.GetConsistencyToken(), later.answer.GetConsistencyToken(), token.FindReplacement(failure.GetMessage()),
+			} {
 				require.Equal(r.t, wire.Code_OK, loss.readAccount(region, kept.id, text).GetCode())
 			}
 		}

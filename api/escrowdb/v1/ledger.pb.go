@@ -4111,8 +4111,10 @@ type NodeStatus struct {
 	// For each shard of the region, the name of its leader, or empty if this node knows none.
 	ShardLeaders []string `protobuf:"bytes,10,rep,name=shard_leaders,json=shardLeaders,proto3" json:"shard_leaders,omitempty"`
 	// Of the shards that this node leads: the busiest first, up to 2 MiB.
-	HotAccounts   []*HotAccount `protobuf:"bytes,20,rep,name=hot_accounts,json=hotAccounts,proto3" json:"hot_accounts,omitempty"`
-	Version       *NodeVersion  `protobuf:"bytes,25,opt,name=version,proto3" json:"version,omitempty"`
+	HotAccounts []*HotAccount `protobuf:"bytes,20,rep,name=hot_accounts,json=hotAccounts,proto3" json:"hot_accounts,omitempty"`
+	Version     *NodeVersion  `protobuf:"bytes,25,opt,name=version,proto3" json:"version,omitempty"`
+	// The region was restored, and accepts no write but a replay until `escrowdb open`.
+	Closed        bool `protobuf:"varint,26,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4250,6 +4252,13 @@ func (x *NodeStatus) GetVersion() *NodeVersion {
 		return x.Version
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 type Operation struct {
@@ -5169,7 +5178,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
 	"\x18WitnessWireVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb7\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcf\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -5188,7 +5197,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\rshard_leaders\x18\n" +
 	" \x03(\tR\fshardLeaders\x12:\n" +
 	"\fhot_accounts\x18\x14 \x03(\v2\x17.escrowdb.v1.HotAccountR\vhotAccounts\x122\n" +
-	"\aversion\x18\x19 \x01(\v2\x18.escrowdb.v1.NodeVersionR\aversion\x1a;\n" +
+	"\aversion\x18\x19 \x01(\v2\x18.escrowdb.v1.NodeVersionR\aversion\x12\x16\n" +
+	"\x06closed\x18\x1a \x01(\bR\x06closed\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb7\x06\n" +
