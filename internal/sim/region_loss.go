@@ -161,10 +161,9 @@ func (l *regionLoss) readAccount(region int, accountID, consistencyToken string)
 
 // checkLostToken requires an error for the token of a write in the lost period, and none for its replacement.
 func (l *regionLoss) checkLostToken() {
-	period, region := l.s.cluster.Regions[l.region].Restore.LostPeriods[0], l.s.random.IntN(len(l.s.regions))
+	region := l.s.random.IntN(len(l.s.regions))
 	writes := slices.Concat(l.rounds...)
-	// Only a clock fault dates a write after the period.
-	if last := writes[len(writes)-1]; l.mayBeLost(last) && (last.answer.Timestamp <= period.Until || len(l.s.options.Faults) == 1) {
+	if last := writes[len(writes)-1]; l.mayBeLost(last) {
 		response := l.readAccount(region, l.accountIDs[1], last.answer.ConsistencyToken)
 		replacement := token.FindReplacement(response.GetMessage())
 		if replacement == "" || l.readAccount(region, l.accountIDs[1], replacement).GetCode() == wire.Code_RESTORED {

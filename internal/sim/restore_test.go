@@ -170,7 +170,7 @@ func TestRestoredRegionWithoutPeersDatesWritesAfterItsLostPeriod(t *testing.T) {
 		r.client.isLoading = false
 		r.runFor(10 * time.Second)
 		r.restoreRegion(nil)
-		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, budgets: map[string]int64{}}}
+		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, budgets: map[string]int64{}}, balances: map[string]int64{}}
 		loss.changeIsolation(1)
 		opening := loss.newOpening(0)
 		loss.runRound([]*replayedWrite{opening})
