@@ -24,7 +24,7 @@ Only the last two rows were built. The others were rejected on reading the code.
 | Summaries that are no larger than the records they replace, placed in order | 3 of 30,000 random gaps failed, and after a change to the padding 26 of 100,000. All had a large posting behind a small one. |
 | The same, with the largest of the next 16 first | Chosen. None of 200,000 failed, also when a part of the filler was lost again. |
 
-This **dense** filler is built only if the ordinary one does not fit, and only at cluster version 4:
+This **dense** filler is built only if the ordinary one does not fit. It needs cluster version 4, to which a restore raises the cluster:
 
 - A bit in a record's first byte says that its hash is declared, not computed, so it needs no spare bytes. Such a record has no
   checksum in an archive, which is why the ordinary filler stays the first choice.

@@ -230,7 +230,7 @@ func (a *Archive) buildFiller(shard, origin int, net *ledger.Net, nextCut *cut.C
 	if err != nil {
 		return nil, err
 	}
-	return gap.BuildFiller(openings, nextCut, a.FormatVersion)
+	return gap.BuildFiller(openings, nextCut)
 }
 
 // maxMarkerAge bounds the time from the last marker of a healthy region to its fetch.

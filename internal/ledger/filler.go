@@ -12,7 +12,6 @@ import (
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
-	"woodhaven.example/escrowdb/internal/version"
 )
 
 // Gap is a range of one origin's stream on one shard whose records survive nowhere, and which ends where a net change does.
@@ -102,7 +101,7 @@ func (t OpeningTable) AddRecords(records []byte) error {
 
 // BuildFiller returns the records that replace those of the gap. openings has those of the surviving records of all origins,
 // and receives the gap's. nextCut is the first marker after the gap.
-func (g *Gap) BuildFiller(openings OpeningTable, nextCut *cut.Cut, clusterVersion version.Number) ([]byte, error) {
+func (g *Gap) BuildFiller(openings OpeningTable, nextCut *cut.Cut) ([]byte, error) {
 	var kept []keptRecord
 	err := stream.VisitRecords(g.net.Records, func(payload []byte) error {
 		if payload[0] != netPosting {
@@ -125,15 +124,10 @@ func (g *Gap) BuildFiller(openings OpeningTable, nextCut *cut.Cut, clusterVersio
 		layout := fillerLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings, isDense: isDense}
 		return layout.buildRecords(kept, g.net.RangeEnd)
 	}
-	records, err := buildRecords(false)
-	switch {
-	case !errors.Is(err, errGapTooShort):
+	if records, err := buildRecords(false); !errors.Is(err, errGapTooShort) {
 		return records, err
-	case clusterVersion < version.V4:
-		return nil, fmt.Errorf("%w at cluster version %d", err, clusterVersion)
-	default:
-		return buildRecords(true)
 	}
+	return buildRecords(true)
 }
 
 // listPostings returns postings with the gap's effect on the accounts. The origin's own accounts come last, in the order of

@@ -15,7 +15,6 @@ import (
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
-	"woodhaven.example/escrowdb/internal/version"
 )
 
 func (c *testCluster) mintName() string {
@@ -75,7 +74,7 @@ func (c *testCluster) rebuildFromNets(nets [testShardCount]*Net, backfilledCount
 		require.NoError(c.t, openings.AddRecords(slices.Concat(records[:start], c.readStream(eu, shard))))
 		nextCut, _, err := FindFirstMarker(records[net.RangeEnd.Offset:], testRegionCount)
 		require.NoError(c.t, err)
-		filler, err := gap.BuildFiller(openings, &nextCut, version.Latest)
+		filler, err := gap.BuildFiller(openings, &nextCut)
 		require.NoError(c.t, err)
 		streams[shard] = slices.Concat(records[:start], filler, records[net.RangeEnd.Offset:])
 	}
