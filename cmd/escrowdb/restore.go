@@ -200,13 +200,17 @@ func (r *restoreCommand) salvageDevNodes(ctx context.Context) error {
 	}
 	for _, name := range r.listNodeNames() {
 		archivePath := filepath.Join(workDirectory, name)
-		if _, err := salvageDisk(r.Cluster, filepath.Join(r.dataDirectory, name), archivePath); err != nil {
-			r.Logger.Printf("Not using the disk of %s: %v", name, err)
-		} else if err := r.openSources([]string{archivePath}); err != nil {
+		size, err := salvageDisk(r.Cluster, filepath.Join(r.dataDirectory, name), archivePath)
+		if err != nil {
+			r.Logger.Printf("Salvaged %d bytes from the disk of %s, but not the rest: %v", size, name, err)
+		}
+		if size == 0 {
+			continue
+		}
+		if err := r.openSources([]string{archivePath}); err != nil {
 			return err
 		}
 	}
-	r.Sources = slices.DeleteFunc(r.Sources, func(source *backup.Archive) bool { return source.GetSize() == 0 })
 	return nil
 }
 
