@@ -57,13 +57,14 @@ func (l *Ledger) applyReplay(reader *codec.Reader) error {
 	if err != nil {
 		return err
 	}
-	switch result := &l.results[len(l.results)-1]; {
-	case result.Outcome == RestRefused:
+	switch result := &l.results[len(l.results)-1]; result.Outcome {
+	case RestRefused:
 		result.Replay = pb.ReplayOutcome_unfunded
-	case result.Outcome == Summarized:
+	case Summarized:
 		result.Replay = pb.ReplayOutcome_ambiguous
-	case result.Outcome == Decided || result.Outcome == NotReplayed:
+	case Decided, NotReplayed:
 		result.Replay = outcome
+	default:
 	}
 	return nil
 }

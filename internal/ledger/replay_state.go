@@ -26,7 +26,7 @@ func (l *Ledger) updateSummarizedPeriods(posting *Posting) {
 	}
 	periods, after := l.replay.Periods, l.GetMarker(l.options.Region).Vector[l.options.Region]
 	if len(periods) == 0 || periods[len(periods)-1].After != after {
-		l.replay.Periods = append(periods, &wire.SummarizedPeriod{After: after})
+		l.replay.Periods = append(l.replay.Periods, &wire.SummarizedPeriod{After: after})
 	}
 	period := l.replay.Periods[len(l.replay.Periods)-1]
 	period.Until = max(period.Until, posting.Timestamp)
