@@ -21,6 +21,9 @@ const (
 	OtherRegion = "other_region"
 )
 
+// fullBatchSize is the size in bytes at which a batch ends. With one more line, it is within the SDK's limit of 1 MiB.
+const fullBatchSize = 256 << 10
+
 // SendFunc calls ReplayWrites in region, with retries.
 type SendFunc func(ctx context.Context, region int, writes []*pb.AnsweredWrite) ([]*pb.ReplayResult, error)
 
@@ -96,7 +99,7 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 func sendBatches(ctx context.Context, region int, writes []*Write, send SendFunc) (results []*pb.ReplayResult, _ error) {
 	for len(results) < len(writes) {
 		var batch []*pb.AnsweredWrite
-		for size := 0; len(results)+len(batch) < len(writes) && len(batch) < server.MaxReplayWrites && size < server.MaxMessageSize/2; {
+		for size := 0; len(results)+len(batch) < len(writes) && len(batch) < server.MaxReplayWrites && size < fullBatchSize; {
 			message := writes[len(results)+len(batch)].message
 			batch, size = append(batch, message), size+proto.Size(message)
 		}

@@ -3,10 +3,12 @@ package replay
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config/configtest"
@@ -145,4 +147,17 @@ func TestRunSplitsBatches(t *testing.T) {
 	_, err := Run(t.Context(), testCluster, []int{0}, parseLines(t, lines...), ledger.send)
 	require.NoError(t, err)
 	require.Equal(t, []int{server.MaxReplayWrites, 1}, ledger.batchSizes)
+}
+
+func TestRunKeepsBatchesWithinTheRequestLimit(t *testing.T) {
+	line := strings.Replace(formatLine("deposit", "us.d", 1, formatConfirmation(1)), `"amount"`,
+		`"metadata":{"note":"`+strings.Repeat("x", 1020)+`"},"amount"`, 1)
+	var ledger fakeLedger
+	_, err := Run(t.Context(), testCluster, []int{0}, parseLines(t, slices.Repeat([]string{line}, server.MaxReplayWrites)...),
+		func(ctx context.Context, region int, writes []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
+			require.LessOrEqual(t, proto.Size(&pb.ReplayWritesRequest{Writes: writes}), 1<<20)
+			return ledger.send(ctx, region, writes)
+		})
+	require.NoError(t, err)
+	require.Len(t, ledger.appliedIDs, server.MaxReplayWrites)
 }
