@@ -162,8 +162,16 @@ func TestIncompleteHistoryNeverLooksComplete(t *testing.T) {
 	netted, accountID := r.samples[len(r.samples)-1], r.traffic.getAccountID(0)
 	r.runLoad(testPartitionDuration)
 	r.unblockLinks()
-	for r.waitForCounterIncrease("nets_applied").id.Region() != regionAP {
-		require.Less(t, r.now-r.loadStart, time.Minute)
+	countAppliedNets := func() (count uint64) {
+		for _, target := range r.nodes {
+			if target.id.Region() == regionAP {
+				count += target.process.host.GetCounters()["nets_applied"]
+			}
+		}
+		return count
+	}
+	for healTime, initialCount := r.now, countAppliedNets(); countAppliedNets() == initialCount; r.runFor(catchUpPollInterval) {
+		require.Less(t, r.now-healTime, catchUpPollTimeout)
 	}
 	r.isolateRegion(regionAP)
 	r.runFor(2 * time.Second)
