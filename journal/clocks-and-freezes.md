@@ -69,7 +69,8 @@ A restore rebuilds a shard from its streams, which lack the ranges, so those hol
 | --- | --- |
 | Restart the timeout of every open hold at a restore | Not built. A 7-day hold could last 14 days, although its deadline was right. |
 | Infer the jumps from gaps between the stream's markers | Not built. Remote timestamps split a jump into small steps, and fillers skip markers. |
-| Flag the holds whose timestamp does not continue an agreed time, and restart only those | Chosen. One byte in such a hold. An ordinary partition flags none. |
+| Flag the holds whose timestamp does not continue an agreed time, and restart only those | Built first. The holds of earlier releases have no flag, so a restore still expired them early. |
+| Flag the holds whose timestamp does continue one, and restart all others | Chosen. One byte in nearly every hold. An ordinary partition restarts none. |
 
 ## Freezes
 

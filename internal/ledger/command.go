@@ -35,6 +35,7 @@ const (
 	commandAgreedTime  = 12
 	commandElapsedTime = 13
 	commandReplay      = 14
+	commandVersion     = 15
 	commandLaggingTime = 17
 )
 
@@ -189,6 +190,8 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		l.expiry.applyAgreedTime(reader.ReadUint64())
 	case commandElapsedTime, commandLaggingTime:
 		l.applyElapsedTime(reader.ReadUint64(), command == commandLaggingTime)
+	case commandVersion:
+		l.version = max(l.version, version.Number(reader.ReadUvarint(math.MaxUint32)))
 	case commandWrite:
 		return l.applyWrites(reader)
 	case commandReplay:

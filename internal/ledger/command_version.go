@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"encoding/binary"
+
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/version"
 )
@@ -51,3 +53,12 @@ func GetCommandVersion(command []byte) version.Number {
 
 // GetVersion returns the cluster version from which a posting of kind k may be made.
 func (k Kind) GetVersion() version.Number { return commandLimits{kind: k}.getVersion() }
+
+// AppendVersion appends the command from which the shard applies the rules of number, which is at least version.V4.
+func AppendVersion(entry []byte, number version.Number) []byte {
+	return binary.AppendUvarint(append(entry, commandVersion), uint64(number))
+}
+
+// GetVersion returns the highest number that AppendVersion has committed, or 0. Unlike a node's cluster version, it is the
+// same on all replicas at one entry.
+func (l *Ledger) GetVersion() version.Number { return l.version }

@@ -115,7 +115,7 @@ func (l *Ledger) restartLaggingHolds() (err error) {
 	oldest := l.clock
 	l.openHolds.Ascend(func(open OpenHold) bool {
 		var hold Hold
-		if hold, err = l.readOwnHold(open.Offset); err == nil && hold.GetProgress().MayLag {
+		if hold, err = l.readOwnHold(open.Offset); err == nil && !hold.GetProgress().HasAgreedDate {
 			lagging, oldest = append(lagging, open), min(oldest, hold.Timestamp)
 		}
 		return err == nil

@@ -115,3 +115,17 @@ func TestRestoreKeepsHoldsFromExpiringEarly(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreKeepsPostponedHoldOfVersion3FromExpiringEarly(t *testing.T) {
+	c := newTestClusterAtVersion(t, 0)
+	c.requireConfirmed(us, newOpening(alice, 100, 50), newOpening(shop))
+	c.applyReading(walltime.Reading{Elapsed: time.Millisecond}, 10)
+	c.requireConfirmed(us, newHold(alice, "lagging", shop, 2))
+	holdTime := c.now + cut.Timestamp(2*time.Hour)
+	c.applyReading(walltime.Reading{Agreed: holdTime}, 0)
+	c.replicate()
+	c.restoreRegion(streamLengths{wholeStream, wholeStream})
+	c.applyReading(walltime.Reading{Agreed: holdTime + uint64(time.Second)}, 10)
+	c.applyReading(walltime.Reading{Agreed: holdTime + uint64(testHoldTimeout) - 1}, 10)
+	c.requireConfirmed(us, newCapture(alice, "c", "lagging", 1, true))
+}

@@ -16,6 +16,7 @@ import (
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -48,11 +49,15 @@ func openTestReplica(t testing.TB, options Options, disk *memfs.FS, state, files
 type testCluster struct {
 	t        testing.TB
 	now      cut.Timestamp
+	version  version.Number
 	replicas [testRegionCount][testShardCount]*testReplica
 }
 
-func newTestCluster(t testing.TB) *testCluster {
-	c := &testCluster{t: t, now: cut.Timestamp(time.Hour)}
+func newTestCluster(t testing.TB) *testCluster { return newTestClusterAtVersion(t, version.Latest) }
+
+// newTestClusterAtVersion takes 0 for the versions before version.V4.
+func newTestClusterAtVersion(t testing.TB, number version.Number) *testCluster {
+	c := &testCluster{t: t, now: cut.Timestamp(time.Hour), version: number}
 	for region := range testRegionCount {
 		for shard := range testShardCount {
 			c.replicas[region][shard] = openTestReplica(t, Options{
@@ -87,7 +92,7 @@ func (c *testCluster) requireBalance(region int, accountID string, balance, held
 
 func (c *testCluster) startEntry() []byte {
 	c.now += cut.Timestamp(time.Microsecond)
-	return AppendClock(nil, c.now)
+	return AppendVersion(AppendClock(nil, c.now), c.version)
 }
 
 func (c *testCluster) applyEntry(target *testReplica, entry []byte) {

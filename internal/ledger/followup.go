@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/version"
 )
 
 // Progress is the state of a hold, or of a payment's refunds, after one posting.
@@ -32,8 +33,8 @@ type Progress struct {
 	PayeeKey AccountKey
 	// PayeeID is stored in captures only.
 	PayeeID []byte
-	// MayLag is stored in holds only. It means that the hold's date and deadline may be behind by any amount.
-	MayLag bool
+	// HasAgreedDate is stored in holds only, from version.V4. Without it, the date and deadline may be behind by any amount.
+	HasAgreedDate bool
 }
 
 func (p *Progress) appendTo(buffer []byte) []byte {
@@ -48,14 +49,14 @@ func (p *Posting) GetProgress() Progress {
 	return Progress{
 		Sequence: reader.ReadUvarint(math.MaxUint64), Remaining: int64(reader.ReadUvarint(math.MaxInt64)),
 		Released: int64(reader.ReadUvarint(math.MaxInt64)), Hold: readOpenHold(&reader),
-		PayeeKey: AccountKey(reader.ReadUvarint(math.MaxUint32)), PayeeID: reader.ReadBytes(), MayLag: reader.HasMore(),
+		PayeeKey: AccountKey(reader.ReadUvarint(math.MaxUint32)), PayeeID: reader.ReadBytes(), HasAgreedDate: reader.HasMore(),
 	}
 }
 
 // setProgress stores progress in posting, where it is valid until the next call.
 func (l *Ledger) setProgress(posting *Posting, progress *Progress) {
 	l.derivedBuffer = progress.appendTo(l.derivedBuffer[:0])
-	if posting.Kind == KindHold && l.expiry.mayLag {
+	if posting.Kind == KindHold && l.version >= version.V4 && !l.expiry.mayLag {
 		l.derivedBuffer = append(l.derivedBuffer, 1)
 	}
 	posting.Derived = l.derivedBuffer

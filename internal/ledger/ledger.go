@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -42,6 +43,7 @@ type Options struct {
 type Ledger struct {
 	options Options
 
+	version  version.Number
 	clock    cut.Timestamp
 	expiry   expiryClock
 	cut      cut.Cut

@@ -19,7 +19,7 @@ func (l *Ledger) buildState() *wire.LedgerState {
 	state := &wire.LedgerState{
 		Clock: l.clock, Cut: l.cut.Encode(regionCount), ArrivalCount: l.GetArrivalCount(),
 		PaymentCount: l.totals.paymentCount, HistoryDigest: l.totals.historyDigest, ExpiryClock: l.expiry.encodeState(), Debts: l.advances.encodeDebts(),
-		Replay: l.replay,
+		Replay: l.replay, Version: l.version,
 	}
 	for index := range l.origins {
 		state.Origins = append(state.Origins, l.origins[index].encodeState(regionCount))
@@ -79,7 +79,7 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 		}
 	}
 	l.advances.decodeDebts(state.Debts)
-	l.replay = state.Replay
+	l.replay, l.version = state.Replay, state.Version
 	clear(l.credits)
 	for _, stored := range state.CreditStreams {
 		if int(stored.Shard) >= len(l.credits) {

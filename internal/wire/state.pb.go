@@ -516,6 +516,8 @@ type LedgerState struct {
 	ExpiryClock   *ExpiryClock         `protobuf:"bytes,12,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
 	Debts         []*Debt              `protobuf:"bytes,14,rep,name=debts,proto3" json:"debts,omitempty"`
 	Replay        *ReplayState         `protobuf:"bytes,20,opt,name=replay,proto3" json:"replay,omitempty"`
+	// The version whose rules the shard applies, or 0 before version 4.
+	Version       uint32 `protobuf:"varint,21,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +627,13 @@ func (x *LedgerState) GetReplay() *ReplayState {
 		return x.Replay
 	}
 	return nil
+}
+
+func (x *LedgerState) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // ReplayState is what a shard knows about its region's restores. A restore before cluster version 4 left none.
@@ -2057,7 +2066,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\fR\x06region\"\x88\x04\n" +
+	"\x06region\x18\x03 \x01(\fR\x06region\"\xa2\x04\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -2069,7 +2078,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0ehistory_digest\x18\b \x01(\x06R\rhistoryDigest\x12=\n" +
 	"\fexpiry_clock\x18\f \x01(\v2\x1a.escrowdb.wire.ExpiryClockR\vexpiryClock\x12)\n" +
 	"\x05debts\x18\x0e \x03(\v2\x13.escrowdb.wire.DebtR\x05debts\x122\n" +
-	"\x06replay\x18\x14 \x01(\v2\x1a.escrowdb.wire.ReplayStateR\x06replay\"k\n" +
+	"\x06replay\x18\x14 \x01(\v2\x1a.escrowdb.wire.ReplayStateR\x06replay\x12\x18\n" +
+	"\aversion\x18\x15 \x01(\rR\aversion\"k\n" +
 	"\vReplayState\x12!\n" +
 	"\frestore_time\x18\x01 \x01(\x06R\vrestoreTime\x129\n" +
 	"\aperiods\x18\x02 \x03(\v2\x1f.escrowdb.wire.SummarizedPeriodR\aperiods\"i\n" +
