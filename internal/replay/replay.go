@@ -95,7 +95,7 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	return report, nil
 }
 
-// sendBatches sends one batch at a time. The node replays a batch's writes concurrently, unless they share an account.
+// sendBatches sends one batch at a time. The node replays a batch's writes concurrently, unless one depends on another.
 func sendBatches(ctx context.Context, region int, writes []*Write, send SendFunc) (results []*pb.ReplayResult, _ error) {
 	for len(results) < len(writes) {
 		var batch []*pb.AnsweredWrite

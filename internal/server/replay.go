@@ -18,8 +18,38 @@ import (
 // MaxReplayWrites is the limit on the writes of one ReplayWrites call.
 const MaxReplayWrites = 1000
 
-// ReplayWrites starts each write once the earlier writes that name one of its accounts have finished. A retryable error
-// of any write fails the call.
+// replayOrder finds the earlier writes that a replay depends on: those that name one of its accounts, except that the
+// credits of an account commute. A write is identified by a channel that is closed when it has finished.
+type replayOrder struct {
+	// lastWrites is, by account, its last write that is no credit, and credits lists its credits since then.
+	lastWrites map[string]chan struct{}
+	credits    map[string][]chan struct{}
+}
+
+func newReplayOrder() replayOrder {
+	return replayOrder{lastWrites: map[string]chan struct{}{}, credits: map[string][]chan struct{}{}}
+}
+
+// addWrite returns the predecessors of request, of which some may be nil.
+func (o replayOrder) addWrite(request *wire.Request, finished chan struct{}) (predecessors []chan struct{}) {
+	predecessors = append(predecessors, o.lastWrites[request.Account])
+	for _, payee := range request.Payees {
+		predecessors = append(predecessors, o.lastWrites[payee.To])
+	}
+	if request.Operation == wire.Operation_DEPOSIT {
+		o.credits[request.Account] = append(o.credits[request.Account], finished)
+	} else {
+		predecessors = append(predecessors, o.credits[request.Account]...)
+		o.lastWrites[request.Account], o.credits[request.Account] = finished, nil
+	}
+	for _, payee := range request.Payees {
+		o.credits[payee.To] = append(o.credits[payee.To], finished)
+	}
+	return predecessors
+}
+
+// ReplayWrites starts each write once its predecessors in replayOrder have finished. A retryable error of any write fails
+// the call.
 func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequest) (*pb.ReplayWritesResponse, error) {
 	options := getCallOptions(ctx)
 	if err := options.requireScope(config.ScopeAdmin); err != nil {
@@ -35,7 +65,7 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	results, lastWrites := make([]*pb.ReplayResult, len(message.Writes)), map[string]chan struct{}{}
+	results, order := make([]*pb.ReplayResult, len(message.Writes)), newReplayOrder()
 	var group sync.WaitGroup
 	for index, write := range message.Writes {
 		request := new(wire.Request)
@@ -44,11 +74,7 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 			continue
 		}
 		finished := make(chan struct{})
-		predecessors := []chan struct{}{lastWrites[request.Account]}
-		lastWrites[request.Account] = finished
-		for _, payee := range request.Payees {
-			predecessors, lastWrites[payee.To] = append(predecessors, lastWrites[payee.To]), finished
-		}
+		predecessors := order.addWrite(request, finished)
 		group.Go(func() {
 			defer close(finished)
 			for _, predecessor := range predecessors {

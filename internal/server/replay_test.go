@@ -47,3 +47,28 @@ func TestReplayRoute(t *testing.T) {
 	httpStatus, _ = f.sendHTTP(t, route, `{}`)
 	require.Equal(t, http.StatusForbidden, httpStatus)
 }
+
+func TestReplayOrderLetsOnlyCreditsOverlap(t *testing.T) {
+	order, indexes := newReplayOrder(), map[chan struct{}]int{}
+	for index, step := range []struct {
+		request  *wire.Request
+		expected []int
+	}{
+		{&wire.Request{Operation: wire.Operation_OPEN, Account: "us.shop"}, nil},
+		{&wire.Request{Operation: wire.Operation_DEPOSIT, Account: "us.shop"}, []int{0}},
+		{&wire.Request{Operation: wire.Operation_TRANSFER, Account: "us.a", Payees: []*pb.Payee{{To: "us.shop"}}}, []int{0}},
+		{&wire.Request{Operation: wire.Operation_WITHDRAW, Account: "us.shop"}, []int{0, 1, 2}},
+		{&wire.Request{Operation: wire.Operation_REFUND, Account: "us.shop", Payees: []*pb.Payee{{To: "us.a"}}}, []int{2, 3}},
+		{&wire.Request{Operation: wire.Operation_WITHDRAW, Account: "us.a"}, []int{2, 4}},
+	} {
+		finished := make(chan struct{})
+		indexes[finished] = index
+		var predecessors []int
+		for _, predecessor := range order.addWrite(step.request, finished) {
+			if predecessor != nil {
+				predecessors = append(predecessors, indexes[predecessor])
+			}
+		}
+		require.ElementsMatch(t, step.expected, predecessors, "write %d", index)
+	}
+}

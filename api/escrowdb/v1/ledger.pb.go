@@ -3664,7 +3664,7 @@ func (x *AnsweredWrite) GetAnswer() *WriteResponse {
 
 type ReplayWritesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 1000, in their original order. Writes that name the same account are replayed in that order.
+	// At most 1000, in their original order. Writes that name the same account are replayed in that order, unless both credit it.
 	Writes        []*AnsweredWrite `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
