@@ -36,6 +36,10 @@ region, and answers that have only a consistency token, can still come too late 
 the unfunded and ambiguous ones while a pass decides any. An unanswered request is only reported: the record cannot tell whether
 it ran, and a later line with the same ID usually has its answer.
 
+A node first ran a batch's writes one at a time per account, payees included, so a busy payee took a commit per payment. Credits
+now overlap. The fault test that replays 10,000 deposits to one account took 73 s before and 29 s after, in one run each on a busy
+machine. That test also found that batches of 1,000 writes with metadata exceeded the SDK's request limit.
+
 ## Tokens of lost writes
 
 The fence listed a period of lost timestamps, whose end came from the operator's clock, capped at 3 s after the survivors'
