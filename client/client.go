@@ -49,7 +49,8 @@ type Options struct {
 	// BatchInterval is the minimum time between two messages to one node, and between its messages of results. An
 	// operation waits only if a message left less than that long ago. A longer interval saves CPU on both sides and adds
 	// up to twice its length to a call's latency. The limit is [MaxBatchInterval]; time.Nanosecond sends at once.
-	// See journal/sdk-batching.md.
+	// By default each node chooses it from its load, and it is at least [DefaultBatchInterval].
+	// See journal/sdk-batching.md and journal/client-pace.md.
 	BatchInterval time.Duration
 	// DisableLeaderRouting spreads operations over all nodes instead of sending each to its shard's leader. That costs
 	// a hop inside the region and saves polling a node's status, so it suits short-lived processes. The client then
@@ -96,6 +97,8 @@ type Client struct {
 	nodes     atomic.Pointer[[]*node]
 	token     sessionToken
 	retries   retryQueue
+	// acceptsPace means that a node may raise options.BatchInterval for its stream.
+	acceptsPace bool
 
 	pendingCount atomic.Int64
 	// rotation spreads the operations that have no preferred node.
@@ -123,10 +126,11 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 	if err := endpoints.validate(); err != nil {
 		return nil, fmt.Errorf("endpoints: %w", err)
 	}
+	acceptsPace := options.BatchInterval == 0
 	if err := options.applyDefaults(endpoints); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, staleLeaders: newSignal(), retries: retryQueue{nodeRecovered: newSignal()}}
+	c := &Client{options: options, acceptsPace: acceptsPace, staleLeaders: newSignal(), retries: retryQueue{nodeRecovered: newSignal()}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.rotation.Store(rand.Uint32())
 	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate, Regions: maps.Clone(endpoints.Regions)}

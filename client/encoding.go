@@ -127,5 +127,5 @@ func (streamCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
-	return batch.UnmarshalVT(buffer.ReadOnlyData())
+	return decodeResults(buffer.ReadOnlyData(), batch)
 }

@@ -40,6 +40,8 @@ type node struct {
 	// wasListed means that a status has named the node. Only discoverNodes uses it.
 	wasListed bool
 	hasWork   signal
+	// paceMicroseconds is the batch interval that the node asked for in its last message.
+	paceMicroseconds atomic.Uint32
 	// failure is why the node takes no operations, or nil. It changes under mutex.
 	failure                        atomic.Pointer[attemptError]
 	notConnected, silent, timedOut *attemptError
@@ -76,6 +78,12 @@ func newNode(client *Client, index int, name string, connection *connection) *no
 }
 
 func (n *node) isResponsive() bool { return n.failure.Load() == nil }
+
+// getBatchInterval returns the minimum time between two batches.
+func (n *node) getBatchInterval() time.Duration {
+	pace := time.Duration(n.paceMicroseconds.Load()) * time.Microsecond
+	return max(n.client.options.BatchInterval, min(pace, MaxBatchInterval))
+}
 
 // getDueTime returns when to give up on an attempt that was enqueued at enqueueTime.
 func (n *node) getDueTime(enqueueTime time.Time) time.Time {

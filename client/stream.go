@@ -5,6 +5,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -35,7 +36,8 @@ func (n *node) runStream() error {
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(n.client.lifetime)
 	defer cancel()
-	ctx = metadata.AppendToOutgoingContext(ctx, "batch-interval", n.client.options.BatchInterval.String())
+	ctx = metadata.AppendToOutgoingContext(ctx,
+		"batch-interval", n.client.options.BatchInterval.String(), "accept-pace", strconv.FormatBool(n.client.acceptsPace))
 	stream, err := n.connection.Execute(ctx, grpc.ForceCodecV2(streamCodec{}))
 	if err != nil {
 		return err
@@ -49,6 +51,7 @@ func (n *node) runStream() error {
 		if err != nil {
 			return err
 		}
+		n.paceMicroseconds.Store(batch.GetBatchIntervalUs())
 		answered = n.takeAnswered(batch.GetResults(), answered[:0])
 		n.deliverResults(answered, batch)
 		clear(answered)
@@ -63,7 +66,7 @@ func (n *node) deliverResults(answered []*operation, batch *pb.ResultBatch) {
 	}
 }
 
-// runSender sends whatever is queued whenever it wakes, at most once per BatchInterval. It returns at the first error,
+// runSender sends whatever is queued whenever it wakes, at most once per batch interval. It returns at the first error,
 // which Recv also reports.
 func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
 	var buffer []attempt
@@ -82,7 +85,7 @@ func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
 		}
 		attempts, needsProbe := n.takeUnsent(buffer, time.Now())
 		if len(attempts) > 0 {
-			nextSendTime = time.Now().Add(n.client.options.BatchInterval)
+			nextSendTime = time.Now().Add(n.getBatchInterval())
 		}
 		if needsProbe && stream.SendMsg(encodedBatch{}) != nil || n.sendAttempts(stream, attempts) != nil {
 			return

@@ -1,7 +1,5 @@
 # The API's cost per operation
 
-This is built in `bc61363`, and reverted for now: see [lean-leader.md](lean-leader.md).
-
 ## Problem
 
 A one-core leader serves 4,500 payments and 4,500 reads a second on a budget of 10% of its core, and a packet costs its

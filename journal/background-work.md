@@ -1,7 +1,5 @@
 # Background work under one budget
 
-This is built in `bc61363`, and reverted for now: see [lean-leader.md](lean-leader.md).
-
 ## Problem
 
 On a one-core machine, any work beside the payments delays them, and a machine near its CPU quota is frozen

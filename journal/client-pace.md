@@ -1,7 +1,5 @@
 # The pace of clients and rounds
 
-This is built in `bc61363`, and reverted for now: see [lean-leader.md](lean-leader.md).
-
 ## Problem
 
 A packet costs a one-core machine 140 to 200 µs ([small-machines.md](small-machines.md)). Its shard commits every 3 ms, but

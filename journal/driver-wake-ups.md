@@ -1,7 +1,5 @@
 # The fixed cost of a Raft round
 
-This is built in `bc61363`, and reverted for now: see [lean-leader.md](lean-leader.md).
-
 ## Problem
 
 Under `peak` at 60,000/s on 60 one-core machines, a leader's machine made 14,000 to 18,000 context switches a second.

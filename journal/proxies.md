@@ -1,7 +1,5 @@
 # Followers as proxies of a busy leader
 
-This is built in `bc61363`, and reverted for now: see [lean-leader.md](lean-leader.md).
-
 ## Problem
 
 On a one-core machine a packet costs 140 to 200 µs ([small-machines.md](small-machines.md)). In the simulator a busy leader

@@ -50,6 +50,7 @@ func newBenchCommand() *cobra.Command {
 					return fmt.Errorf("part is %q, expected INDEX/COUNT such as 0/10", part)
 				}
 			}
+			options.AcceptsPace = !command.Flags().Changed("batch-interval")
 			options.Progress = command.ErrOrStderr()
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), generatorThreadCount))
@@ -94,8 +95,8 @@ func newBenchCommand() *cobra.Command {
 		"the rights policy is even or shortfall: check local_only refusals against the region's credits")
 	flags.IntVar(&options.ClientCount, "clients", 1, "with sdk: number of clients per region, each with its own connections")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
-	flags.DurationVar(&options.BatchInterval, "batch-interval", client.DefaultBatchInterval,
-		"minimum time between the SDK's messages to a node")
+	flags.DurationVar(&options.BatchInterval, "batch-interval", 0,
+		"minimum time between the SDK's messages to a node (default: the node chooses, at least 1ms)")
 	flags.BoolVar(&options.DisableLeaderRouting, "disable-leader-routing", false,
 		"with sdk: send to any node, which forwards to the shard's leader")
 	flags.StringVar(&part, "part", "", "INDEX/COUNT: run as one of several generators; part 0 checks and reports the run")

@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 	set.Float64Var(&f.options.Rate, "rate", 0, "payments per second of --workload (default: the workload's)")
 	set.IntVar(&f.options.NodeCount, "nodes", 0, "nodes per region with --workload (default 3)")
 	set.IntVar(&f.options.ShardCount, "shards", 0, "shards with --workload (default 4)")
+	set.BoolVar(&f.options.IsSingleCore, "single-core", false, "with --workload, pace the nodes as on one-core machines")
 	set.BoolVar(&f.options.RouteToLeaders, "route-to-leaders", false, "send each operation to its shard's preferred leader, as the SDK does")
 	set.BoolVar(&f.printsLog, "log", false, "print the faults and the nodes' logs of one seed")
 	set.BoolVar(&f.options.SkipWitnessCheck, "skip-witness-check", false,
@@ -84,6 +85,8 @@ func (f *flags) completeOptions(output io.Writer) (err error) {
 		return fmt.Errorf("--duration is %v, expected a positive duration", f.options.Duration)
 	case f.workloadName == "" && (f.options.NodeCount != 0 || f.options.ShardCount != 0):
 		return errors.New("--nodes and --shards need --workload; without it the seed draws them")
+	case f.workloadName == "" && f.options.IsSingleCore:
+		return errors.New("--single-core needs --workload; without it the seed draws the tuning")
 	case f.options.NodeCount != 0 && (f.options.NodeCount < config.ReplicaCount || f.options.NodeCount > maxNodeCount):
 		return fmt.Errorf("--nodes is %d, expected %d to %d", f.options.NodeCount, config.ReplicaCount, maxNodeCount)
 	case f.options.ShardCount < 0 || f.options.ShardCount > config.MaxShardCount:

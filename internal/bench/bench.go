@@ -77,6 +77,8 @@ type Options struct {
 	ClientCount int
 	// BatchInterval is the SDK's minimum time between messages on a stream. 0 sends at once.
 	BatchInterval time.Duration
+	// AcceptsPace replaces BatchInterval by the SDK's default, which each node chooses.
+	AcceptsPace bool
 	// DisableLeaderRouting makes the SDK spread operations over all nodes of a region.
 	DisableLeaderRouting bool
 	// Part divides the run among several processes.

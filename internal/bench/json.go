@@ -21,6 +21,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/flatjson"
 )
 
 const (
@@ -161,15 +162,18 @@ func parseJSONResponse(statusCode int, content []byte, isRead bool) *pb.Result {
 		return newErrorResult(code, fmt.Errorf("HTTP %d: %s", statusCode, content))
 	}
 	result, decoder := &pb.Result{}, protojson.UnmarshalOptions{DiscardUnknown: true}
-	var err error
+	var message proto.Message
 	if isRead {
 		result.Response = &pb.Result_Account{Account: &pb.Account{}}
-		err = decoder.Unmarshal(content, result.GetAccount())
+		message = result.GetAccount()
 	} else {
 		result.Response = &pb.Result_Write{Write: &pb.WriteResponse{}}
-		err = decoder.Unmarshal(content, result.GetWrite())
+		message = result.GetWrite()
 	}
-	if err != nil {
+	if flatjson.DecodeMessage(content, message, decoder) {
+		return result
+	}
+	if err := decoder.Unmarshal(content, message); err != nil {
 		return newErrorResult(codes.Internal, err)
 	}
 	return result

@@ -48,12 +48,16 @@ func (o *PartOptions) isRemote(region string) bool {
 
 func dialCluster(ctx context.Context, options *Options) (*sdkCluster, error) {
 	cluster := &sdkCluster{ctx: ctx}
+	var batchInterval time.Duration
+	if !options.AcceptsPace {
+		batchInterval = max(options.BatchInterval, time.Nanosecond)
+	}
 	for _, region := range options.Endpoints.ListRegions() {
 		// One client stands for many customers, so a token of its own would make each wait for the others' writes.
 		regionClient, err := client.New(options.Endpoints, client.Options{
 			Region: region, Timeout: attemptTimeout + responseGrace, AttemptTimeout: attemptTimeout, DisableConsistencyToken: true,
 			DisableLeaderRouting: options.DisableLeaderRouting || options.Part.isRemote(region),
-			BatchInterval:        max(options.BatchInterval, time.Nanosecond),
+			BatchInterval:        batchInterval,
 		})
 		if err != nil {
 			cluster.closeConnections()

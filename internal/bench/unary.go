@@ -120,6 +120,8 @@ func dialGRPC(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Confi
 	}
 	reconnect := backoff.Config{BaseDelay: nodeAvoidanceTime / 10, Multiplier: 2, MaxDelay: nodeAvoidanceTime}
 	channel, err := grpc.NewClient("passthrough:///"+node.GRPC, grpc.WithTransportCredentials(transport),
+		// As in the SDK, static windows disable bandwidth estimation, whose ping follows every lone call.
+		grpc.WithStaticStreamWindowSize(maxResponseSize), grpc.WithStaticConnWindowSize(maxResponseSize),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: attemptTimeout}))
 	if err != nil {
 		return nil, err

@@ -83,9 +83,27 @@ func (r *Region) FinishMoves() (finished bool) {
 	return finished
 }
 
-// BalanceLeaders modifies a result of NewRegionSuccessor: it changes the preferred leaders of a region's shards if that
+// BalanceLeaders modifies a result of NewRegionSuccessor: it changes the preferred leaders of a region's groups if that
 // spreads them more evenly, and reports whether it did.
 func (c *Cluster) BalanceLeaders(regionIndex int) bool {
+	isChanged := c.balanceShardLeaders(regionIndex)
+	return c.separateCoordinatorLeader(regionIndex) || isChanged
+}
+
+// separateCoordinatorLeader prefers a replica of the coordinator whose node leads no shard, if there is one.
+func (c *Cluster) separateCoordinatorLeader(regionIndex int) (isChanged bool) {
+	groups := c.Regions[regionIndex].Groups
+	replicas := groups[c.ShardCount].Replicas
+	index := slices.IndexFunc(replicas, func(replica Replica) bool {
+		return !slices.ContainsFunc(groups[:c.ShardCount], func(shard Group) bool { return shard.Replicas[0].Node == replica.Node })
+	})
+	if index > 0 {
+		replicas[0], replicas[index] = replicas[index], replicas[0]
+	}
+	return index > 0
+}
+
+func (c *Cluster) balanceShardLeaders(regionIndex int) (isChanged bool) {
 	region, placement := &c.Regions[regionIndex], c.PlaceGroups(regionIndex)[:c.ShardCount]
 	for index := range placement {
 		placement[index] = placement[index][:ReplicaCount]

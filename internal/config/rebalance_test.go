@@ -52,6 +52,15 @@ func TestDoublingMovesHalfOfTheReplicas(t *testing.T) {
 	require.False(t, cluster.NewRegionSuccessor(0).BalanceLeaders(0))
 }
 
+func TestBalancingMovesTheCoordinatorLeaderOffAShardLeader(t *testing.T) {
+	next := configtest.NewCluster(1, 3, 3, "us").NewRegionSuccessor(0)
+	copy(next.Regions[0].Groups[1].Replicas, next.Regions[0].Groups[0].Replicas)
+	require.True(t, next.BalanceLeaders(0))
+	placement := next.PlaceGroups(0)
+	require.NotEqual(t, placement[0][0], placement[1][0])
+	require.False(t, next.BalanceLeaders(0))
+}
+
 func TestDrainedNodesEndEmpty(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		cluster := configtest.NewCluster(rapid.IntRange(1, 12).Draw(t, "shards"), rapid.IntRange(3, 6).Draw(t, "nodes"), 3, "us")

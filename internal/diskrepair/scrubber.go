@@ -52,14 +52,21 @@ type Scrubber struct {
 // NewScrubber returns a Scrubber that has read nothing.
 func NewScrubber(options ScrubberOptions) *Scrubber { return &Scrubber{options: options} }
 
+// IsDue reports whether HandleTick has work.
+func (s *Scrubber) IsDue(now time.Duration) bool { return s.isCheckDue(now) || s.isReadDue(now) }
+
+func (s *Scrubber) isCheckDue(now time.Duration) bool { return !s.isChecking && now >= s.checkTime }
+
+func (s *Scrubber) isReadDue(now time.Duration) bool { return !s.isReading && now >= s.stepTime }
+
 // HandleTick starts the next check of all files and the next read, if they are due.
 func (s *Scrubber) HandleTick(now time.Duration) {
-	if !s.isChecking && now >= s.checkTime {
+	if s.isCheckDue(now) {
 		s.isChecking, s.checkTime = true, now+fileCheckInterval
 		files := slices.CompactFunc(s.options.ListRanges(), func(a, b storage.FileRange) bool { return a.Name == b.Name })
 		s.verifyRanges(files, storage.FileRange.CheckFile, func() { s.isChecking = false })
 	}
-	if s.isReading || now < s.stepTime {
+	if !s.isReadDue(now) {
 		return
 	}
 	s.stepTime = now + s.options.StepInterval

@@ -33,7 +33,7 @@ func (l *Ledger) FinishReplay() error { return l.replayArrivals(math.MaxInt) }
 
 // OpenWithoutReplay is Open, but IsCurrent may be false afterwards. The replay also rebuilds the damaged files.
 func OpenWithoutReplay(options Options, state, files []byte, damaged DamagedFiles) (*Ledger, error) {
-	options.Index.DiscardRuns = damaged.Index
+	options.Index.DiscardRuns, options.Index.IsPaced = damaged.Index, options.IsPaced
 	l := &Ledger{
 		options:   options,
 		origins:   make([]originLog, options.RegionCount),
@@ -120,12 +120,12 @@ func (l *Ledger) SyncFiles(done func(files []byte, release func())) {
 	release := func() {
 		releaseIndex()
 		for _, image := range obsoleteImages {
-			image.Remove()
+			l.removeImage(image)
 		}
 	}
 	remaining := len(files.Logs)
 	for index := range files.Logs {
-		l.getLog(index).file.Sync(func(state storage.LogState) {
+		l.syncLog(l.getLog(index).file, func(state storage.LogState) {
 			files.Logs[index] = encodeLogFile(state)
 			if remaining--; remaining == 0 {
 				done(wire.Marshal(files), release)
@@ -149,13 +149,15 @@ func (l *Ledger) IsBacklogged() bool {
 	return unwritten > maxUnwrittenBytes
 }
 
-// Each step of background work takes a few milliseconds at most.
 const (
+	// arrivalsPerStep takes a few milliseconds, on a replica that cannot serve yet.
 	arrivalsPerStep = 8192
+	// accountsPerStep is the size of an image's block.
 	accountsPerStep = 4096
 )
 
-// RunBackgroundWork does one bounded step of replaying history, of folding a net change, or of writing an account image.
+// RunBackgroundWork does one bounded step of replaying history or of folding a net change, or else, unless
+// Options.IsPaced is set, of writing an account image.
 func (l *Ledger) RunBackgroundWork() error {
 	if !l.IsCurrent() {
 		return l.replayArrivals(arrivalsPerStep)
@@ -163,6 +165,9 @@ func (l *Ledger) RunBackgroundWork() error {
 	l.images.imaged.counts = nil
 	if len(l.folds) > 0 {
 		return l.continueFold()
+	}
+	if l.options.IsPaced || !l.canContinueImage() {
+		return nil
 	}
 	return l.continueImage()
 }

@@ -52,14 +52,23 @@ func (l *Ledger) getImageName(start uint64) string {
 	return l.getFileName(fmt.Sprintf("image-%d", start))
 }
 
-// continueImage starts an image once replay would take longer than loading one, and writes its next block.
+// canContinueImage reports whether an image has a block to write. One is due once replay would take longer than loading it.
+func (l *Ledger) canContinueImage() bool {
+	images := &l.images
+	switch {
+	case !l.IsCurrent() || len(l.folds) > 0:
+		return false
+	case images.file != nil:
+		return !images.syncing && images.file.CountUnwrittenBytes() <= maxUnwrittenImageBytes
+	}
+	interval := max(l.options.ImageArrivals, uint64(l.CountAccounts()+l.openHolds.Len()))
+	return l.replayed-images.current.GetStart() >= interval && l.replayed >= images.minStart
+}
+
+// continueImage writes the next block of an image, which it starts if necessary.
 func (l *Ledger) continueImage() error {
 	images := &l.images
 	if images.file == nil {
-		interval := max(l.options.ImageArrivals, uint64(l.CountAccounts()+l.openHolds.Len()))
-		if l.replayed-images.current.GetStart() < interval || l.replayed < images.minStart {
-			return nil
-		}
 		file, err := l.openLog(l.getImageName(l.replayed), nil)
 		if err != nil {
 			return err
@@ -69,9 +78,6 @@ func (l *Ledger) continueImage() error {
 		for origin := range l.origins {
 			images.netCounts[origin] = uint64(l.origins[origin].queuedCount)
 		}
-	}
-	if images.syncing || images.file.CountUnwrittenBytes() > maxUnwrittenImageBytes {
-		return nil
 	}
 
 	block := l.payloadBuffer[:0]

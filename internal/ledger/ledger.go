@@ -25,6 +25,8 @@ type Options struct {
 	// ImageArrivals is the least number of postings between two account images.
 	ImageArrivals uint64
 	Index         storage.IndexOptions
+	// IsPaced makes the index's flushes and merges, SyncFiles and account images wait for calls of RunFileStep.
+	IsPaced bool
 }
 
 // Ledger holds a shard's accounts and history.
@@ -60,6 +62,7 @@ type Ledger struct {
 	// openHolds lists this region's open holds. Like the account table, it is a function of the history.
 	openHolds *btree.BTreeG[OpenHold]
 	images    imageState
+	steps     fileSteps
 	folds     []fold
 	// foldErr is the error of a fold, which RunBackgroundWork returns.
 	foldErr error

@@ -46,6 +46,9 @@ func (l *Ledger) GetAccountAt(key AccountKey, snapshot *Snapshot) (Account, bool
 // recordReadCost is the cost of examining one posting, in units of visiting one account.
 const recordReadCost = 8
 
+// AuditStepSize is the budget of an Audit.RunStep that takes under half a millisecond.
+const AuditStepSize = 8192
+
 // Audit sums a shard's accounts in a snapshot. It runs in steps, between which the ledger may change.
 //
 // Each step first scans the new arrivals, which are still in memory, for postings that the snapshot does not cover.
@@ -83,6 +86,11 @@ func (l *Ledger) StartAudit(snapshot Snapshot) *Audit {
 	}
 	audit.totals.inflows = maps.Clone(l.totals.inflows)
 	return audit
+}
+
+// GetProgress returns the fraction of the accounts that the audit has visited.
+func (a *Audit) GetProgress() float64 {
+	return float64(a.accountCount) / float64(max(1, a.ledger.CountAccounts()))
 }
 
 // RunStep visits about budget accounts, and the postings since the last step. It returns the result once the audit has

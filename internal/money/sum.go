@@ -44,11 +44,20 @@ func (s Sum) Clamp() int64 {
 
 // String returns s in decimal.
 func (s Sum) String() string {
+	var buffer [MaxDecimalLength]byte
+	return string(s.AppendDecimal(buffer[:0]))
+}
+
+// MaxDecimalLength is the limit on the length of Sum.String.
+const MaxDecimalLength = 40
+
+// AppendDecimal appends s.String() to destination.
+func (s Sum) AppendDecimal(destination []byte) []byte {
 	if s.FitsInt64() {
-		return strconv.FormatInt(int64(s.Low), 10)
+		return strconv.AppendInt(destination, int64(s.Low), 10)
 	}
 	value := big.NewInt(s.High)
-	return value.Lsh(value, 64).Add(value, new(big.Int).SetUint64(s.Low)).String()
+	return value.Lsh(value, 64).Add(value, new(big.Int).SetUint64(s.Low)).Append(destination, 10)
 }
 
 // ParseSum is the inverse of Sum.String.

@@ -22,9 +22,9 @@ func TestImportsPointDownward(t *testing.T) {
 		"link router shard/call shard/proposal",
 		"outbox turn",
 		"diskrepair raftgroup rights witness",
-		"ledger",
+		"background ledger",
 		"cut stream storage walltime",
-		"annotation api api/escrowdb/v1 codec config ids jsonerror money token version wire",
+		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan rawio token version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			layers[name] = layer

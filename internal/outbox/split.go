@@ -85,17 +85,20 @@ func (a Assembler) DropExpired(now time.Duration) {
 	maps.DeleteFunc(a, func(_ config.NodeID, field partialField) bool { return now-field.receiveTime >= fragmentTimeout })
 }
 
-func (o *Outbox) sendEnvelope(to destination, envelope *wire.Envelope) {
-	envelope.ClusterVersion = o.turn.ClusterVersion
+func (o *Outbox) sendEnvelope(lane *outboxLane, envelope *wire.Envelope) {
 	parts := [][]byte{wire.Marshal(envelope)}
 	if len(parts[0]) > o.turn.Tuning.EnvelopeSize {
 		parts = splitEnvelope(envelope, parts[0], o.turn.Tuning.EnvelopeSize)
 		o.turn.Counters["envelopes_split"]++
 	}
 	for _, part := range parts {
-		o.network.Send(to.node, to.bulk, part)
-		o.turn.Counters["messages_sent"]++
+		o.sendPayload(lane, part)
 	}
+}
+
+func (o *Outbox) sendPayload(lane *outboxLane, payload []byte) {
+	o.network.Send(lane.peer.node, lane.isBulk, payload)
+	o.turn.Counters["messages_sent"]++
 }
 
 // DecodeEnvelope includes the field that the envelope's fragment completes. The result refers to payload.

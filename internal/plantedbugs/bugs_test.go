@@ -111,7 +111,8 @@ var plantedBugs = []plantedBug{
 		{"ledger/ledger.go", "	l.foldAccount(key)\n", ""},
 	}},
 	{"image_before_fold", "catch_up,power_loss", []substitution{
-		{"ledger/files.go", "	if len(l.folds) > 0 {\n", "	if len(l.folds) > 0 {\n		_ = l.continueImage()\n"},
+		{"ledger/image.go", "case !l.IsCurrent() || len(l.folds) > 0:", "case !l.IsCurrent():"},
+		{"ledger/files.go", "	if len(l.folds) > 0 {\n", "	if len(l.folds) > 0 {\n		if l.canContinueImage() { _ = l.continueImage() }\n"},
 	}},
 	{"cut_splits_net_change", "catch_up", []substitution{
 		{"cut/planner.go", "adopted[origin] >= net.GetFloor()", "net.GetFloor() >= 0"},

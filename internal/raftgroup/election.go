@@ -105,8 +105,10 @@ func (g *Group) Tick(now time.Duration) {
 	}
 	if g.IsRaftLeader() {
 		g.resetElectionTimer()
+		g.heartbeats.sendDueHeartbeats(now, g.sendMessage)
 		if now >= g.timers.heartbeatTime {
-			g.timers.heartbeatTime, g.probed = now+heartbeatInterval, g.probed[:0]
+			g.timers.heartbeatTime = now + heartbeatInterval
+			g.heartbeats.startInterval(now)
 			g.raft.Tick()
 			g.superviseFollowers()
 		}

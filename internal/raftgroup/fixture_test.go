@@ -26,6 +26,8 @@ type testCluster struct {
 	nodes []*testNode
 	// isBlocked, if set, selects the links that lose their messages.
 	isBlocked func(from, to *testNode) bool
+	// observeMessage, if set, is called before each delivery.
+	observeMessage func(to *testNode, message *wire.RaftMessage)
 }
 
 // testNode implements Node, and a StateMachine whose state is the concatenation of the entries.
@@ -114,11 +116,15 @@ func (n *testNode) runTurn() {
 			received := new(wire.Envelope)
 			require.NoError(n.cluster.t, received.UnmarshalVT(wire.Marshal(envelope)))
 			for _, message := range received.RaftMessages {
+				if n.cluster.observeMessage != nil {
+					n.cluster.observeMessage(peer, message)
+				}
 				peer.group.Receive(message)
 			}
 		}
 	}
 	clear(n.outbox)
+	n.group.EndTurn()
 }
 
 func (n *testNode) GetEnvelope(to config.NodeID, _ bool) *wire.Envelope {

@@ -96,13 +96,13 @@ type Group struct {
 	applied uint64
 	// snapshotIndex is the index of the last snapshot that was installed since Start, or 0.
 	snapshotIndex uint64
-	// pendingApplies wait for machine.CanApply.
+	// pendingApplies wait for machine.CanApply, and for the end of applyDelay.
 	pendingApplies []*raftpb.Message
-	// probed lists the followers that were sent an empty append since the last heartbeat.
-	probed []uint64
+	applyDelay     applyDelay
 
 	now           time.Duration
 	timers        timers
+	heartbeats    heartbeatFilter
 	reads         readQueue
 	checkpoints   checkpointState
 	transfer      transferState
@@ -188,7 +188,7 @@ func (g *Group) setState(state raft.SoftState) {
 	if state.RaftState == raft.StateLeader {
 		g.Node.IncrementCounter("terms_won")
 	}
-	g.state = state
+	g.state, g.heartbeats = state, heartbeatFilter{}
 }
 
 func (g *Group) dispatchMessages(messages []*raftpb.Message) {
@@ -235,7 +235,7 @@ func (g *Group) sendMessage(message *raftpb.Message) {
 		g.stepRaft(message)
 		return
 	}
-	if message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !g.admitProbe(message.GetTo()) {
+	if !g.heartbeats.admitMessage(message, g.now) {
 		return
 	}
 	if message.GetType() == raftpb.MsgSnap {
@@ -255,18 +255,6 @@ func (g *Group) isDuplicateAppend(message *raftpb.Message, envelope *wire.Envelo
 			return queued.Type == int32(raftpb.MsgApp) && queued.Group == g.Group && queued.To == message.GetTo() &&
 				queued.Term == message.GetTerm() && queued.Index == message.GetIndex() && len(queued.Entries) >= len(message.Entries)
 		})
-}
-
-// admitProbe allows one empty append per follower and heartbeat. Raft sends one after every commit and read, which
-// would double the messages; the next append or heartbeat carries the commit index anyway.
-func (g *Group) admitProbe(follower uint64) bool {
-	for _, probed := range g.probed {
-		if probed == follower {
-			return false
-		}
-	}
-	g.probed = append(g.probed, follower)
-	return true
 }
 
 // persistAppend handles a MsgStorageAppend: its responses are sent once its contents are durable.
@@ -292,7 +280,9 @@ func (g *Group) persistAppend(message *raftpb.Message) {
 		g.stepRaft(message.Responses[last])
 		message.Responses = message.Responses[:last]
 	}
-	g.sendAfterSync(message.Responses)
+	if g.sendAfterSync(message.Responses); len(message.Entries) > 0 {
+		g.delayApplies()
+	}
 }
 
 func (g *Group) sendAfterSync(messages []*raftpb.Message) {
@@ -311,7 +301,7 @@ func (g *Group) sendMessages(messages []*raftpb.Message) {
 }
 
 func (g *Group) applyPending() (worked bool) {
-	for ; len(g.pendingApplies) > 0 && g.machine.CanApply(); worked = true {
+	for ; len(g.pendingApplies) > 0 && !g.applyDelay.isActive && g.machine.CanApply(); worked = true {
 		message := g.pendingApplies[0]
 		g.pendingApplies[0], g.pendingApplies = nil, g.pendingApplies[1:]
 		for _, entry := range message.Entries {

@@ -31,6 +31,7 @@ type Host struct {
 	startup    startup
 	membership membership
 	repair     repairState
+	activity   postingActivity
 	outbox     *outbox.Outbox
 	fragments  outbox.Assembler
 	router     *router.Router
@@ -75,6 +76,7 @@ func NewHost(options Options) (*Host, error) {
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
 	}
 	h.Now, h.outbox, h.directory = options.Clock.Elapsed(), outbox.New(h.Context, options.Network), shard.NewDirectory(h.Context, h.shards)
+	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
 	h.supportedVersions = version.GetSupported()
 	h.router, h.repair = router.New(h.Context, h.outbox), h.newRepairState()
 	var records map[uint32][][]byte
@@ -107,24 +109,33 @@ func (h *Host) findShardLeader(shard uint32) *shard.Leader {
 
 // Receive processes a message from another node.
 func (h *Host) Receive(from config.NodeID, payload []byte) {
+	for _, proxied := range h.receiveEnvelope(from, payload).GetProxiedEnvelopes() {
+		if h.outbox.ReceiveProxied(from, proxied) {
+			h.receiveEnvelope(config.NodeID(proxied.Source), proxied.Payload)
+		}
+	}
+}
+
+// receiveEnvelope processes the messages of from in payload. It returns nil if it rejects the envelope.
+func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelope {
 	if h.Err != nil || h.disk.stalled || h.Cluster.GetNode(from) == nil {
-		return
+		return nil
 	}
 	h.Now = h.options.Clock.Elapsed()
 	envelope, err := h.fragments.DecodeEnvelope(h.Context, from, payload)
 	if err != nil {
 		h.RaiseAlarm(fmt.Sprintf("node %s sent a malformed message", h.Cluster.GetNode(from).Name))
-		return
+		return nil
 	}
 	if envelope.ClusterVersion > h.ClusterVersion {
 		if err := h.supportedVersions.Check("a peer's cluster version", envelope.ClusterVersion); err != nil {
 			h.RaiseAlarm(err.Error())
-			return
+			return nil
 		}
 		h.raiseClusterVersion(envelope.ClusterVersion)
 	}
 	if !h.exchangeConfiguration(from, envelope) {
-		return
+		return nil
 	}
 	if h.WallTime.ObserveEnvelope(from, envelope, h.Now) {
 		h.outbox.GetEnvelope(from, false)
@@ -137,7 +148,9 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 			h.leaderEligibleUntil[from.Index()] = h.Now + fitnessLifetime
 		}
 	}
+	h.outbox.ObserveEnvelope(from, envelope)
 	h.dispatchEnvelope(from, envelope)
+	return envelope
 }
 
 // fitnessLifetime is how long a node's claim that it can lead holds. A follower renews it at every heartbeat.
@@ -170,6 +183,8 @@ func (h *Host) Tick() {
 		replica.GetGroup().Tick(h.Now)
 		replica.Tick()
 	}
+	h.offerScrubStep()
+	h.runBackgroundSlice()
 	h.tickRepair()
 	for _, key := range h.disk.wal.GetStaleKeys() {
 		switch group := h.findGroup(key); {
@@ -204,10 +219,20 @@ func (h *Host) Flush() error {
 		if !worked && !h.outbox.HasLocal() && h.Err == nil {
 			h.disk.flush(h.Now)
 			h.outbox.Flush(h.fillHeader)
+			h.endGroupTurns()
 			break
 		}
 	}
 	return h.Err
+}
+
+// endGroupTurns asks the driver for another turn at once if a group has left work until after its messages.
+func (h *Host) endGroupTurns() {
+	for _, replica := range h.replicas {
+		if h.startup.running && replica.GetGroup().EndTurn() {
+			h.FlushTime = h.Now + time.Nanosecond
+		}
+	}
 }
 
 // Close answers every pending request. The Host must not be used afterwards.

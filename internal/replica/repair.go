@@ -203,8 +203,16 @@ func (h *Host) isSuspended(group uint32) bool {
 	return int(group) < h.ShardCount && h.repair.suspended[group] != nil
 }
 
+func (h *Host) offerScrubStep() {
+	if h.repair.scrubber.IsDue(h.Now) {
+		h.Background.OfferStep(func() bool {
+			h.repair.scrubber.HandleTick(h.Now)
+			return false
+		})
+	}
+}
+
 func (h *Host) tickRepair() {
-	h.repair.scrubber.HandleTick(h.Now)
 	for shard, suspended := range h.repair.suspended {
 		name, detectionTime, isPending := h.repair.fetcher.GetOldestDamage(shard)
 		if isPending && h.Now-detectionTime > unrepairedAlarmDelay {

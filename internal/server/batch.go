@@ -9,22 +9,24 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/protoscan"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // MaxBatchOperations is the limit on operations in one OperationBatch.
 const MaxBatchOperations = 8192
 
-// Field numbers of OperationBatch.operations and Operation.transfer.
+// Field numbers of OperationBatch.operations, Operation.transfer and Operation.get_account.
 const (
 	operationsFieldNumber = 1
 	transferFieldNumber   = 5
+	getAccountFieldNumber = 6
 )
 
 // boundedBatch decodes an OperationBatch only if it has at most MaxBatchOperations.
 //
-// A batch of transfers takes one allocation: a copy of the message, into which all strings point. The operations
-// themselves are overwritten by the next message.
+// A batch of transfers and account reads takes one allocation: a copy of the message, into which all strings point.
+// The operations themselves are overwritten by the next message.
 type boundedBatch struct {
 	batch          pb.OperationBatch
 	operationCount int
@@ -35,6 +37,9 @@ type operationSlot struct {
 	operation pb.Operation
 	variant   pb.Operation_Transfer
 	transfer  pb.TransferRequest
+
+	readVariant pb.Operation_GetAccount
+	read        pb.GetAccountRequest
 }
 
 // UnmarshalVT is called by Codec.
@@ -55,37 +60,19 @@ func (b *boundedBatch) UnmarshalVT(data []byte) error {
 	}
 	clear(b.slots)
 	b.slots = slices.Grow(b.slots[:0], b.operationCount)[:b.operationCount]
-	for remaining := bytes.Clone(data); len(remaining) > 0; {
-		number, wireType, size := protowire.ConsumeField(remaining)
-		var err error
-		if number == operationsFieldNumber && wireType == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(remaining)
-			body, _ := protowire.ConsumeBytes(remaining[tagSize:])
-			err = b.appendOperation(body)
-		} else {
-			err = b.batch.UnmarshalVTUnsafe(remaining[:size])
-		}
-		if err != nil {
-			return err
-		}
-		remaining = remaining[size:]
-	}
-	return nil
+	return protoscan.VisitElements(bytes.Clone(data), operationsFieldNumber, b.appendOperation, b.batch.UnmarshalVTUnsafe)
 }
 
 func (b *boundedBatch) appendOperation(body []byte) error {
 	slot := &b.slots[len(b.batch.Operations)]
 	b.batch.Operations = append(b.batch.Operations, &slot.operation)
-	for remaining := body; len(remaining) > 0; {
-		number, _, size := protowire.ConsumeField(remaining)
-		if size < 0 {
-			return protowire.ParseError(size)
-		}
-		if number == transferFieldNumber { // The decoder fills a variant that is already set.
-			slot.variant.Transfer, slot.operation.Request = &slot.transfer, &slot.variant
-			break
-		}
-		remaining = remaining[size:]
+	// The decoder fills a variant that is already set.
+	switch protoscan.FindField(body, transferFieldNumber, getAccountFieldNumber) {
+	case transferFieldNumber:
+		slot.variant.Transfer, slot.operation.Request = &slot.transfer, &slot.variant
+	case getAccountFieldNumber:
+		slot.readVariant.GetAccount, slot.operation.Request = &slot.read, &slot.readVariant
+	default:
 	}
 	return slot.operation.UnmarshalVTUnsafe(body)
 }
@@ -142,6 +129,9 @@ type resultSlot struct {
 	result  pb.Result
 	variant pb.Result_Write
 	write   pb.WriteResponse
+
+	accountVariant pb.Result_Account
+	account        pb.Account
 }
 
 // renderResults returns a message that is valid until the next call. That suffices because Send marshals before it
@@ -168,7 +158,8 @@ func (r *resultRenderer) renderResult(c *completion, slot *resultSlot) {
 	case err != nil:
 		slot.result.Response = &pb.Result_Error{Error: newOperationError(err)}
 	case c.request.Operation == wire.Operation_GET_ACCOUNT:
-		slot.result.Response = &pb.Result_Account{Account: r.converter.RenderAccount(c.request, c.response)}
+		slot.accountVariant.Account = r.converter.fillAccount(c.response.Accounts[0], &slot.account)
+		slot.result.Response = &slot.accountVariant
 	case c.request.Operation == wire.Operation_GET_PAYMENT:
 		slot.result.Response = &pb.Result_Payment{Payment: r.converter.RenderPayment(c.request, c.response)}
 	default:

@@ -21,6 +21,9 @@ import (
 // MaxMessageSize is the limit on one gRPC request message, in bytes.
 const MaxMessageSize = 4 << 20
 
+// streamWorkerCount goroutines serve calls on stacks that have already grown. A call that finds none idle gets a new one.
+const streamWorkerCount = 64
+
 func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(Codec{}),
@@ -32,6 +35,7 @@ func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
 			return service.parseHeaders(ctx, info.Header.Get)
 		}),
 		grpc.StreamInterceptor(service.interceptStream),
+		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),

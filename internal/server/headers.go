@@ -26,6 +26,7 @@ const (
 	tokenHeader         = "Consistency-Token"
 	timeoutHeader       = "Request-Timeout"
 	batchIntervalHeader = "Batch-Interval"
+	acceptPaceHeader    = "Accept-Pace"
 )
 
 // callOptions holds the parsed HTTP headers or gRPC metadata of a call.
@@ -39,6 +40,8 @@ type callOptions struct {
 	timeout time.Duration
 	// batchInterval is the minimum time between the result messages of an Execute stream.
 	batchInterval time.Duration
+	// acceptsPace lets the node raise batchInterval, for both directions of the stream.
+	acceptsPace bool
 }
 
 type callOptionsKey struct{}
@@ -66,6 +69,11 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 		options.batchInterval, err = time.ParseDuration(text)
 		if err != nil || options.batchInterval < 0 || options.batchInterval > MaxBatchInterval {
 			return ctx, newFieldError(batchIntervalHeader, text, "expected a duration from 0s to %v", MaxBatchInterval)
+		}
+	}
+	for _, text := range getValues(acceptPaceHeader) {
+		if options.acceptsPace = text == "true"; !options.acceptsPace && text != "false" {
+			return ctx, newFieldError(acceptPaceHeader, text, "expected true or false")
 		}
 	}
 	return context.WithValue(ctx, callOptionsKey{}, &options), nil

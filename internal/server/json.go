@@ -15,7 +15,12 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"woodhaven.example/escrowdb/internal/flatjson"
 )
+
+// typicalResponseSize is enough for the outcome of a write, and for an account without metadata.
+const typicalResponseSize = 320
 
 // jsonMarshaler is protojson with snake_case names, explicit zero values, and integers in integer notation only.
 type jsonMarshaler struct {
@@ -36,19 +41,30 @@ func UnmarshalJSON(data []byte, message proto.Message) error { return unmarshalS
 
 // Marshal returns one line of JSON.
 func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
+	data, err := m.marshalCompact(value)
+	if err != nil {
+		return nil, err
+	}
+	data = append(data, '\n')
+	// A protobuf enum value cannot be named "". The pattern cannot occur inside a string, where quotes are escaped, nor
+	// in metadata, whose keys are sorted.
+	return bytes.ReplaceAll(data, []byte(`"status":"confirmed","reason":"none"`), []byte(`"status":"confirmed","reason":""`)), nil
+}
+
+func (m *jsonMarshaler) marshalCompact(value any) ([]byte, error) {
+	if message, isMessage := value.(proto.Message); isMessage {
+		if data, isSupported := flatjson.AppendMessage(make([]byte, 0, typicalResponseSize), message); isSupported {
+			return data, nil
+		}
+	}
 	data, err := m.JSONPb.Marshal(value)
 	if err != nil {
 		return nil, err
 	}
 	// protojson varies its whitespace between builds on purpose.
 	var compact bytes.Buffer
-	if err := json.Compact(&compact, data); err != nil {
-		return nil, err
-	}
-	compact.WriteByte('\n')
-	// A protobuf enum value cannot be named "". The pattern cannot occur inside a string, where quotes are escaped, nor
-	// in metadata, whose keys are sorted.
-	return bytes.ReplaceAll(compact.Bytes(), []byte(`"status":"confirmed","reason":"none"`), []byte(`"status":"confirmed","reason":""`)), nil
+	err = json.Compact(&compact, data)
+	return compact.Bytes(), err
 }
 
 // NewDecoder returns a decoder that reads all of reader as one message.
@@ -69,6 +85,9 @@ func (m *jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
 var errUndiagnosedBody = errors.New("invalid request body: expected the JSON object that GET /openapi.json describes")
 
 func unmarshalStrict(data []byte, message proto.Message) error {
+	if flatjson.DecodeMessage(data, message, protojson.UnmarshalOptions{}) {
+		return nil
+	}
 	decoder, descriptor := json.NewDecoder(bytes.NewReader(data)), message.ProtoReflect().Descriptor()
 	decoder.UseNumber()
 	var object map[string]any
@@ -112,7 +131,7 @@ func isPlainInteger(text string) bool {
 // validateBodyIDs rejects an account_id or hold_id in body that differs from the one in the path. The gateway would
 // discard it.
 func validateBodyIDs(body []byte, pathParameters map[string]string) error {
-	if len(pathParameters) == 0 || len(body) == 0 {
+	if len(pathParameters) == 0 || !mayContainPathID(body) {
 		return nil
 	}
 	var fields struct {
@@ -132,6 +151,12 @@ func validateBodyIDs(body []byte, pathParameters map[string]string) error {
 		}
 	}
 	return nil
+}
+
+// mayContainPathID is false if no name in body can match a field of validateBodyIDs, in any case or with escapes.
+func mayContainPathID(body []byte) bool {
+	body = bytes.ToLower(body)
+	return bytes.Contains(body, []byte(`"account`)) || bytes.Contains(body, []byte(`"hold`)) || bytes.ContainsRune(body, '\\')
 }
 
 // marshalError returns the JSON form of OperationError. Unlike protojson, it accepts invalid UTF-8 in the message.

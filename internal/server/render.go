@@ -20,14 +20,14 @@ func (c *Converter) RenderWrite(request *wire.Request, response *wire.Response) 
 
 // RenderAccount returns the result of a GET_ACCOUNT request whose response has code OK.
 func (c *Converter) RenderAccount(_ *wire.Request, response *wire.Response) *pb.Account {
-	return c.renderAccountState(response.Accounts[0])
+	return c.fillAccount(response.Accounts[0], new(pb.Account))
 }
 
 // RenderAccounts returns the result of a GET_SNAPSHOT request whose response has code OK.
 func (c *Converter) RenderAccounts(_ *wire.Request, response *wire.Response) *pb.BatchGetAccountsResponse {
 	accounts := make([]*pb.Account, len(response.Accounts))
 	for index, state := range response.Accounts {
-		accounts[index] = c.renderAccountState(state)
+		accounts[index] = c.fillAccount(state, new(pb.Account))
 	}
 	return &pb.BatchGetAccountsResponse{Accounts: accounts}
 }
@@ -51,16 +51,21 @@ func renderAudit(_ *wire.Request, response *wire.Response) *pb.Audit { return re
 
 func renderStatus(_ *wire.Request, response *wire.Response) *pb.NodeStatus { return response.Status }
 
-func (c *Converter) renderAccountState(state *wire.AccountState) *pb.Account {
-	rights := make(map[string]string, len(state.Shares))
+// fillAccount overwrites every field of account, reusing its map of rights, and returns it.
+func (c *Converter) fillAccount(state *wire.AccountState, account *pb.Account) *pb.Account {
+	rights := account.Rights
+	if clear(rights); rights == nil {
+		rights = make(map[string]string, len(state.Shares))
+	}
 	for region, share := range state.Shares {
 		rights[c.cluster.Regions[region].Name] = share
 	}
 	reference, metadata := annotation.Decode(state.Annotation)
-	return &pb.Account{
+	*account = pb.Account{
 		Id: state.Id, Currency: state.Currency, Frozen: state.Frozen, Freezes: state.Freezes, Reference: reference, Metadata: metadata,
 		Balance: state.Balance, Held: state.Held, Available: state.Available, Rights: rights,
 	}
+	return account
 }
 
 // fillWriteResponse overwrites every field of result.

@@ -41,6 +41,8 @@ type Options struct {
 	NodeTLS *tls.Config
 	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route.
 	ApplyCluster func(ctx context.Context, next *config.Cluster) error
+	// BatchInterval is what the node asks of one busy Execute stream; more streams get a longer one. 0 asks for none.
+	BatchInterval time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -76,6 +78,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		node:         o.Node,
 		startTime:    time.Now(),
 		metrics:      newRequestMetrics(),
+		pacer:        streamPacer{baseInterval: o.BatchInterval},
 		reportClient: newReportClient(o.NodeTLS),
 	}
 	service.cluster.Store(o.Cluster)

@@ -32,6 +32,7 @@ type service struct {
 	node         config.NodeID
 	startTime    time.Time
 	metrics      *requestMetrics
+	pacer        streamPacer
 	reportClient *http.Client
 
 	callCount, delayedRejectionCount atomic.Int64

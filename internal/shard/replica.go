@@ -104,7 +104,12 @@ func (s *Replica) ObserveNewLeader(group int) {
 
 // Tick runs timers and background work.
 func (s *Replica) Tick() {
-	s.turn.RecordFailure(s.RunBackgroundWork())
+	if s.turn.RecordFailure(s.RunBackgroundWork()); s.HasFileStep() {
+		s.turn.Background.OfferStep(func() bool {
+			s.turn.RecordFailure(s.RunFileStep())
+			return s.HasFileStep()
+		})
+	}
 	s.turn.RecordFailure(s.sums.Tick())
 	s.group.SetStallExpected(s.sums.IsBusyWithNets())
 	s.group.SetExtraHandbackDelay(s.sums.GetRebuildTime())

@@ -38,6 +38,9 @@ func drawScenario(random source, options Options) scenario {
 		}
 		s.cluster = newCluster(s.topology.Regions, cmp.Or(options.ShardCount, 4),
 			func() int { return cmp.Or(options.NodeCount, config.ReplicaCount) })
+		if options.IsSingleCore {
+			s.tuning = turn.NewSingleCoreTuning()
+		}
 		if options.NodeCount > config.ReplicaCount {
 			s.tuning.SegmentSize = smallSegmentSize
 		}
@@ -52,6 +55,9 @@ func drawScenario(random source, options Options) scenario {
 		localDelay:   drawLogUniform(random, 200*time.Microsecond, 4*time.Millisecond),
 		diskDelay:    drawLogUniform(random, 500*time.Microsecond, 8*time.Millisecond),
 	}
+	// Three seeds of four use proxies. The drawn traffic is light, so a leader counts as busy at fewer rounds than in production.
+	s.tuning.UsesProxies = options.Seed%4 != 0
+	s.tuning.BusyRoundInterval = [...]time.Duration{0, 50, 25, 12}[options.Seed%4] * time.Millisecond
 	// A longer wait would merge ticks into one turn.
 	s.batchDelay = min(s.batchDelay, s.tickInterval)
 	s.cluster = newCluster(s.topology.Regions, drawLogUniform(random, 1, 6), func() int { return drawElement(random, 3, 3, 3, 4, 5, 6) })

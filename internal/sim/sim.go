@@ -35,6 +35,8 @@ type Options struct {
 	Rate         float64
 	// NodeCount, per region, and ShardCount apply with Workload. The defaults are 3 and 4.
 	NodeCount, ShardCount int
+	// IsSingleCore applies with Workload, and selects the tuning of one-core machines.
+	IsSingleCore bool
 	// RouteToLeaders sends each operation to its shard's preferred leader, as the SDK does, instead of a random node.
 	RouteToLeaders bool
 	// ChangeMembership adds, drains and removes nodes of two regions during the load.

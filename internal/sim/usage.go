@@ -24,9 +24,10 @@ func (u Usage) addScaled(other Usage, factor float64) Usage {
 
 // UsageReport describes the load of a run without faults. Nodes are ranked by their messages.
 type UsageReport struct {
-	// These four are per simulated second.
+	// These five are per simulated second.
 	BusiestNode        Usage `json:"busiest_node"`
 	BusiestCoordinator Usage `json:"busiest_coordinator"`
+	BusiestFollower    Usage `json:"busiest_follower"`
 	MedianShardLeader  Usage `json:"median_shard_leader"`
 	MedianNode         Usage `json:"median_node"`
 	// PerPayment is the sum over all nodes, so it counts each message twice.
@@ -65,7 +66,7 @@ func (n *node) getStatus() (status *pb.NodeStatus) {
 func (m *usageMeter) buildReport() *UsageReport {
 	s := m.s
 	s.network.observe = nil
-	var all, coordinators, shardLeaders []Usage
+	var all, coordinators, shardLeaders, followers []Usage
 	var perPayment Usage
 	for index, target := range s.nodes {
 		status, usage := target.getStatus(), m.usages[index]
@@ -75,6 +76,8 @@ func (m *usageMeter) buildReport() *UsageReport {
 		all = append(all, perSecond)
 		if slices.Contains(status.GetShardLeaders(), target.name) {
 			shardLeaders = append(shardLeaders, perSecond)
+		} else {
+			followers = append(followers, perSecond)
 		}
 		if slices.ContainsFunc(status.GetReplicas(), func(replica *pb.ReplicaStatus) bool {
 			return replica.Role == "leader" && replica.Group == s.cluster.GetGroupName(s.cluster.ShardCount)
@@ -83,7 +86,7 @@ func (m *usageMeter) buildReport() *UsageReport {
 		}
 	}
 	return &UsageReport{
-		BusiestNode: selectQuantile(all, 1), BusiestCoordinator: selectQuantile(coordinators, 1),
+		BusiestNode: selectQuantile(all, 1), BusiestCoordinator: selectQuantile(coordinators, 1), BusiestFollower: selectQuantile(followers, 1),
 		MedianShardLeader: selectQuantile(shardLeaders, 0.5), MedianNode: selectQuantile(all, 0.5), PerPayment: perPayment,
 	}
 }

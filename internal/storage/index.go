@@ -30,6 +30,8 @@ type IndexOptions struct {
 	MemtableEntries int
 	// DiscardRuns makes OpenIndex remove all runs, so that the caller inserts every value again. Their names are not reused.
 	DiscardRuns bool
+	// IsPaced makes flushes, merges and removals wait for calls of StartStep, unless the inserts outrun them.
+	IsPaced bool
 }
 
 // Index is an on-disk multimap from hashes to 40-bit values, without deletion.
@@ -45,26 +47,28 @@ type Index struct {
 	scheduler       Scheduler
 	prefix          string
 	memtableEntries int
+	isPaced         bool
 
 	active       *memtable
 	flushing     []*memtable // oldest first
 	spare        *memtable   // flushed and empty, or nil; the page faults of a new one stall the event loop
 	lastValue    uint64
 	runs         []*run // durable, oldest first; levels never increase
-	unfinished   []*run // outputs of flushes and merges in progress
+	builds       []*runBuild
 	covered      uint64
 	nextRunID    uint64
 	lookupBuffer [lookupBlockCount * runBlockSize]byte
 
 	obsoleteNames []string // runs that were merged away, but that a durable checkpoint may list
 	removedCount  int      // names removed from the front of obsoleteNames so far
+	remover       Remover
 	isClosed      bool
 }
 
 // OpenIndex opens the index that state, a result of Checkpoint, describes. A nil state is an empty index. Its files are
 // named prefix + ".run-" + a number, and those that state does not list are removed.
 func OpenIndex(fs FS, s Scheduler, prefix string, state []byte, o IndexOptions) (*Index, error) {
-	x := &Index{fs: fs, scheduler: s, prefix: prefix, memtableEntries: o.MemtableEntries, active: &memtable{}}
+	x := &Index{fs: fs, scheduler: s, prefix: prefix, memtableEntries: o.MemtableEntries, isPaced: o.IsPaced, active: &memtable{}}
 	if x.memtableEntries <= 0 {
 		x.memtableEntries = defaultMemtableEntries
 	}
@@ -72,6 +76,7 @@ func OpenIndex(fs FS, s Scheduler, prefix string, state []byte, o IndexOptions) 
 		return nil, errors.Join(fmt.Errorf("open index %s: %w", prefix, err), closeRuns(x.runs))
 	}
 	x.startMerges()
+	x.continueUnpacedBuilds()
 	return x, nil
 }
 
@@ -103,19 +108,11 @@ func (x *Index) newRun(info runInfo) *run {
 	return &run{runInfo: info, name: name, seed: getNameSeed(name)}
 }
 
-// allocateRun registers the output of a flush or merge under the next ID.
+// allocateRun returns the output of a flush or merge, with the next ID.
 func (x *Index) allocateRun(info runInfo) *run {
 	info.id = x.nextRunID
 	x.nextRunID++
-	output := x.newRun(info)
-	x.unfinished = append(x.unfinished, output)
-	return output
-}
-
-// markFinished is called once output is in x.runs.
-func (x *Index) markFinished(output *run) {
-	x.unfinished = slices.DeleteFunc(x.unfinished, func(r *run) bool { return r == output })
-	x.startMerges()
+	return x.newRun(info)
 }
 
 // Insert stores value under key. It panics if value is below the previous value or GetCoveredLimit, or above MaxIndexValue.
@@ -127,36 +124,24 @@ func (x *Index) Insert(key IndexKey, value uint64) {
 		x.flushMemtable(value)
 	}
 	x.lastValue = value
-	x.active.insert(key, value)
+	if x.active.insert(key, value); len(x.active.entries) == x.memtableEntries/2 {
+		x.continueUnpacedBuilds()
+	}
 }
 
-// flushMemtable schedules the write of the active memtable, which ends below the value covered.
+// flushMemtable starts the write of the active memtable, which ends below the value covered.
 func (x *Index) flushMemtable(covered uint64) {
 	table := x.active
+	table.covered = covered
+	table.fillSlots() // From here on, lookups do not modify the table.
 	x.flushing = append(x.flushing, table)
 	if x.active, x.spare = x.spare, nil; x.active == nil {
 		x.active = &memtable{}
 		x.active.reserveEntries(x.memtableEntries)
 	}
 	output := x.allocateRun(runInfo{entryCount: uint64(len(table.entries)), orders: table.orders})
-	x.scheduler.Schedule(LaneBulk, func() error {
-		writer, err := newRunWriter(x.fs, output)
-		if err != nil {
-			return err
-		}
-		if err := writer.addEntries(table.getSortedEntries()); err != nil {
-			return err
-		}
-		return writer.finishRun(x.fs)
-	}, func() {
-		if !x.isClosed {
-			x.flushing = slices.Delete(x.flushing, 0, 1)
-			clear(table.slots)
-			x.spare = &memtable{entries: table.entries[:0], slots: table.slots}
-			x.runs, x.covered = append(x.runs, output), covered
-			x.markFinished(output)
-		}
-	})
+	x.builds = append(x.builds, &runBuild{output: output, covered: covered, stream: &memtableReader{table: table}})
+	x.continueUnpacedBuilds()
 }
 
 // Find appends every value stored under key to values, newest first. Values of other keys whose hashes agree in
@@ -200,7 +185,11 @@ func (x *Index) Checkpoint() (state []byte, release func()) {
 	obsoleteCount := x.removedCount + len(x.obsoleteNames)
 	return encodeIndexState(current), func() {
 		if count := obsoleteCount - x.removedCount; count > 0 && !x.isClosed {
-			x.scheduleRemoval(x.obsoleteNames[:count])
+			if x.isPaced {
+				x.remover.AddFiles(x.obsoleteNames[:count]...)
+			} else {
+				x.scheduleRemoval(x.obsoleteNames[:count])
+			}
 			x.obsoleteNames, x.removedCount = x.obsoleteNames[count:], obsoleteCount
 		}
 	}
@@ -213,12 +202,12 @@ func (x *Index) scheduleRemoval(names []string) {
 	}
 }
 
-// Close abandons the merges in progress and closes the files after the scheduled work. Only Close and Remove may be
+// Close abandons the flushes and merges in progress and closes the files after the scheduled work. Only Close and Remove may be
 // called afterwards.
 func (x *Index) Close() {
 	if !x.isClosed {
 		x.isClosed = true
-		runs := slices.Concat(x.runs, x.unfinished)
+		runs := x.listAllRuns()
 		x.scheduler.Schedule(LaneBulk, func() error { return closeRuns(runs) }, nil)
 	}
 }
@@ -226,16 +215,27 @@ func (x *Index) Close() {
 // Remove closes the index and deletes its files after the scheduled work.
 func (x *Index) Remove() {
 	x.Close()
-	x.scheduleRemoval(x.obsoleteNames)
-	for _, r := range slices.Concat(x.runs, x.unfinished) {
+	x.scheduleRemoval(slices.Concat(x.remover.names, x.obsoleteNames))
+	for _, r := range x.listAllRuns() {
 		x.scheduleRemoval([]string{r.name})
 	}
+}
+
+// listAllRuns returns the durable runs and the outputs of the builds.
+func (x *Index) listAllRuns() []*run {
+	runs := slices.Clone(x.runs)
+	for _, build := range x.builds {
+		runs = append(runs, build.output)
+	}
+	return runs
 }
 
 func closeRuns(runs []*run) error {
 	var err error
 	for _, r := range runs {
-		err = errors.Join(err, r.file.Close())
+		if r.file != nil { // The first step of a build creates the file.
+			err = errors.Join(err, r.file.Close())
+		}
 	}
 	return err
 }

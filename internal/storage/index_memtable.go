@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -52,6 +51,8 @@ type memtable struct {
 	orders  orderRange
 	// slotCount is the number of entries that have a slot. The rest get theirs together, so their cache misses overlap.
 	slotCount int
+	// covered is the value below which the table ends. It is set when the flush starts.
+	covered uint64
 }
 
 // maxEntriesWithoutSlot bounds the work that inserts leave to a lookup.
@@ -65,10 +66,15 @@ func (m *memtable) reserveEntries(entryCount int) {
 	m.slotCount = 0
 }
 
+// getHomeSlot rises with hash, so the slots are nearly sorted.
+func (m *memtable) getHomeSlot(hash uint64) uint32 {
+	return uint32(hash >> 32 * uint64(len(m.slots)) >> 32)
+}
+
 func (m *memtable) fillSlots() {
-	mask, touched := uint32(len(m.slots)-1), uint32(0)
+	var touched uint32
 	for _, entry := range m.entries[m.slotCount:] {
-		touched |= m.slots[uint32(entry.hash>>32)&mask]
+		touched |= m.slots[m.getHomeSlot(entry.hash)]
 	}
 	runtime.KeepAlive(touched) // The loads above are independent, so they act as a prefetch.
 	for ; m.slotCount < len(m.entries); m.slotCount++ {
@@ -89,7 +95,7 @@ func (m *memtable) insert(key IndexKey, value uint64) {
 
 func (m *memtable) fillSlot(hash uint64, entryIndex int) {
 	mask := uint32(len(m.slots) - 1)
-	slotIndex := uint32(hash>>32) & mask
+	slotIndex := m.getHomeSlot(hash)
 	for m.slots[slotIndex] != 0 {
 		slotIndex = (slotIndex + 1) & mask
 	}
@@ -103,7 +109,7 @@ func (m *memtable) findValues(key IndexKey, values []uint64) []uint64 {
 	m.fillSlots()
 	mask := uint32(len(m.slots) - 1)
 	tag := uint32(key.Hash) &^ mask
-	for slotIndex := uint32(key.Hash>>32) & mask; m.slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask {
+	for slotIndex := m.getHomeSlot(key.Hash); m.slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask {
 		if slot := m.slots[slotIndex]; slot&^mask == tag && m.entries[slot&mask-1].hash == key.Hash {
 			values = append(values, m.entries[slot&mask-1].value)
 		}
@@ -111,30 +117,50 @@ func (m *memtable) findValues(key IndexKey, values []uint64) []uint64 {
 	return values
 }
 
-// getSortedEntries returns a copy of the entries, sorted by hash. Hashes are uniform, so a counting sort by their high
-// bits leaves buckets of about one entry.
-func (m *memtable) getSortedEntries() []indexEntry {
-	shift := 64 - bits.Len(uint(len(m.entries)))
-	offsets := make([]uint32, 1<<(64-shift))
-	for _, entry := range m.entries {
-		offsets[entry.hash>>shift]++
+// memtableReader streams a memtable whose entries all have slots. No probe sequence crosses an empty slot, so only the entries
+// between two empty slots can be out of order, and those whose probes wrapped around the end.
+type memtableReader struct {
+	table    *memtable
+	nextSlot int
+	batch    []indexEntry
+	wrapped  []indexEntry
+}
+
+func (r *memtableReader) readBatch() ([]indexEntry, error) {
+	slots, batch := r.table.slots, r.batch[:0]
+	mask, slotIndex := uint32(len(slots)-1), r.nextSlot
+	for ; slotIndex < len(slots) && (len(batch) < mergeBatchSize || slots[slotIndex] != 0); slotIndex++ {
+		// Whether a slot is empty is unpredictable, so this does not branch on it.
+		number := slots[slotIndex] & mask
+		batch = append(batch, indexEntry{value: uint64(number)})[:len(batch)+int(min(number, 1))]
 	}
-	var total uint32
-	for bucket, count := range offsets {
-		offsets[bucket] = total
-		total += count
+	for index := range batch {
+		batch[index] = r.table.entries[batch[index].value-1]
 	}
-	sorted := make([]indexEntry, len(m.entries))
-	for _, entry := range m.entries {
-		sorted[offsets[entry.hash>>shift]] = entry
-		offsets[entry.hash>>shift]++
+	if r.nextSlot == 0 {
+		batch = r.removeWrapped(batch)
 	}
-	var start uint32
-	for _, end := range offsets {
-		if end-start > 1 {
-			slices.SortFunc(sorted[start:end], func(a, b indexEntry) int { return cmp.Compare(a.hash, b.hash) })
+	if r.nextSlot = slotIndex; slotIndex == len(slots) {
+		batch, r.wrapped = append(batch, r.wrapped...), nil
+	}
+	for end := range batch {
+		for index := end; index > 0 && batch[index].hash < batch[index-1].hash; index-- {
+			batch[index], batch[index-1] = batch[index-1], batch[index]
 		}
-		start = end
 	}
-	return sorted
+	r.batch = batch
+	return batch, nil
+}
+
+// removeWrapped moves the entries that lie before their home slots from the first batch to r.wrapped.
+func (r *memtableReader) removeWrapped(batch []indexEntry) []indexEntry {
+	clusterSize, kept := slices.Index(r.table.slots, 0), batch[:0]
+	for slotIndex, entry := range batch[:clusterSize] {
+		if int(r.table.getHomeSlot(entry.hash)) > slotIndex {
+			r.wrapped = append(r.wrapped, entry)
+		} else {
+			kept = append(kept, entry)
+		}
+	}
+	return append(kept, batch[clusterSize:]...)
 }

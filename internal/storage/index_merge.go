@@ -10,8 +10,10 @@ const (
 	probedFanIn     = 4
 	idleFanIn       = 16
 	entriesPerProbe = 8
-	// mergeBatchSize is the number of entries that a merger produces at a time.
+	// mergeBatchSize is the number of entries that a merger or a memtableReader produces at a time.
 	mergeBatchSize = 1024
+	// mergeReadBlockCount is small, because hashes are uniform and so all inputs of a merge read in the same step.
+	mergeReadBlockCount = 16
 )
 
 // entryStream yields entries in hash order, in batches. A batch is valid until the next call; an empty one is the end.
@@ -28,6 +30,10 @@ type runReader struct {
 }
 
 func (r *runReader) readBatch() ([]indexEntry, error) {
+	if r.buffer == nil {
+		blockCount := min(r.run.blockCount, mergeReadBlockCount)
+		r.buffer, r.batch = make([]byte, blockCount*runBlockSize), make([]indexEntry, 0, blockCount*runBlockCapacity)
+	}
 	r.batch = r.batch[:0]
 	for len(r.batch) == 0 && r.nextBlock < r.run.blockCount {
 		blocks, err := r.run.readBlocks(r.buffer, r.nextBlock)
@@ -57,7 +63,7 @@ type merger struct {
 // newMergedStream returns a binary tree of mergers over runs.
 func newMergedStream(runs []*run) entryStream {
 	if len(runs) == 1 {
-		return &runReader{run: runs[0], buffer: make([]byte, min(runs[0].blockCount, streamBlockCount)*runBlockSize)}
+		return &runReader{run: runs[0]}
 	}
 	middle := len(runs) / 2
 	return &merger{inputs: [2]entryStream{newMergedStream(runs[:middle]), newMergedStream(runs[middle:])}}
@@ -96,42 +102,6 @@ func (m *merger) readBatch() (batch []indexEntry, err error) {
 	return batch[:leftIndex+rightIndex], nil
 }
 
-// merge is a merge in progress. It runs in steps, and flushes and the steps of other merges run between them.
-type merge struct {
-	inputs []*run
-	output *run
-
-	// Owned by LaneBulk while a step is scheduled.
-	stream     entryStream
-	writer     *runWriter
-	isFinished bool
-}
-
-// runStep merges about entryCount entries. It syncs them, so that a large merge leaves no large write-back behind.
-func (m *merge) runStep(fs FS, entryCount int) (err error) {
-	if m.writer == nil {
-		if m.writer, err = newRunWriter(fs, m.output); err != nil {
-			return err
-		}
-		m.stream = newMergedStream(m.inputs)
-	}
-	for entryCount > 0 {
-		batch, err := m.stream.readBatch()
-		if err != nil {
-			return err
-		}
-		if len(batch) == 0 {
-			m.isFinished = true
-			return m.writer.finishRun(fs)
-		}
-		if err := m.writer.addEntries(batch); err != nil {
-			return err
-		}
-		entryCount -= len(batch)
-	}
-	return m.output.file.Sync()
-}
-
 // startMerges starts a merge on each level that has enough runs and no merge in progress.
 func (x *Index) startMerges() {
 	for start, oldest := range x.runs {
@@ -142,7 +112,7 @@ func (x *Index) startMerges() {
 		if (start > 0 && x.runs[start-1].level == level) || end > len(x.runs) || x.runs[end-1].level != level {
 			continue
 		}
-		if slices.ContainsFunc(x.unfinished, func(output *run) bool { return output.level == level+1 }) {
+		if slices.ContainsFunc(x.builds, func(build *runBuild) bool { return build.output.level == level+1 }) {
 			continue
 		}
 		inputs, info := x.runs[start:end], runInfo{level: level + 1}
@@ -150,24 +120,6 @@ func (x *Index) startMerges() {
 			info.entryCount += input.entryCount
 			info.orders.merge(input.orders)
 		}
-		x.scheduleMergeStep(&merge{inputs: slices.Clone(inputs), output: x.allocateRun(info)})
+		x.builds = append(x.builds, &runBuild{inputs: slices.Clone(inputs), output: x.allocateRun(info), stream: newMergedStream(inputs)})
 	}
-}
-
-func (x *Index) scheduleMergeStep(m *merge) {
-	x.scheduler.Schedule(LaneBulk, func() error { return m.runStep(x.fs, 2*x.memtableEntries) }, func() {
-		switch {
-		case x.isClosed:
-		case m.isFinished:
-			start := slices.Index(x.runs, m.inputs[0])
-			x.runs = slices.Replace(x.runs, start, start+len(m.inputs), m.output)
-			for _, input := range m.inputs {
-				x.obsoleteNames = append(x.obsoleteNames, input.name)
-			}
-			x.scheduler.Schedule(LaneBulk, func() error { return closeRuns(m.inputs) }, nil)
-			x.markFinished(m.output)
-		default:
-			x.scheduleMergeStep(m)
-		}
-	})
 }

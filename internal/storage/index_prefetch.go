@@ -14,9 +14,9 @@ func (m *memtable) prefetchSlots(hashes []uint64) {
 	if len(m.slots) == 0 {
 		return
 	}
-	mask, touched := uint32(len(m.slots)-1), uint32(0)
+	var touched uint32
 	for _, hash := range hashes {
-		touched |= m.slots[uint32(hash>>32)&mask]
+		touched |= m.slots[m.getHomeSlot(hash)]
 	}
 	runtime.KeepAlive(touched)
 }

@@ -20,7 +20,7 @@ const (
 	runBlockLoad = 38
 	// lookupBlockCount is the number of blocks per read of a lookup. The second covers nearly all overflow.
 	lookupBlockCount = 2
-	// streamBlockCount is the number of blocks per read or write of a flush or merge.
+	// streamBlockCount is the number of blocks per write of a flush or merge.
 	streamBlockCount = 256
 	storedHashMask   = 1<<64 - 1<<(64-IndexHashBits)
 )

@@ -34,9 +34,9 @@ func (m indexModel) requireKey(t *testing.T, index *storage.Index, key storage.I
 }
 
 func TestIndexRecoversCheckpointAfterCrashes(t *testing.T) {
-	runSeeds(t, 40, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, 80, func(t *testing.T, random *rand.Rand) {
 		fs, model := memfs.New(), indexModel{}
-		options := storage.IndexOptions{MemtableEntries: 1 + random.IntN(60)}
+		options := storage.IndexOptions{MemtableEntries: 1 + random.IntN(60), IsPaced: random.IntN(2) == 0}
 		generateKey := func() storage.IndexKey {
 			// A few frequent hashes, some at the ends of the range, overflow their blocks.
 			if random.IntN(10) == 0 {
@@ -65,6 +65,9 @@ func TestIndexRecoversCheckpointAfterCrashes(t *testing.T) {
 					index.Insert(key, value)
 					model[key] = slices.Insert(model[key], 0, value)
 					model.requireKey(t, index, generateKey())
+				}
+				if index.HasPendingStep() {
+					index.StartStep()
 				}
 				if choice := random.IntN(10); choice == 0 {
 					state, release := index.Checkpoint()

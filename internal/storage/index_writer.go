@@ -107,17 +107,13 @@ func (w *runWriter) finishBlock() error {
 	return w.blocks.finishBlock()
 }
 
-// finishRun makes the run durable, directory entry included, and ready for lookups. Home blocks after the last entry
-// are omitted.
-func (w *runWriter) finishRun(fs FS) error {
+// writeRemainder writes the buffered blocks. Home blocks after the last entry are omitted.
+func (w *runWriter) writeRemainder() error {
 	for _, step := range []func() error{
 		w.finishBlock,
 		w.blocks.writeBuffer,
 		func() error { return w.filter.advanceTo(w.run.getHomeBlockCount()) },
 		w.filter.writeBuffer,
-		w.run.file.Sync,
-		fs.SyncDirectory,
-		w.run.mapFilter,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -125,4 +121,15 @@ func (w *runWriter) finishRun(fs FS) error {
 	}
 	w.run.blockCount = w.blocks.index - w.run.getFilterBlockCount()
 	return nil
+}
+
+// finishRun makes the written run durable, directory entry included, and ready for lookups.
+func (w *runWriter) finishRun(fs FS) error {
+	if err := w.run.file.Sync(); err != nil {
+		return err
+	}
+	if err := fs.SyncDirectory(); err != nil {
+		return err
+	}
+	return w.run.mapFilter()
 }

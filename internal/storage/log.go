@@ -129,7 +129,7 @@ func (l *Log) growActiveChunk() {
 
 // writeFullBlocks schedules the write of the active chunk's full blocks that are not scheduled yet.
 func (l *Log) writeFullBlocks() {
-	start, end := l.scheduledLength, l.GetLength()-l.GetLength()%logBlockPayloadSize
+	start, end := l.scheduledLength, l.getFullBlocksLength()
 	if start == end {
 		return
 	}
@@ -167,11 +167,26 @@ func (l *Log) CountUnwrittenBytes() int {
 	return int(l.scheduledLength - l.writtenLength)
 }
 
+// GetName returns the name of the log's file.
+func (l *Log) GetName() string { return l.name }
+
+// GetState returns the current state, which is durable once any later Sync has finished.
+func (l *Log) GetState() LogState {
+	return LogState{Length: l.GetLength(), Tail: l.active.getRange(l.getFullBlocksLength(), l.GetLength())}
+}
+
+// NeedsSync reports whether Sync would cause I/O.
+func (l *Log) NeedsSync() bool {
+	return l.syncedLength < l.getFullBlocksLength() || !l.isDirectorySynced
+}
+
+func (l *Log) getFullBlocksLength() uint64 { return l.GetLength() - l.GetLength()%logBlockPayloadSize }
+
 // Sync calls done with the log's state as of this call, once that state and the directory entry are durable. done
 // never runs before Sync returns. If no block was filled since the last call, there is no I/O.
 func (l *Log) Sync(done func(LogState)) {
 	l.writeFullBlocks()
-	state := LogState{Length: l.GetLength(), Tail: l.active.getRange(l.scheduledLength, l.GetLength())}
+	state := l.GetState()
 	needsFileSync, needsDirectorySync := l.syncedLength < l.scheduledLength, !l.isDirectorySynced
 	l.syncedLength, l.isDirectorySynced = l.scheduledLength, true
 	l.scheduler.Schedule(LaneHistory, func() error {

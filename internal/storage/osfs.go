@@ -8,11 +8,15 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"woodhaven.example/escrowdb/internal/rawio"
 )
 
 // OSFS is an FS on a directory of the operating system. It is safe for concurrent use.
 type OSFS struct {
 	directory *os.File
+	// syncedWriter is nil unless rawio is enabled.
+	syncedWriter *rawio.FileWriter
 
 	mutex sync.Mutex
 	files map[*osFile]struct{} // nil after Close
@@ -27,7 +31,13 @@ func NewOSFS(directory string) (*OSFS, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &OSFS{directory: handle, files: map[*osFile]struct{}{}}, nil
+	fs := &OSFS{directory: handle, files: map[*osFile]struct{}{}}
+	if rawio.IsEnabled() {
+		if fs.syncedWriter, err = rawio.StartFileWriter(); err != nil {
+			return nil, errors.Join(err, handle.Close())
+		}
+	}
+	return fs, nil
 }
 
 // createDirectory durably creates path and its missing parents.
@@ -134,7 +144,7 @@ func (fs *OSFS) Close() error {
 	if fs.files == nil {
 		return nil
 	}
-	err := fs.directory.Close()
+	err := errors.Join(fs.directory.Close(), fs.syncedWriter.Close())
 	for file := range fs.files {
 		err = errors.Join(err, file.closeHandle())
 	}
@@ -185,7 +195,7 @@ const writebackSize = 256 << 10
 // disk at the next sync, and the commits of the write-ahead log would queue behind them.
 func (file *osFile) WriteAt(data []byte, offset int64) (written int, err error) {
 	if file.writesThrough {
-		return file.File.WriteAt(data, offset)
+		return file.fs.syncedWriter.WriteAt(file.File, data, offset)
 	}
 	for piece := range slices.Chunk(data, writebackSize) {
 		count, err := file.File.WriteAt(piece, offset+int64(written))

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/rawio"
 )
 
 const (
@@ -27,6 +29,8 @@ type tcpStream struct {
 	raw     syscall.RawConn
 	reader  *bufio.Reader
 	backlog chan []byte
+	// writeOnce makes one write system call.
+	writeOnce func(descriptor int, data []byte) (int, error)
 	// backlogLength includes the write in progress. writeBacklog runs while it is positive.
 	backlogLength atomic.Int64
 }
@@ -45,8 +49,13 @@ func newTCPStream(connection net.Conn) (*tcpStream, error) {
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
+	writeOnce := syscall.Write
+	if rawio.IsEnabled() {
+		writeOnce = rawio.WriteNonblocking
+	}
 	return &tcpStream{
-		Conn: connection, raw: raw, reader: bufio.NewReaderSize(connection, readBufferSize), backlog: make(chan []byte, maxBacklogLength),
+		Conn: connection, raw: raw, reader: bufio.NewReaderSize(rawio.WrapConnection(connection), readBufferSize),
+		backlog: make(chan []byte, maxBacklogLength), writeOnce: writeOnce,
 	}, nil
 }
 
@@ -62,7 +71,7 @@ func (s *tcpStream) isConnected() (connected bool) {
 // tryWrite makes one non-blocking write. It leaves a socket error for the next blocking write to report.
 func (s *tcpStream) tryWrite(data []byte) (count int, err error) {
 	err = s.raw.Write(func(descriptor uintptr) bool {
-		count, _ = syscall.Write(int(descriptor), data)
+		count, _ = s.writeOnce(int(descriptor), data)
 		return true
 	})
 	return max(count, 0), err

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/background"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
@@ -38,6 +39,9 @@ type Context struct {
 	WallTime *walltime.Agreement
 	// ObservedClock is the highest clock of another shard that this node's proposals must be past.
 	ObservedClock cut.Timestamp
+
+	// Background takes offers during a tick.
+	Background background.Budget
 
 	// FlushTime is when something that this turn held back becomes due, or 0.
 	FlushTime time.Duration

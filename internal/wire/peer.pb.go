@@ -60,8 +60,11 @@ type Envelope struct {
 	BlockReplies       []*BlockRange `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
 	// The highest cluster version that the sender has seen. Nothing in the envelope is newer.
 	ClusterVersion uint32 `protobuf:"varint,25,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent unless the sender or the receiver has used a proxy.
+	RouteStatus      *RouteStatus       `protobuf:"bytes,28,opt,name=route_status,json=routeStatus,proto3" json:"route_status,omitempty"`
+	ProxiedEnvelopes []*ProxiedEnvelope `protobuf:"bytes,27,rep,name=proxied_envelopes,json=proxiedEnvelopes,proto3" json:"proxied_envelopes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -290,6 +293,204 @@ func (x *Envelope) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Envelope) GetRouteStatus() *RouteStatus {
+	if x != nil {
+		return x.RouteStatus
+	}
+	return nil
+}
+
+func (x *Envelope) GetProxiedEnvelopes() []*ProxiedEnvelope {
+	if x != nil {
+		return x.ProxiedEnvelopes
+	}
+	return nil
+}
+
+// ProxiedEnvelope is an encoded Envelope on its path from source through source_proxy and target_proxy to target.
+// An end without a proxy repeats its own ID.
+type ProxiedEnvelope struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Source      uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	SourceProxy uint32                 `protobuf:"varint,2,opt,name=source_proxy,json=sourceProxy,proto3" json:"source_proxy,omitempty"`
+	TargetProxy uint32                 `protobuf:"varint,3,opt,name=target_proxy,json=targetProxy,proto3" json:"target_proxy,omitempty"`
+	Target      uint32                 `protobuf:"varint,4,opt,name=target,proto3" json:"target,omitempty"`
+	Payload     []byte                 `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The hop between regions uses the bulk connection.
+	IsBulk bool `protobuf:"varint,6,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// A local request may wait for the payload.
+	IsUrgent      bool `protobuf:"varint,7,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProxiedEnvelope) Reset() {
+	*x = ProxiedEnvelope{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxiedEnvelope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxiedEnvelope) ProtoMessage() {}
+
+func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxiedEnvelope.ProtoReflect.Descriptor instead.
+func (*ProxiedEnvelope) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ProxiedEnvelope) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *ProxiedEnvelope) GetSourceProxy() uint32 {
+	if x != nil {
+		return x.SourceProxy
+	}
+	return 0
+}
+
+func (x *ProxiedEnvelope) GetTargetProxy() uint32 {
+	if x != nil {
+		return x.TargetProxy
+	}
+	return 0
+}
+
+func (x *ProxiedEnvelope) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *ProxiedEnvelope) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *ProxiedEnvelope) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
+}
+
+func (x *ProxiedEnvelope) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
+}
+
+// RouteStatus maintains the two routes between the source and the target of an envelope.
+type RouteStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the source's live envelopes to the target. A probe has 0, and no other field than probe_id.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The last sequence that the source has received from the target.
+	ReceivedSequence uint64 `protobuf:"varint,2,opt,name=received_sequence,json=receivedSequence,proto3" json:"received_sequence,omitempty"`
+	RequestsAck      bool   `protobuf:"varint,3,opt,name=requests_ack,json=requestsAck,proto3" json:"requests_ack,omitempty"`
+	// The node to which the target may send its envelopes for the source. The target's own ID says that it is a proxy.
+	Proxy           uint32 `protobuf:"varint,4,opt,name=proxy,proto3" json:"proxy,omitempty"`
+	ProbeId         uint64 `protobuf:"varint,5,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
+	ReceivedProbeId uint64 `protobuf:"varint,6,opt,name=received_probe_id,json=receivedProbeId,proto3" json:"received_probe_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RouteStatus) Reset() {
+	*x = RouteStatus{}
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteStatus) ProtoMessage() {}
+
+func (x *RouteStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
+func (*RouteStatus) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RouteStatus) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RouteStatus) GetReceivedSequence() uint64 {
+	if x != nil {
+		return x.ReceivedSequence
+	}
+	return 0
+}
+
+func (x *RouteStatus) GetRequestsAck() bool {
+	if x != nil {
+		return x.RequestsAck
+	}
+	return false
+}
+
+func (x *RouteStatus) GetProxy() uint32 {
+	if x != nil {
+		return x.Proxy
+	}
+	return 0
+}
+
+func (x *RouteStatus) GetProbeId() uint64 {
+	if x != nil {
+		return x.ProbeId
+	}
+	return 0
+}
+
+func (x *RouteStatus) GetReceivedProbeId() uint64 {
+	if x != nil {
+		return x.ReceivedProbeId
+	}
+	return 0
+}
+
 // ClockExchange bounds the delay of an envelope's wall_time. Times are in nanoseconds, and wrap around.
 type ClockExchange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -305,7 +506,7 @@ type ClockExchange struct {
 
 func (x *ClockExchange) Reset() {
 	*x = ClockExchange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +518,7 @@ func (x *ClockExchange) String() string {
 func (*ClockExchange) ProtoMessage() {}
 
 func (x *ClockExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +531,7 @@ func (x *ClockExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
 func (*ClockExchange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClockExchange) GetSendTime() uint64 {
@@ -367,7 +568,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +580,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +593,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fragment) GetFieldHash() uint64 {
@@ -439,7 +640,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +652,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +665,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fingerprint) GetShard() uint32 {
@@ -526,7 +727,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +739,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +752,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -665,7 +866,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +878,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +891,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -735,7 +936,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +948,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +961,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -811,7 +1012,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1024,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1037,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Call) GetId() uint64 {
@@ -877,7 +1078,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1090,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1103,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -930,7 +1131,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1143,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1156,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -985,7 +1186,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1198,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1211,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -1062,7 +1263,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1275,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1288,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -1141,7 +1342,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1354,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1367,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1251,7 +1452,7 @@ type StagedNetReport struct {
 
 func (x *StagedNetReport) Reset() {
 	*x = StagedNetReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1464,7 @@ func (x *StagedNetReport) String() string {
 func (*StagedNetReport) ProtoMessage() {}
 
 func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1477,7 @@ func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
 func (*StagedNetReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StagedNetReport) GetOrigin() uint32 {
@@ -1310,7 +1511,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1523,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1536,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -1380,7 +1581,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1593,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1606,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -1536,7 +1737,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1749,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1762,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -1666,7 +1867,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1879,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1892,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -1760,7 +1961,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1973,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1986,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -1848,7 +2049,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2061,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2074,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -1902,7 +2103,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2115,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2128,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -1963,7 +2164,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2176,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2189,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -2016,7 +2217,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2229,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2242,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -2062,7 +2263,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x94\f\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xa0\r\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -2095,7 +2296,24 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12@\n" +
 	"\x0eblock_requests\x182 \x03(\v2\x19.escrowdb.wire.BlockRangeR\rblockRequests\x12>\n" +
 	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12'\n" +
-	"\x0fcluster_version\x18\x19 \x01(\rR\x0eclusterVersion\"k\n" +
+	"\x0fcluster_version\x18\x19 \x01(\rR\x0eclusterVersion\x12=\n" +
+	"\froute_status\x18\x1c \x01(\v2\x1a.escrowdb.wire.RouteStatusR\vrouteStatus\x12K\n" +
+	"\x11proxied_envelopes\x18\x1b \x03(\v2\x1e.escrowdb.wire.ProxiedEnvelopeR\x10proxiedEnvelopes\"\xd7\x01\n" +
+	"\x0fProxiedEnvelope\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12!\n" +
+	"\fsource_proxy\x18\x02 \x01(\rR\vsourceProxy\x12!\n" +
+	"\ftarget_proxy\x18\x03 \x01(\rR\vtargetProxy\x12\x16\n" +
+	"\x06target\x18\x04 \x01(\rR\x06target\x12\x18\n" +
+	"\apayload\x18\x05 \x01(\fR\apayload\x12\x17\n" +
+	"\ais_bulk\x18\x06 \x01(\bR\x06isBulk\x12\x1b\n" +
+	"\tis_urgent\x18\a \x01(\bR\bisUrgent\"\xd6\x01\n" +
+	"\vRouteStatus\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
+	"\x11received_sequence\x18\x02 \x01(\x04R\x10receivedSequence\x12!\n" +
+	"\frequests_ack\x18\x03 \x01(\bR\vrequestsAck\x12\x14\n" +
+	"\x05proxy\x18\x04 \x01(\rR\x05proxy\x12\x19\n" +
+	"\bprobe_id\x18\x05 \x01(\x04R\aprobeId\x12*\n" +
+	"\x11received_probe_id\x18\x06 \x01(\x04R\x0freceivedProbeId\"k\n" +
 	"\rClockExchange\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x06R\bsendTime\x12\x1b\n" +
 	"\techo_time\x18\x02 \x01(\x06R\bechoTime\x12 \n" +
@@ -2268,93 +2486,97 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
-	(*ClockExchange)(nil),   // 1: escrowdb.wire.ClockExchange
-	(*Fragment)(nil),        // 2: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),     // 3: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),     // 4: escrowdb.wire.RaftMessage
-	(*LogChunk)(nil),        // 5: escrowdb.wire.LogChunk
-	(*BlockRange)(nil),      // 6: escrowdb.wire.BlockRange
-	(*Call)(nil),            // 7: escrowdb.wire.Call
-	(*Reply)(nil),           // 8: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),    // 9: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),     // 10: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),       // 11: escrowdb.wire.CreditAck
-	(*ShardReport)(nil),     // 12: escrowdb.wire.ShardReport
-	(*StagedNetReport)(nil), // 13: escrowdb.wire.StagedNetReport
-	(*CutBatch)(nil),        // 14: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),   // 15: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),      // 16: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),   // 17: escrowdb.wire.CatchUpStatus
-	(*StreamBatch)(nil),     // 18: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 19: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 20: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 21: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 22: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 23: escrowdb.wire.DiskPosition
-	(*Membership)(nil),      // 24: escrowdb.wire.Membership
-	(*RaftEntry)(nil),       // 25: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 26: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),         // 27: escrowdb.wire.Request
-	(*Response)(nil),        // 28: escrowdb.wire.Response
-	(*Cursor)(nil),          // 29: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 30: escrowdb.wire.Cut
-	(*Hint)(nil),            // 31: escrowdb.wire.Hint
+	(*ProxiedEnvelope)(nil), // 1: escrowdb.wire.ProxiedEnvelope
+	(*RouteStatus)(nil),     // 2: escrowdb.wire.RouteStatus
+	(*ClockExchange)(nil),   // 3: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),        // 4: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),     // 5: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),     // 6: escrowdb.wire.RaftMessage
+	(*LogChunk)(nil),        // 7: escrowdb.wire.LogChunk
+	(*BlockRange)(nil),      // 8: escrowdb.wire.BlockRange
+	(*Call)(nil),            // 9: escrowdb.wire.Call
+	(*Reply)(nil),           // 10: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),    // 11: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),     // 12: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),       // 13: escrowdb.wire.CreditAck
+	(*ShardReport)(nil),     // 14: escrowdb.wire.ShardReport
+	(*StagedNetReport)(nil), // 15: escrowdb.wire.StagedNetReport
+	(*CutBatch)(nil),        // 16: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),   // 17: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),      // 18: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),   // 19: escrowdb.wire.CatchUpStatus
+	(*StreamBatch)(nil),     // 20: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 21: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 22: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 23: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 24: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 25: escrowdb.wire.DiskPosition
+	(*Membership)(nil),      // 26: escrowdb.wire.Membership
+	(*RaftEntry)(nil),       // 27: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 28: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),         // 29: escrowdb.wire.Request
+	(*Response)(nil),        // 30: escrowdb.wire.Response
+	(*Cursor)(nil),          // 31: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 32: escrowdb.wire.Cut
+	(*Hint)(nil),            // 33: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	23, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	1,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	4,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	7,  // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	8,  // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	9,  // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	10, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	11, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	12, // 8: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	14, // 9: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	15, // 10: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	5,  // 11: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	5,  // 12: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	21, // 13: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	22, // 14: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	3,  // 15: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	24, // 16: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	2,  // 17: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	6,  // 18: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	6,  // 19: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	25, // 20: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	26, // 21: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	27, // 22: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	28, // 23: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	29, // 24: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	29, // 25: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	30, // 26: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	13, // 27: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	30, // 28: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	30, // 29: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	16, // 30: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	18, // 31: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	19, // 32: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	20, // 33: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	7,  // 34: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	8,  // 35: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	31, // 36: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	18, // 37: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	29, // 38: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	17, // 39: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	29, // 40: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	29, // 41: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	29, // 42: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	29, // 43: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	29, // 44: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	23, // 45: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	25, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	3,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
+	6,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	9,  // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	10, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	11, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	12, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	13, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	14, // 8: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	16, // 9: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	17, // 10: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	7,  // 11: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	7,  // 12: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	23, // 13: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	24, // 14: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	5,  // 15: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	26, // 16: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	4,  // 17: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	8,  // 18: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	8,  // 19: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	2,  // 20: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	1,  // 21: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	27, // 22: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	28, // 23: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	29, // 24: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	30, // 25: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	31, // 26: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	31, // 27: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	32, // 28: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	15, // 29: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	32, // 30: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	32, // 31: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	18, // 32: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	20, // 33: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	21, // 34: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	22, // 35: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	9,  // 36: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	10, // 37: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	33, // 38: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	20, // 39: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	31, // 40: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	19, // 41: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	31, // 42: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	31, // 43: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	31, // 44: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	31, // 45: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	31, // 46: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	25, // 47: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -2364,14 +2586,14 @@ func file_internal_wire_peer_proto_init() {
 	}
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

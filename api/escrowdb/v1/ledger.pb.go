@@ -4750,10 +4750,12 @@ func (*Result_Payment) isResult_Response() {}
 func (*Result_Error) isResult_Response() {}
 
 type ResultBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// With the header `Accept-Pace: true`: the minimum time that the node asks for between batches, or 0 for none.
+	BatchIntervalUs uint32 `protobuf:"varint,2,opt,name=batch_interval_us,json=batchIntervalUs,proto3" json:"batch_interval_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ResultBatch) Reset() {
@@ -4791,6 +4793,13 @@ func (x *ResultBatch) GetResults() []*Result {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *ResultBatch) GetBatchIntervalUs() uint32 {
+	if x != nil {
+		return x.BatchIntervalUs
+	}
+	return 0
 }
 
 var File_api_escrowdb_v1_ledger_proto protoreflect.FileDescriptor
@@ -5238,9 +5247,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\apayment\x18\x04 \x01(\v2\x14.escrowdb.v1.PaymentH\x00R\apayment\x123\n" +
 	"\x05error\x18\x05 \x01(\v2\x1b.escrowdb.v1.OperationErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"<\n" +
+	"\bresponse\"h\n" +
 	"\vResultBatch\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.escrowdb.v1.ResultR\aresults*<\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.escrowdb.v1.ResultR\aresults\x12*\n" +
+	"\x11batch_interval_us\x18\x02 \x01(\rR\x0fbatchIntervalUs*<\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
 	"\tconfirmed\x10\x01\x12\v\n" +

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -11,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/annotation"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -64,15 +66,25 @@ func (r *Reader) getPaymentID(record *ledger.Record) string {
 }
 
 func (r *Reader) describeAccount(accountID string, account *ledger.Account) *wire.AccountState {
+	// The sums are substrings of one allocation.
+	const typicalSumLength = 8
+	var text strings.Builder
+	text.Grow(typicalSumLength * (r.turn.RegionCount + 1))
+	formatSum := func(sum money.Sum) string {
+		var buffer [money.MaxDecimalLength]byte
+		start := text.Len()
+		text.Write(sum.AppendDecimal(buffer[:0]))
+		return text.String()[start:]
+	}
 	state := &wire.AccountState{
-		Id: accountID, Currency: account.Currency.String(), Balance: account.GetBalance().String(), Held: "0",
+		Id: accountID, Currency: account.Currency.String(), Balance: formatSum(account.GetBalance()), Held: "0",
 		Frozen: account.Frozen, Shares: make([]string, r.turn.RegionCount),
 	}
 	if state.Available = state.Balance; account.Held.Clamp() != 0 {
-		state.Held, state.Available = account.Held.String(), account.GetAvailable().String()
+		state.Held, state.Available = formatSum(account.Held), formatSum(account.GetAvailable())
 	}
 	for region := range state.Shares {
-		state.Shares[region] = account.Shares[region].String()
+		state.Shares[region] = formatSum(account.Shares[region])
 	}
 	if account.Frozen {
 		state.Freezes = r.describeFreezes(accountID)

@@ -6,8 +6,8 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// maxArrivalsPerFeedRead bounds one shard's work for one page of the feed to a few milliseconds.
-const maxArrivalsPerFeedRead = 4096
+// maxArrivalsPerFeedRead bounds one shard's work for one page of the feed to about a millisecond.
+const maxArrivalsPerFeedRead = 1024
 
 // feedPosition is an index into a shard's arrival log, above a checksum of the arrival before it. The checksum
 // exposes a cursor from before the region was restored or rebuilt, which would otherwise skip or repeat payments.

@@ -26,12 +26,6 @@ func NewReader(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc
 	return &Reader{turn: context, shard: state.GetShard(), ledger: state, reply: reply}
 }
 
-// Tick runs one step of a statement and one of an audit.
-func (r *Reader) Tick() {
-	r.continueStatements()
-	r.continueAudits()
-}
-
 // ReplyWithAccount answers GET_ACCOUNT.
 func (r *Reader) ReplyWithAccount(operation *call.Operation, account *ledger.Account) {
 	r.reply(operation, &wire.Response{Accounts: []*wire.AccountState{r.describeAccount(operation.Account, account)}})

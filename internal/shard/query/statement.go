@@ -10,19 +10,19 @@ import (
 )
 
 const (
-	// statementStepSize is the budget of a statement's step, which takes a few milliseconds.
-	statementStepSize    = 20_000
+	// statementStepSize is the budget of a statement's step, which takes under a millisecond.
+	statementStepSize    = 4096
 	maxRunningStatements = 64
 )
 
 type runningStatement struct {
 	*ledger.Statement
-	operation *call.Operation
+	longRead
 	// query has all its defaults filled in.
 	query *wire.StatementQuery
 }
 
-// StartStatement serves a statement or a past balance. Those that need more than one step take turns, one per tick.
+// StartStatement serves a statement or a past balance. Those that need more than one step take turns in the background.
 func (r *Reader) StartStatement(operation *call.Operation) {
 	key, _ := r.ledger.FindAccount([]byte(operation.Account))
 	requested := operation.Statement
@@ -48,7 +48,7 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 		// One more entry tells where the next page starts.
 		query.Limit = int(operation.PageSize) + 1
 	}
-	r.runStep(runningStatement{r.ledger.StartStatement(query, &r.summaries), operation, requested})
+	r.runStep(runningStatement{r.ledger.StartStatement(query, &r.summaries), longRead{operation, r.turn.Now}, requested})
 }
 
 // fixPeriod returns the query of a statement's first page, with what must stay the same on later pages.
@@ -77,7 +77,7 @@ func (r *Reader) runStep(statement runningStatement) {
 	done, err := statement.RunStep(statementStepSize)
 	if r.turn.RecordFailure(err); done {
 		r.reply(statement.operation, &wire.Response{Statement: r.describeStatement(statement)})
-	} else {
+	} else if err == nil {
 		r.statements = append(r.statements, statement)
 	}
 }

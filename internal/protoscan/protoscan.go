@@ -1,0 +1,39 @@
+// Package protoscan walks the fields of an encoded protobuf message, so that a caller can allocate for the generated decoder.
+package protoscan
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// VisitElements calls visitElement with the body of each element of the repeated message field with the given number,
+// and visitOther with each other field, its tag included. It stops at the first error.
+func VisitElements(data []byte, number protowire.Number, visitElement, visitOther func([]byte) error) (err error) {
+	for len(data) > 0 && err == nil {
+		actualNumber, wireType, size := protowire.ConsumeField(data)
+		switch {
+		case size < 0:
+			return protowire.ParseError(size)
+		case actualNumber == number && wireType == protowire.BytesType:
+			_, _, tagSize := protowire.ConsumeTag(data)
+			body, _ := protowire.ConsumeBytes(data[tagSize:])
+			err = visitElement(body)
+		default:
+			err = visitOther(data[:size])
+		}
+		data = data[size:]
+	}
+	return err
+}
+
+// FindField returns the number of the first field of data that is one of numbers, or 0 if there is none.
+func FindField(data []byte, numbers ...protowire.Number) protowire.Number {
+	for {
+		number, _, size := protowire.ConsumeField(data)
+		if size < 0 || slices.Contains(numbers, number) {
+			return number
+		}
+		data = data[size:]
+	}
+}

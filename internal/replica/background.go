@@ -1,0 +1,36 @@
+package replica
+
+import "time"
+
+const (
+	// A node that has applied no posting for idleDelay gives background work idleBackgroundShare of its time.
+	idleDelay           = 250 * time.Millisecond
+	idleBackgroundShare = 0.4
+)
+
+// postingActivity is the number of postings in the node's shards, and when it last changed.
+type postingActivity struct {
+	arrivalCount uint64
+	changeTime   time.Duration
+}
+
+// runBackgroundSlice runs the steps that were offered during this tick.
+func (h *Host) runBackgroundSlice() {
+	if h.Err != nil || len(h.Damages) > 0 {
+		h.Background.DropOffers()
+		return
+	}
+	var arrivalCount uint64
+	for _, hosted := range h.shards {
+		if hosted != nil {
+			arrivalCount += hosted.GetArrivalCount()
+		}
+	}
+	share := h.Tuning.BackgroundShare
+	if arrivalCount != h.activity.arrivalCount {
+		h.activity = postingActivity{arrivalCount, h.Now}
+	} else if h.Now-h.activity.changeTime >= idleDelay {
+		share = max(share, idleBackgroundShare)
+	}
+	h.Background.RunSlice(h.Now, share)
+}

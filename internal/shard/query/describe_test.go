@@ -1,0 +1,36 @@
+package query
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+func TestAccountSumsAreDecimalBeyondInt64(t *testing.T) {
+	var state *wire.AccountState
+	reader := Reader{turn: &turn.Context{RegionCount: 3}, reply: func(_ *call.Operation, r *wire.Response) { state = r.Accounts[0] }}
+	account := ledger.Account{Currency: money.PackCurrency("USD"), Held: money.NewSum(100)}
+	account.Shares[0], account.Shares[2] = money.NewSum(math.MaxInt64).AddAmount(1), money.NewSum(2)
+	reader.ReplyWithAccount(&call.Operation{Request: &wire.Request{Account: "us.a"}}, &account)
+	require.Equal(t, []string{"9223372036854775808", "0", "2"}, state.Shares)
+	require.Equal(t, []string{"us.a", "USD", "9223372036854775910", "100", "9223372036854775810"},
+		[]string{state.Id, state.Currency, state.Balance, state.Held, state.Available})
+}
+
+func BenchmarkReplyWithAccount(b *testing.B) {
+	reader := Reader{turn: &turn.Context{RegionCount: 5}, reply: func(*call.Operation, *wire.Response) {}}
+	account, operation := ledger.Account{}, &call.Operation{Request: &wire.Request{Account: "us.account1"}}
+	for region := range reader.turn.RegionCount {
+		account.Shares[region] = money.NewSum(25000)
+	}
+	for b.Loop() {
+		reader.ReplyWithAccount(operation, &account)
+	}
+}
