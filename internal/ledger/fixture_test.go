@@ -114,6 +114,9 @@ func (c *testCluster) applyWrites(region int, writes ...Write) []Result {
 		}
 		// The leader of an account's owner region proposes every write with this reason to fall back on.
 		write.Refusal = cmp.Or(write.Refusal, pb.Reason_account_not_found)
+		if _, found := payer.FindAccount(write.AccountID); found && write.LocalOnly && write.Answer == nil {
+			write.Refusal = pb.Reason_rights_unavailable // No credit is pending here, so this is the leader's second proposal.
+		}
 		entry = AppendWrite(entry, &write)
 	}
 	c.applyEntry(payer, entry)

@@ -32,6 +32,16 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 			leader.ReceiveCreditAck(ack)
 		}
 	}
+	for _, round := range envelope.CreditRounds {
+		if leader := h.findShardLeader(round.FromShard); leader != nil && int(round.ToShard) < h.ShardCount {
+			leader.ReceiveCreditRound(round)
+		}
+	}
+	for _, end := range envelope.CreditEnds {
+		if leader := h.findShardLeader(end.ToShard); leader != nil && int(end.FromShard) < h.ShardCount {
+			leader.ReceiveCreditEnd(end)
+		}
+	}
 	for _, report := range envelope.ShardReports {
 		if h.coordinator != nil && int(report.Shard) < h.ShardCount {
 			h.coordinator.ReceiveReport(report)

@@ -76,7 +76,7 @@ func (l *Leader) servePayeeLookup(operation *call.Operation) {
 	if _, found := l.ledger.FindAccount([]byte(operation.Account)); found {
 		l.replyWithPayee(operation)
 	} else {
-		l.serveAccountRead(operation, l.replyWithPayee)
+		l.serveRead(operation, l.replyWithPayee)
 	}
 }
 

@@ -38,6 +38,8 @@ type Envelope struct {
 	LeaderNotices        []*LeaderNotice  `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
 	CreditBatches        []*CreditBatch   `protobuf:"bytes,8,rep,name=credit_batches,json=creditBatches,proto3" json:"credit_batches,omitempty"`
 	CreditAcks           []*CreditAck     `protobuf:"bytes,9,rep,name=credit_acks,json=creditAcks,proto3" json:"credit_acks,omitempty"`
+	CreditRounds         []*CreditRound   `protobuf:"bytes,17,rep,name=credit_rounds,json=creditRounds,proto3" json:"credit_rounds,omitempty"`
+	CreditEnds           []*CreditEnd     `protobuf:"bytes,18,rep,name=credit_ends,json=creditEnds,proto3" json:"credit_ends,omitempty"`
 	ShardReports         []*ShardReport   `protobuf:"bytes,10,rep,name=shard_reports,json=shardReports,proto3" json:"shard_reports,omitempty"`
 	CutBatches           []*CutBatch      `protobuf:"bytes,11,rep,name=cut_batches,json=cutBatches,proto3" json:"cut_batches,omitempty"`
 	RegionMessages       []*RegionMessage `protobuf:"bytes,12,rep,name=region_messages,json=regionMessages,proto3" json:"region_messages,omitempty"`
@@ -163,6 +165,20 @@ func (x *Envelope) GetCreditBatches() []*CreditBatch {
 func (x *Envelope) GetCreditAcks() []*CreditAck {
 	if x != nil {
 		return x.CreditAcks
+	}
+	return nil
+}
+
+func (x *Envelope) GetCreditRounds() []*CreditRound {
+	if x != nil {
+		return x.CreditRounds
+	}
+	return nil
+}
+
+func (x *Envelope) GetCreditEnds() []*CreditEnd {
+	if x != nil {
+		return x.CreditEnds
 	}
 	return nil
 }
@@ -1174,12 +1190,14 @@ func (x *LeaderNotice) GetTerm() uint64 {
 }
 
 type CreditBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromShard     uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
-	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
-	Start         *Cursor                `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	Records       []byte                 `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
-	Pass          uint32                 `protobuf:"varint,5,opt,name=pass,proto3" json:"pass,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FromShard uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	ToShard   uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	Start     *Cursor                `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	Records   []byte                 `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
+	Pass      uint32                 `protobuf:"varint,5,opt,name=pass,proto3" json:"pass,omitempty"`
+	// No confirmation waits for the acknowledgement.
+	IsBackground  bool `protobuf:"varint,6,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1265,13 @@ func (x *CreditBatch) GetPass() uint32 {
 		return x.Pass
 	}
 	return 0
+}
+
+func (x *CreditBatch) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 // CreditAck reports the committed cursor of the credit stream from from_shard to to_shard.
@@ -1319,6 +1344,171 @@ func (x *CreditAck) GetGapPass() uint32 {
 	return 0
 }
 
+// CreditRound asks for the committed end of the credit stream from from_shard to to_shard, whose leader sends it.
+type CreditRound struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FromShard uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	ToShard   uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	// The sender's term, and the number of the round in it.
+	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Round uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	// The newest term of from_shard after whose start the sender has confirmed its own leadership.
+	SourceTerm uint64 `protobuf:"varint,5,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	// In ascending order, the accounts whose credits must commit before their transfers are confirmed.
+	WatchedKeys   []uint32 `protobuf:"varint,6,rep,packed,name=watched_keys,json=watchedKeys,proto3" json:"watched_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreditRound) Reset() {
+	*x = CreditRound{}
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreditRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreditRound) ProtoMessage() {}
+
+func (x *CreditRound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
+func (*CreditRound) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CreditRound) GetFromShard() uint32 {
+	if x != nil {
+		return x.FromShard
+	}
+	return 0
+}
+
+func (x *CreditRound) GetToShard() uint32 {
+	if x != nil {
+		return x.ToShard
+	}
+	return 0
+}
+
+func (x *CreditRound) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CreditRound) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *CreditRound) GetSourceTerm() uint64 {
+	if x != nil {
+		return x.SourceTerm
+	}
+	return 0
+}
+
+func (x *CreditRound) GetWatchedKeys() []uint32 {
+	if x != nil {
+		return x.WatchedKeys
+	}
+	return nil
+}
+
+// CreditEnd answers the CreditRound with the same first four fields.
+type CreditEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromShard     uint32                 `protobuf:"varint,1,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	ToShard       uint32                 `protobuf:"varint,2,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Round         uint64                 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	Offset        uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreditEnd) Reset() {
+	*x = CreditEnd{}
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreditEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreditEnd) ProtoMessage() {}
+
+func (x *CreditEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
+func (*CreditEnd) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CreditEnd) GetFromShard() uint32 {
+	if x != nil {
+		return x.FromShard
+	}
+	return 0
+}
+
+func (x *CreditEnd) GetToShard() uint32 {
+	if x != nil {
+		return x.ToShard
+	}
+	return 0
+}
+
+func (x *CreditEnd) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CreditEnd) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *CreditEnd) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // ShardReport tells the coordinator about a shard's committed state.
 type ShardReport struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1342,7 +1532,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1544,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1557,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1452,7 +1642,7 @@ type StagedNetReport struct {
 
 func (x *StagedNetReport) Reset() {
 	*x = StagedNetReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1654,7 @@ func (x *StagedNetReport) String() string {
 func (*StagedNetReport) ProtoMessage() {}
 
 func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1667,7 @@ func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
 func (*StagedNetReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StagedNetReport) GetOrigin() uint32 {
@@ -1511,7 +1701,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1713,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1726,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -1581,7 +1771,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1783,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1796,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -1737,7 +1927,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1939,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1952,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -1867,7 +2057,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2069,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2082,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -1961,7 +2151,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2163,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2176,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -2049,7 +2239,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2251,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2264,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -2103,7 +2293,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2305,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2318,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -2164,7 +2354,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2366,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2379,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -2217,7 +2407,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2419,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2432,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -2263,7 +2453,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xa0\r\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x9c\x0e\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -2276,6 +2466,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0ecredit_batches\x18\b \x03(\v2\x1a.escrowdb.wire.CreditBatchR\rcreditBatches\x129\n" +
 	"\vcredit_acks\x18\t \x03(\v2\x18.escrowdb.wire.CreditAckR\n" +
 	"creditAcks\x12?\n" +
+	"\rcredit_rounds\x18\x11 \x03(\v2\x1a.escrowdb.wire.CreditRoundR\fcreditRounds\x129\n" +
+	"\vcredit_ends\x18\x12 \x03(\v2\x18.escrowdb.wire.CreditEndR\n" +
+	"creditEnds\x12?\n" +
 	"\rshard_reports\x18\n" +
 	" \x03(\v2\x1a.escrowdb.wire.ShardReportR\fshardReports\x128\n" +
 	"\vcut_batches\x18\v \x03(\v2\x17.escrowdb.wire.CutBatchR\n" +
@@ -2371,20 +2564,37 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x02 \x01(\v2\x17.escrowdb.wire.ResponseR\bresponse\"8\n" +
 	"\fLeaderNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa2\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc7\x01\n" +
 	"\vCreditBatch\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12+\n" +
 	"\x05start\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x12\n" +
-	"\x04pass\x18\x05 \x01(\rR\x04pass\"\x8f\x01\n" +
+	"\x04pass\x18\x05 \x01(\rR\x04pass\x12#\n" +
+	"\ris_background\x18\x06 \x01(\bR\fisBackground\"\x8f\x01\n" +
 	"\tCreditAck\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12-\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\x06cursor\x12\x19\n" +
-	"\bgap_pass\x18\x04 \x01(\rR\agapPass\"\xfd\x02\n" +
+	"\bgap_pass\x18\x04 \x01(\rR\agapPass\"\xb5\x01\n" +
+	"\vCreditRound\x12\x1d\n" +
+	"\n" +
+	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
+	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x1f\n" +
+	"\vsource_term\x18\x05 \x01(\x04R\n" +
+	"sourceTerm\x12!\n" +
+	"\fwatched_keys\x18\x06 \x03(\rR\vwatchedKeys\"\x87\x01\n" +
+	"\tCreditEnd\x12\x1d\n" +
+	"\n" +
+	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
+	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\"\xfd\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x06R\x06closed\x12\x14\n" +
@@ -2486,7 +2696,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
 	(*ProxiedEnvelope)(nil), // 1: escrowdb.wire.ProxiedEnvelope
@@ -2502,29 +2712,31 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*LeaderNotice)(nil),    // 11: escrowdb.wire.LeaderNotice
 	(*CreditBatch)(nil),     // 12: escrowdb.wire.CreditBatch
 	(*CreditAck)(nil),       // 13: escrowdb.wire.CreditAck
-	(*ShardReport)(nil),     // 14: escrowdb.wire.ShardReport
-	(*StagedNetReport)(nil), // 15: escrowdb.wire.StagedNetReport
-	(*CutBatch)(nil),        // 16: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),   // 17: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),      // 18: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),   // 19: escrowdb.wire.CatchUpStatus
-	(*StreamBatch)(nil),     // 20: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 21: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 22: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 23: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 24: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 25: escrowdb.wire.DiskPosition
-	(*Membership)(nil),      // 26: escrowdb.wire.Membership
-	(*RaftEntry)(nil),       // 27: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 28: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),         // 29: escrowdb.wire.Request
-	(*Response)(nil),        // 30: escrowdb.wire.Response
-	(*Cursor)(nil),          // 31: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 32: escrowdb.wire.Cut
-	(*Hint)(nil),            // 33: escrowdb.wire.Hint
+	(*CreditRound)(nil),     // 14: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),       // 15: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),     // 16: escrowdb.wire.ShardReport
+	(*StagedNetReport)(nil), // 17: escrowdb.wire.StagedNetReport
+	(*CutBatch)(nil),        // 18: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),   // 19: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),      // 20: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),   // 21: escrowdb.wire.CatchUpStatus
+	(*StreamBatch)(nil),     // 22: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 23: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 24: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 25: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 26: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 27: escrowdb.wire.DiskPosition
+	(*Membership)(nil),      // 28: escrowdb.wire.Membership
+	(*RaftEntry)(nil),       // 29: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 30: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),         // 31: escrowdb.wire.Request
+	(*Response)(nil),        // 32: escrowdb.wire.Response
+	(*Cursor)(nil),          // 33: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 34: escrowdb.wire.Cut
+	(*Hint)(nil),            // 35: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	25, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	27, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	3,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
 	6,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
 	9,  // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
@@ -2532,51 +2744,53 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	11, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
 	12, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
 	13, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	14, // 8: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	16, // 9: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	17, // 10: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	7,  // 11: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	7,  // 12: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	23, // 13: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	24, // 14: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	5,  // 15: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	26, // 16: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	4,  // 17: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	8,  // 18: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	8,  // 19: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	2,  // 20: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	1,  // 21: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	27, // 22: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	28, // 23: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	29, // 24: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	30, // 25: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	31, // 26: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	31, // 27: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	32, // 28: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	15, // 29: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	32, // 30: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	32, // 31: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	18, // 32: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	20, // 33: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	21, // 34: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	22, // 35: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	9,  // 36: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	10, // 37: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	33, // 38: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	20, // 39: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	31, // 40: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	19, // 41: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	31, // 42: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	31, // 43: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	31, // 44: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	31, // 45: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	31, // 46: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	25, // 47: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	14, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	15, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	16, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	18, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	19, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	7,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	7,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	25, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	26, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	5,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	28, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	4,  // 19: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	8,  // 20: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	8,  // 21: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	2,  // 22: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	1,  // 23: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	29, // 24: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	30, // 25: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	31, // 26: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	32, // 27: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	33, // 28: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	33, // 29: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	34, // 30: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	17, // 31: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	34, // 32: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	34, // 33: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	20, // 34: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	22, // 35: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	23, // 36: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	24, // 37: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	9,  // 38: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	10, // 39: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	35, // 40: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	22, // 41: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	33, // 42: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	21, // 43: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	33, // 44: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	33, // 45: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	33, // 46: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	33, // 47: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	33, // 48: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	27, // 49: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -2586,14 +2800,14 @@ func file_internal_wire_peer_proto_init() {
 	}
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -263,14 +263,16 @@ type Request struct {
 	Accounts  []string `protobuf:"bytes,10,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	PageSize  uint32   `protobuf:"varint,11,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The ordinal of the account's first posting to consider; 0 on the first page.
-	PageStart   uint64                `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
-	Position    *Position             `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
-	Terms       *Terms                `protobuf:"bytes,14,opt,name=terms,proto3" json:"terms,omitempty"`
-	Statement   *StatementQuery       `protobuf:"bytes,15,opt,name=statement,proto3" json:"statement,omitempty"`
-	Frozen      bool                  `protobuf:"varint,26,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	NewestFirst bool                  `protobuf:"varint,27,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
-	Hint        *Hint                 `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
-	Stream      *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
+	PageStart   uint64          `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
+	Position    *Position       `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
+	Terms       *Terms          `protobuf:"bytes,14,opt,name=terms,proto3" json:"terms,omitempty"`
+	Statement   *StatementQuery `protobuf:"bytes,15,opt,name=statement,proto3" json:"statement,omitempty"`
+	Frozen      bool            `protobuf:"varint,26,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	NewestFirst bool            `protobuf:"varint,27,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	Hint        *Hint           `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
+	// The read skips the credit barrier.
+	AllowPendingCredits bool                  `protobuf:"varint,33,opt,name=allow_pending_credits,json=allowPendingCredits,proto3" json:"allow_pending_credits,omitempty"`
+	Stream              *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Set if a write is a replay.
 	Replay        *Replay `protobuf:"bytes,45,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -431,6 +433,13 @@ func (x *Request) GetHint() *Hint {
 		return x.Hint
 	}
 	return nil
+}
+
+func (x *Request) GetAllowPendingCredits() bool {
+	if x != nil {
+		return x.AllowPendingCredits
+	}
+	return false
 }
 
 func (x *Request) GetStream() *v1.ReadStreamRequest {
@@ -1519,7 +1528,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xef\x05\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa3\x06\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1543,7 +1552,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\tstatement\x18\x0f \x01(\v2\x1d.escrowdb.wire.StatementQueryR\tstatement\x12\x16\n" +
 	"\x06frozen\x18\x1a \x01(\bR\x06frozen\x12!\n" +
 	"\fnewest_first\x18\x1b \x01(\bR\vnewestFirst\x12'\n" +
-	"\x04hint\x18\x1e \x01(\v2\x13.escrowdb.wire.HintR\x04hint\x126\n" +
+	"\x04hint\x18\x1e \x01(\v2\x13.escrowdb.wire.HintR\x04hint\x122\n" +
+	"\x15allow_pending_credits\x18! \x01(\bR\x13allowPendingCredits\x126\n" +
 	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\x12-\n" +
 	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\"\xa5\x01\n" +
 	"\x06Replay\x12+\n" +

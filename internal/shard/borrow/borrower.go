@@ -54,13 +54,15 @@ type Options struct {
 	Reply    call.ReplyFunc
 	// ProposeWrite proposes a debit. refusal is the reason to record if the local share less reserve does not cover it.
 	ProposeWrite func(operation *call.Operation, refusal pb.Reason, reserve int64)
+	// WatchAccount is credit.Barrier.WatchAccount.
+	WatchAccount func(key ledger.AccountKey, deadline time.Duration, resume func(release func()))
 }
 
 // New returns the parts of one term. The Placer's policy observes the ledger.
 func New(options Options) (*Borrower, *Lender, *Placer) {
 	borrower := &Borrower{
 		turn: options.Turn, ledger: options.Ledger, links: options.Links, barrier: options.Barrier,
-		reply: options.Reply, proposeWrite: options.ProposeWrite,
+		reply: options.Reply, proposeWrite: options.ProposeWrite, watchAccount: options.WatchAccount,
 		queuesByID: map[string]*debitQueue{}, queuesByKey: map[ledger.AccountKey]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{},
 	}
 	lender := newLender(borrower, options.Proposer)
@@ -79,6 +81,7 @@ type Borrower struct {
 	policy       rights.Policy
 	reply        call.ReplyFunc
 	proposeWrite func(operation *call.Operation, refusal pb.Reason, reserve int64)
+	watchAccount func(key ledger.AccountKey, deadline time.Duration, resume func(release func()))
 
 	// queues is in order of creation, and the maps index it.
 	queues      []*debitQueue
@@ -129,6 +132,9 @@ type waitingDebit struct {
 	priority cut.Timestamp
 	ticket   barrier.Ticket
 	state    debitState
+	// releaseWatch is set once the requested watch on the account is in effect.
+	isWatchRequested bool
+	releaseWatch     func()
 	// repeats are later calls with the same ID. They claim no rights, and are proposed when this one ends.
 	repeats []*call.Operation
 }
@@ -231,7 +237,9 @@ func (b *Borrower) DequeueDebit(operation *call.Operation) {
 		return
 	}
 	debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
-	debit.state, operation.IsQueued = debitEnded, false
+	if debit.state, operation.IsQueued = debitEnded, false; debit.releaseWatch != nil {
+		debit.releaseWatch()
+	}
 	delete(b.debitsByID, debitID{operation.Account, operation.PaymentId})
 	b.waitingCount -= 1 + len(debit.repeats)
 	b.markDue(debit.queue)
@@ -310,7 +318,7 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 		}
 		isPending := b.barrier.IsPending(debit.ticket)
 		if !isPending {
-			if refusal := b.findRefusal(debit, &view); refusal != pb.Reason_none {
+			if refusal := b.findRefusal(debit, &view); refusal != pb.Reason_none && b.requireWatch(debit) {
 				debit.state = debitRefusing
 				b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.amount))
 				continue
@@ -320,6 +328,8 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 		if debit.amount <= obtainable-queue.reserve {
 			debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.amount
 			oldestBorrower, queue.largestBorrow = cmp.Or(oldestBorrower, debit), max(queue.largestBorrow, debit.amount)
+		} else {
+			b.requireWatch(debit) // Its round fetches the credit that may fund the debit.
 		}
 		if isPending && (debit.state == debitUncovered || b.turn.Now-debit.ticket.GetTime() >= contentionDelay) {
 			b.barrier.RequestBarrier(debit.ticket)
@@ -328,6 +338,23 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 	if oldestBorrower != nil && b.turn.Now-queue.requestTime >= requestInterval {
 		b.sendRequests(queue, &view, queue.reserve-local, oldestBorrower)
 	}
+}
+
+// requireWatch reports whether the account has every credit that this region has confirmed, and will until debit ends.
+// Otherwise the queue is reviewed again once that holds.
+func (b *Borrower) requireWatch(debit *waitingDebit) bool {
+	if !debit.isWatchRequested {
+		debit.isWatchRequested = true
+		b.watchAccount(debit.queue.key, debit.operation.Deadline, func(release func()) {
+			if debit.state == debitEnded {
+				release()
+				return
+			}
+			debit.releaseWatch = release
+			b.markDue(debit.queue)
+		})
+	}
+	return debit.releaseWatch != nil
 }
 
 func (b *Borrower) dropEnded(queue *debitQueue) {

@@ -2,6 +2,7 @@ package borrow_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,9 @@ const accountID = "us.alice"
 //	grant from=REGION amount=N                    commits a grant to us in that region, without replicating it
 //	answer from=REGION nonce=N                    delivers a barrier answer
 //	request from=REGION amount=N [age=DURATION]   delivers a borrow request for a debit of that age
+//	defer-watches                                 makes watches wait for pass-round
+//	pass-round                                    puts the requested watches into effect
+//	credit id=ID amount=N                         adds to the local share, as a pending credit does
 func TestScenarios(t *testing.T) {
 	shardtest.RunScenarios(t, 1, func(s *shardtest.Scenario) shardtest.Component {
 		s.Turn.Tuning.RightsPolicy = "static"
@@ -31,6 +35,7 @@ func TestScenarios(t *testing.T) {
 			StartTerm: l.startTerm, Tick: l.handleTick, Flush: l.flushParts, ObserveApplied: l.observeApplied,
 			Commands: map[string]func(){
 				"withdraw": l.startWithdrawal, "grant": l.commitRemoteGrant, "answer": l.receiveAnswer, "request": l.receiveRequest,
+				"defer-watches": func() { l.defersWatches = true }, "pass-round": l.passRound, "credit": l.commitDeposit,
 			},
 		}
 	})
@@ -43,13 +48,38 @@ type testLeader struct {
 	borrower *borrow.Borrower
 	lender   *borrow.Lender
 	proposed []*call.Operation
+
+	defersWatches bool
+	watches       []func()
 }
 
 func (l *testLeader) startTerm() {
 	l.proposed, l.barrier = nil, barrier.New(l.Turn, l.Ledger, l.Links, l.LogReply)
 	l.borrower, l.lender, _ = borrow.New(borrow.Options{
 		Turn: l.Turn, Ledger: l.Ledger, Links: l.Links, Barrier: l.barrier, Proposer: l.Proposer, Reply: l.LogReply, ProposeWrite: l.proposeWrite,
+		WatchAccount: l.watchAccount,
 	})
+}
+
+func (l *testLeader) watchAccount(_ ledger.AccountKey, _ time.Duration, resume func(release func())) {
+	if !l.defersWatches {
+		resume(func() {})
+		return
+	}
+	l.LogEventf("a watch is requested")
+	l.watches = append(l.watches, func() { resume(func() { l.LogEventf("a watch is released") }) })
+}
+
+func (l *testLeader) passRound() {
+	for _, resume := range l.watches {
+		resume()
+	}
+	l.watches = nil
+}
+
+func (l *testLeader) commitDeposit() {
+	deposit := shardtest.NewWrite(ledger.KindDeposit, &wire.Request{Account: accountID, PaymentId: l.GetString("id"), Amount: l.GetInteger("amount")})
+	require.NoError(l.T, l.Ledger.Apply(ledger.AppendWrite(l.StartEntry(), deposit)))
 }
 
 func (l *testLeader) handleTick() {

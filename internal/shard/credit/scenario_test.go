@@ -34,7 +34,7 @@ func TestScenarios(t *testing.T) {
 		s.OpenAccount(l.peer, peerAccountID, []int64{100, 0, 0})
 		return shardtest.Component{
 			StartTerm: func() {
-				l.proposed, l.exchange = nil, credit.NewExchange(s.Turn, s.Outbox, s.Ledger, s.Proposer, s.LogReply)
+				l.proposed, l.exchange = nil, credit.NewExchange(s.Turn, s.Outbox, s.Ledger, s.Proposer, s, s.LogReply)
 			},
 			Tick:           func() { l.exchange.Tick() },
 			Flush:          l.logOutput,

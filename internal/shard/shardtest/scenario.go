@@ -25,6 +25,7 @@ import (
 //
 //	run for=DURATION                   ticks; no entry commits
 //	commit                             applies the proposed entries
+//	confirm-reads                      passes a quorum round, which serves the waiting linearizable reads
 //	new-term                           replaces the leader, and loses its uncommitted entries
 //	open account=ID shares=(N,N,N)     opens an account in its owner's region
 //	replicate from=REGION to=REGION    applies the postings of one region in another, with a cut
@@ -44,6 +45,7 @@ type Scenario struct {
 	startTime  time.Duration
 	statusTime time.Duration
 	term       uint64
+	reads      []func()
 	peers      []peer
 	// randomIDs lists nonces and call IDs in order of first use.
 	randomIDs []uint64
@@ -78,6 +80,8 @@ func (s *Scenario) runCommand(t *testing.T, command *datadriven.TestData) string
 		s.runTicks(s.GetDuration("for"))
 	case "commit":
 		s.commitEntries()
+	case "confirm-reads":
+		s.serveReads()
 	case "new-term":
 		s.startTerm()
 	case "open":
@@ -103,9 +107,23 @@ func callIfSet(function func()) {
 func (s *Scenario) startTerm() {
 	clock := new(walltime.ShardClock)
 	clock.ObserveCommitted(s.Ledger.GetClock(), s.Turn.Now)
-	s.term++
+	s.term, s.reads = s.term+1, nil
 	s.Entries, s.Links, s.Proposer = nil, link.NewTable(s.Turn, s.Outbox, 0, s.term), proposal.New(s.Turn, s.Ledger, s.Fixture, clock)
 	callIfSet(s.component.StartTerm)
+}
+
+// GetTerm returns the number of the leader's term, from 1.
+func (s *Scenario) GetTerm() uint64 { return s.term }
+
+// Read calls serve at the next confirm-reads of this term.
+func (s *Scenario) Read(serve func()) { s.reads = append(s.reads, serve) }
+
+func (s *Scenario) serveReads() {
+	reads := s.reads
+	s.reads = nil
+	for _, serve := range reads {
+		serve()
+	}
 }
 
 func (s *Scenario) runTicks(duration time.Duration) {
