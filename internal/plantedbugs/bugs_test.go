@@ -15,6 +15,34 @@ var ignoreStaleDisk = substitution{
 	"	record := answer.Record\n	if c.vouches[witness] = true; !c.isNewDisk {\n		return nil\n	}\n",
 }
 
+// scenarioBugs need orders of events that the simulator rarely draws. The tests of the package that each changes catch it.
+var scenarioBugs = []plantedBug{
+	{"read_before_watch_is_listed", "", []substitution{
+		{"shard/credit/barrier.go", "&watch{round: b.requestRound()}", "&watch{round: b.requestRound() - 1}"},
+	}},
+	{"release_shared_watch", "", []substitution{
+		{"shard/credit/barrier.go", "shared.userCount--; shared.userCount == 0", "shared.userCount--; true"},
+	}},
+	{"new_source_watches_nothing", "", []substitution{
+		{"shard/credit/watch_list.go", " || w.adopted == nil", ""},
+	}},
+	{"adopt_round_from_before_the_term", "", []substitution{
+		{"shard/credit/watch_list.go", "round.SourceTerm < sourceTerm || ", ""},
+	}},
+	{"adopt_round_of_older_term", "", []substitution{
+		{"shard/credit/watch_list.go", " || round.Term < w.adopted.GetTerm()", ""},
+	}},
+	{"adopt_older_round", "", []substitution{
+		{"shard/credit/watch_list.go", "round.Round > w.adopted.GetRound()", "round.Round > 0"},
+	}},
+	{"confirm_term_without_quorum", "", []substitution{
+		{"shard/credit/barrier.go", "SourceTerm: b.sources[shard].confirmedTerm", "SourceTerm: b.sources[shard].seenTerm"},
+	}},
+	{"answer_lookup_before_credit", "", []substitution{
+		{"shard/credit/watch_list.go", " || key == UnknownKey", ""},
+	}},
+}
+
 var plantedBugs = []plantedBug{
 	{"confirm_before_sync", "power_loss,slow_disk", []substitution{
 		{"raftgroup/group.go", "g.sendAfterSync(message.Responses)", "g.sendMessages(message.Responses)"},
@@ -83,8 +111,26 @@ var plantedBugs = []plantedBug{
 		{"raftgroup/read.go", "g.reads.waiting = append(g.reads.waiting, serve)", "serve()"},
 	}},
 	{"rolled_back_replica_votes", "rollback,kill,partition", []substitution{ignoreStaleDisk}},
-	{"confirm_before_credit", "loss,reordering", []substitution{
-		{"shard/credit/exchange.go", "e.peers[payee.Shard].waiters = append(e.peers[payee.Shard].waiters, operation)", "operation.UncommittedCredits--"},
+	{"read_without_credit_round", "local_delay,loss", []substitution{
+		{"shard/credit/barrier.go", "if waiter.round <= b.passedRound || !b.isEnabled() {", "if true {"},
+	}},
+	{"snapshot_without_credit_round", "local_delay,loss", []substitution{
+		{"shard/operation.go", "l.serveShardRead(operation, l.reader.ReplyWithPosition)", "l.serveRead(operation, l.reader.ReplyWithPosition)"},
+	}},
+	{"answer_peer_without_credit_round", "local_delay,loss", []substitution{
+		{"shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, ", "l.group.Read("},
+	}},
+	{"read_changed_account", "local_delay,loss", []substitution{
+		{"shard/credit/barrier.go", "b.countChanges(key) == changeCount", "b.countChanges(key) >= changeCount"},
+	}},
+	{"confirm_before_watched_credit", "local_delay,loss", []substitution{
+		{"shard/credit/watch_list.go", "return found || ", "return found && false || "},
+	}},
+	{"refuse_without_watch", "local_delay,loss", []substitution{
+		{"shard/borrow/borrower.go", "return debit.releaseWatch != nil", "return true"},
+	}},
+	{"refuse_local_only_without_watch", "local_delay,loss", []substitution{
+		{"ledger/write.go", "l.version < version.V4", "l.version <= version.V4"},
 	}},
 	{"cut_splits_transfer", "", []substitution{
 		{"shard/credit/exchange.go", "closed = min(closed, e.getCommittedThrough(shard))", "_ = shard"},

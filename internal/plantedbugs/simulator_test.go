@@ -25,8 +25,8 @@ var seedCount = flag.Int("seeds", 1000, "number of seeds within which each bug m
 // sampleNames lists the bugs that -short selects. Few seeds catch each, and they break different promises.
 var sampleNames = []string{"vote_before_sync", "confirm_before_sync", "apply_grant_twice", "forget_refusal", "keep_net_overlap"}
 
-// buildSimulator builds escrowsim with the files in contents replaced.
-func buildSimulator(t *testing.T, contents map[string]string) string {
+// writeOverlay returns the path of an overlay file that replaces the files in contents.
+func writeOverlay(t *testing.T, contents map[string]string) string {
 	directory, replacements := t.TempDir(), map[string]string{}
 	for path, content := range contents {
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
@@ -34,9 +34,15 @@ func buildSimulator(t *testing.T, contents map[string]string) string {
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)
-	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "escrowsim")
+	overlayPath := filepath.Join(directory, "overlay.json")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", executable, "../../cmd/escrowsim").CombinedOutput()
+	return overlayPath
+}
+
+// buildSimulator builds escrowsim with the files in contents replaced.
+func buildSimulator(t *testing.T, contents map[string]string) string {
+	executable := filepath.Join(t.TempDir(), "escrowsim")
+	output, err := exec.Command("go", "build", "-overlay", writeOverlay(t, contents), "-o", executable, "../../cmd/escrowsim").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return executable
 }
@@ -96,6 +102,17 @@ func TestSimulatorCatchesBug(t *testing.T) {
 			t.Logf("%s: %.200s", bug.name, message)
 			output, err := runSeed(t.Context(), unmodified, arguments, seed)
 			require.NoError(t, err, "seed %d fails without the bug too:\n%s", seed, output)
+		})
+	}
+}
+
+func TestScenarioCatchesBug(t *testing.T) {
+	for _, bug := range scenarioBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			overlayPath, directory := writeOverlay(t, applySubstitutions(t, bug)), "../"+filepath.Dir(bug.substitutions[0].path)
+			output, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", directory).CombinedOutput()
+			require.Contains(t, string(output), "--- FAIL: ")
 		})
 	}
 }

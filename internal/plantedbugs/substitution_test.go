@@ -3,6 +3,7 @@ package plantedbugs
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,7 +29,7 @@ func applySubstitutions(t *testing.T, bug plantedBug) map[string]string {
 }
 
 func TestEverySubstitutionAppliesOnce(t *testing.T) {
-	for _, bug := range plantedBugs {
+	for _, bug := range slices.Concat(plantedBugs, scenarioBugs) {
 		t.Run(bug.name, func(t *testing.T) { require.NotEmpty(t, applySubstitutions(t, bug)) })
 	}
 }

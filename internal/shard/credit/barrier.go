@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -76,7 +77,7 @@ type watch struct {
 // NewBarrier returns the Barrier of one term.
 func NewBarrier(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger, log Log) *Barrier {
 	return &Barrier{
-		turn: context, outbox: messages, ledger: state, log: log, startTime: context.Now - context.Tuning.CreditRoundInterval,
+		turn: context, outbox: messages, ledger: state, log: log,
 		sources: make([]source, context.ShardCount), watches: map[ledger.AccountKey]*watch{},
 	}
 }
@@ -173,7 +174,7 @@ func (b *Barrier) confirmTerms() {
 		if peer, term := &b.sources[shard], b.turn.Leaders[shard].Term; term > peer.seenTerm && shard != b.ledger.GetShard() {
 			peer.seenTerm = term
 			b.log.Read(func() {
-				peer.confirmedTerm = max(peer.confirmedTerm, term)
+				peer.confirmedTerm, b.startTime = max(peer.confirmedTerm, term), math.MinInt64 // The next round is due at once.
 				b.requestRound()
 			})
 		}
