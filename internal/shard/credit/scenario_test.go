@@ -25,6 +25,8 @@ const localAccountID, peerAccountID, peerShard = "us.alice", "us.bob", 1
 //	peer-transfer id=ID amount=N                 commits a transfer on shard 1, without sending its credit
 //	deliver first=N last=N [forked]              delivers credits from shard 1
 //	peer-new-term                                announces a new leader of shard 1
+//
+// barrier_test.go has the commands of the credit barrier.
 func TestScenarios(t *testing.T) {
 	shardtest.RunScenarios(t, 2, func(s *shardtest.Scenario) shardtest.Component {
 		l := &testLeader{Scenario: s, peer: s.OpenLedger(0, peerShard)}
@@ -35,13 +37,22 @@ func TestScenarios(t *testing.T) {
 		return shardtest.Component{
 			StartTerm: func() {
 				l.proposed, l.exchange = nil, credit.NewExchange(s.Turn, s.Outbox, s.Ledger, s.Proposer, s, s.LogReply)
+				l.barrier = credit.NewBarrier(s.Turn, s.Outbox, s.Ledger, s)
 			},
-			Tick:           func() { l.exchange.Tick() },
+			Tick: func() {
+				l.exchange.Tick()
+				l.barrier.Tick()
+			},
 			Flush:          l.logOutput,
 			ObserveApplied: l.observeApplied,
 			Commands: map[string]func(){
 				"transfer": l.startTransfer, "ack": l.receiveAck, "peer-transfer": l.commitPeerTransfer, "deliver": l.receiveBatch,
-				"peer-new-term": func() { l.exchange.ResendCredits(peerShard) },
+				"peer-new-term": func() {
+					s.Turn.Leaders[peerShard].Term++
+					l.exchange.ResendCredits(peerShard)
+				},
+				"enable": l.enableBarrier, "read": l.readAccount, "watch": l.watchAccount, "release": l.releaseWatch, "end": l.receiveEnd,
+				"round": l.receiveRound, "lookup": l.lookUpTransfer,
 			},
 		}
 	})
@@ -51,6 +62,8 @@ func TestScenarios(t *testing.T) {
 type testLeader struct {
 	*shardtest.Scenario
 	exchange *credit.Exchange
+	barrier  *credit.Barrier
+	releases []func()
 	peer     *ledger.Ledger
 	proposed []*call.Operation
 	// outgoing[n] and incoming[n] are the cursors after n credits.
@@ -94,6 +107,7 @@ func (l *testLeader) observeApplied() {
 	}
 	l.proposed = l.proposed[len(results):]
 	l.exchange.ObserveApplied()
+	l.barrier.ObserveApplied()
 	l.LogEventf("balance=%d", l.Ledger.GetShare(l.GetAccountKey(l.Ledger, localAccountID), 0))
 }
 
@@ -125,7 +139,9 @@ func countCredits(cursors []stream.Cursor, offset uint64) int {
 }
 
 func (l *testLeader) logOutput() {
+	l.barrier.Flush()
 	envelope := l.Outbox.TakeLocal()
+	l.logRounds(envelope)
 	for _, batch := range envelope.GetCreditBatches() {
 		start := batch.Start.GetOffset()
 		l.lastPass = batch.Pass
