@@ -255,7 +255,7 @@ func TestCatchUpTrafficTakesTheDirectPath(t *testing.T) {
 			c := startTestCluster(t, testRoundInterval)
 			c.batch = batch
 			c.runFor(100 * time.Millisecond)
-			require.LessOrEqual(t, c.runFor(100*time.Millisecond).maxRemoteDelay, remoteSpacing-testStep)
+			require.LessOrEqual(t, c.runFor(100*time.Millisecond).maxRemoteDelay, c.nodes[0].turn.Tuning.RemoteSpacing-testStep)
 			c.batch = new(wire.StreamBatch)
 			c.runFor(directPeriod + 2*probeInterval)
 			require.Zero(t, c.runFor(time.Second).directCount)

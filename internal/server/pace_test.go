@@ -51,16 +51,16 @@ func TestPaceAppliesOnlyToStreamsThatAcceptIt(t *testing.T) {
 				pacer: streamPacer{baseInterval: base},
 			}
 			stream := &pacedStream{singleBatchStream: singleBatchStream{
-				ctx:   context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeWrite, acceptsPace: acceptsPace}),
+				ctx:   context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeWrite, acceptsPace: acceptsPace, batchInterval: expected / 3}),
 				batch: newTransferBatch(0, 3), resultCounts: make(chan int, 3),
 			}}
 			go func() { _ = s.Execute(stream) }()
 			submitted := <-backend
-			for index, expectedDelay := range []time.Duration{0, expected, 0} {
+			for index := range 3 {
 				start := time.Now()
 				submitted.done(index, &wire.Response{Timestamp: 1})
 				<-stream.resultCounts
-				require.Equal(t, expectedDelay, time.Since(start))
+				require.Zero(t, time.Since(start), "results wait for no timer")
 				require.Equal(t, expected, stream.pace)
 			}
 		})

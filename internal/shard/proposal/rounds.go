@@ -34,6 +34,15 @@ func (s *roundSchedule) getStartTime() time.Duration {
 	return max(s.nominalTime, s.batchDeadline)
 }
 
+// getInFlightLimit returns the number of entries in flight at which no round starts. A client's batch does not wait for one
+// slow commit.
+func (s *roundSchedule) getInFlightLimit() int {
+	if s.hasRequest {
+		return 2
+	}
+	return 1
+}
+
 func (s *roundSchedule) recordStart(now, interval time.Duration) {
 	s.interval, s.nominalTime, s.hasRequest = interval, max(s.nominalTime, now)+interval, false
 }

@@ -82,3 +82,19 @@ func TestRoundRateAndWaitAreBoundedAtAnyBatchInterval(t *testing.T) {
 		require.LessOrEqual(t, others.longest, roundInterval*3/2)
 	}
 }
+
+func TestOnlyAClientBatchStartsASecondEntryInFlight(t *testing.T) {
+	f := shardtest.NewFixture(t, 2, 1)
+	for index, step := range []struct {
+		isFromClient  bool
+		expectedCount int
+	}{{false, 1}, {false, 1}, {true, 2}, {true, 2}} {
+		if f.Turn.Now += time.Second; step.isFromClient {
+			f.Proposer.ObserveClientRequest()
+		}
+		open := f.Proposer.OpenCommand()
+		open.Entry = ledger.AppendClock(open.Entry, 0)
+		f.Proposer.Flush(0)
+		require.Len(t, f.Entries, step.expectedCount, "step %d", index)
+	}
+}
