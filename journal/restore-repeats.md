@@ -87,3 +87,16 @@ and 1,584 applied. Every balance was that of a run without a loss, and 1,682 fur
 
 A replayed hold gets its whole timeout again. Its original deadline is unknown if the region's timestamps lagged, and late is the
 safe side.
+
+## Expiries that are lost
+
+Late was not safe. On a dev cluster, a cut-off region took a deposit of 100 and a hold of 100 for 10 s, and after its expiry a withdrawal of
+100. The replay opened the hold again and reported the withdrawal as unfunded. A capture was then confirmed, so 200 left an account that
+had received 100. The simulator's accounts never spend released money, so it had not found this.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the confirmed deadline | Rejected: a hold whose timestamp lagged would expire early. |
+| Expire every hold that was due at the record's last timestamp | Rejected for the same reason, if the clock jumped before the loss. |
+| Let the ledger search an unfunded account's holds | Rejected on reading the code: open holds are indexed by deadline only. |
+| Expire a hold on evidence | Chosen. A refusal with `hold_expired` proves the expiry, and so does a confirmed debit after the deadline that lacks funds. The command replays the second as such a refusal, so the API is unchanged. |

@@ -183,11 +183,17 @@ func (l *Ledger) expireIfDue(hold *Hold) (bool, error) {
 	if progress.Remaining == 0 || !l.isHoldDue(progress.Hold) {
 		return false, nil
 	}
+	return true, l.expireHold(hold)
+}
+
+// expireHold releases an open hold of this region.
+func (l *Ledger) expireHold(hold *Hold) error {
 	l.clock++
+	progress := hold.Last.GetProgress()
 	var detail [1 + ids.MaxNameLength]byte
 	expiry := Posting{Kind: KindExpiry, Timestamp: l.clock, Account: hold.Account}
 	expiry.Detail = codec.AppendBytes(detail[:0], hold.PaymentName.String())
 	next := progress.getNext(0, false)
 	l.setProgress(&expiry, &next)
-	return true, l.appendPosting(&expiry)
+	return l.appendPosting(&expiry)
 }

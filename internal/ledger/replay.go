@@ -86,6 +86,8 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		return pb.ReplayOutcome_skipped, l.addResult(first.getResult())
 	case l.replay == nil:
 		return pb.ReplayOutcome_invalid, l.addResult(Result{Outcome: NotReplayed})
+	case answer.Refusal == pb.Reason_hold_expired && write.Kind.followsHold():
+		return l.replayExpiry(write)
 	case answer.Refusal != pb.Reason_none:
 		return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: answer.Refusal})
 	case isAmbiguous:
@@ -118,6 +120,22 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	default:
 		return pb.ReplayOutcome_applied, l.postWrite(write, result)
 	}
+}
+
+// replayExpiry is replayWrite for a refusal with hold_expired, which proves an expiry that the restore may have lost.
+func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
+	var hold Hold
+	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+	if err == nil && (!found || hold.IsPartial()) {
+		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: pb.Reason_hold_not_found})
+	}
+	if err == nil && hold.Last.GetProgress().Remaining > 0 {
+		err = l.expireHold(&hold)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: pb.Reason_hold_expired})
 }
 
 // locateAnswer reports whether a summary has the effect of a confirmed write without a record, or whether that is unknown.

@@ -299,3 +299,18 @@ func TestCompletedHoldIsPostponed(t *testing.T) {
 		})
 	}
 }
+
+func TestReplayedRefusalExpiresItsHold(t *testing.T) {
+	c := newOpenedCluster(t)
+	lengths := c.getStreamLengths()
+	hold := c.executeWrites(newHold(payer, "hold", farPayee, 50))[0]
+	c.now += cut.Timestamp(2 * testHoldTimeout)
+	refusal := c.executeWrites(newCapture(payer, "late", "hold", 50, false))[0]
+	require.Equal(t, pb.Reason_hold_expired, refusal.Answer.Refusal)
+	c.restoreRegion(lengths)
+	c.requireReplay(pb.ReplayOutcome_unfunded, refusal)
+	c.requireReplay(pb.ReplayOutcome_applied, hold)
+	c.requireReplay(pb.ReplayOutcome_recorded, refusal)
+	c.requireBalance(us, payer, 1000, 0)
+	c.requireOutcome(us, newCapture(payer, "later", "hold", 50, false), pb.Reason_hold_expired)
+}

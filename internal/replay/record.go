@@ -45,6 +45,8 @@ type Write struct {
 	// region owns ID.
 	region    int
 	timestamp uint64
+	// holdDeadline is timestamp plus the timeout of a confirmed hold, and otherwise 0.
+	holdDeadline uint64
 	// message lacks the answer if the request got no final one.
 	message *pb.AnsweredWrite
 }
@@ -122,6 +124,9 @@ func parseLine(cluster *config.Cluster, line []byte) (*Write, error) {
 	write := &Write{
 		Account: request.Account, ID: cmp.Or(request.PaymentId, request.Account), isOpening: request.Operation == wire.Operation_OPEN,
 		timestamp: request.Replay.GetTimestamp(), message: message,
+	}
+	if request.Operation == wire.Operation_HOLD && answer.GetStatus() == pb.Status_confirmed {
+		write.holdDeadline = write.timestamp + uint64(request.Terms.HoldTimeout)
 	}
 	owner, _ := ids.Split(write.ID)
 	write.region, _ = cluster.FindRegion(owner)

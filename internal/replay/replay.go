@@ -24,6 +24,8 @@ const (
 // fullBatchSize is the size in bytes at which a batch ends. With one more line, it is within the SDK's limit of 1 MiB.
 const fullBatchSize = 256 << 10
 
+const unansweredMessage = "it may be in effect; send it again once the region is open, unless that took --accept-unreplayed"
+
 // SendFunc calls ReplayWrites in region, with retries.
 type SendFunc func(ctx context.Context, region int, writes []*pb.AnsweredWrite) ([]*pb.ReplayResult, error)
 
@@ -58,13 +60,15 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 			queues[write.region] = append(queues[write.region], write)
 		case !isListed[write.getKey()]:
 			isListed[write.getKey()] = true
-			report.Problems = append(report.Problems, Problem{write, Unanswered, "it may be in effect; send it again once the region is open"})
+			report.Problems = append(report.Problems, Problem{write, Unanswered, unansweredMessage})
 		}
 	}
 	for _, queue := range queues {
 		slices.SortStableFunc(queue, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
 	}
 	var undecided []Problem
+	// holds are in effect, and expireDueHolds has not expired them.
+	var holds []*Write
 	for hasProgress := true; hasProgress; {
 		hasProgress, undecided = false, nil
 		for region, queue := range queues {
@@ -79,12 +83,22 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 					// A skipped write also counts as progress, since an attempt whose response was lost may have applied it.
 					hasProgress = true
 					report.Counts[problem.Outcome]++
+					if problem.holdDeadline != 0 {
+						holds = append(holds, problem.Write)
+					}
 				case pb.ReplayOutcome_unfunded, pb.ReplayOutcome_ambiguous:
 					queues[region], undecided = append(queues[region], queue[index]), append(undecided, problem)
 				default:
 					report.Problems = append(report.Problems, problem)
 				}
 			}
+		}
+		if !hasProgress {
+			remaining, err := expireDueHolds(ctx, holds, undecided, send)
+			if err != nil {
+				return nil, fmt.Errorf("replay the expiries of holds: %w; it is safe to run the command again", err)
+			}
+			holds, hasProgress = remaining, len(remaining) < len(holds)
 		}
 	}
 	report.Problems = append(report.Problems, undecided...)

@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config/configtest"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/token"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 var testCluster = configtest.NewCluster(1, 3, 3, "us", "eu", "sa")
@@ -160,4 +161,32 @@ func TestRunKeepsBatchesWithinTheRequestLimit(t *testing.T) {
 		})
 	require.NoError(t, err)
 	require.Len(t, ledger.appliedIDs, server.MaxReplayWrites)
+}
+
+func TestRunExpiresOnlyTheHoldsThatWereDueAtAnUnfundedWrite(t *testing.T) {
+	formatHold := func(account, id, timeout string) string {
+		return fmt.Sprintf(`{"request":{"create_hold":{"account_id":%q,"id":%q,"to":"us.z","amount":1,"timeout":%q}},"answer":%s}`,
+			account, id, timeout, formatConfirmation(1))
+	}
+	var expiredIDs []string
+	send := func(_ context.Context, _ int, writes []*pb.AnsweredWrite) (results []*pb.ReplayResult, _ error) {
+		for _, write := range writes {
+			require.NoError(t, server.NewConverter(testCluster, 0).ConvertReplay(write, new(wire.Request)))
+			result := &pb.ReplayResult{Outcome: pb.ReplayOutcome_applied}
+			if write.Answer.Reason == pb.Reason_hold_expired {
+				expiredIDs, result.Outcome = append(expiredIDs, write.Request.GetVoidHold().GetHoldId()), pb.ReplayOutcome_recorded
+			} else if withdrawal := write.Request.GetWithdraw(); withdrawal.GetAmount() > int64(len(expiredIDs)) {
+				result.Outcome = pb.ReplayOutcome_unfunded
+			}
+			results = append(results, result)
+		}
+		return results, nil
+	}
+	report, err := Run(t.Context(), testCluster, []int{0}, parseLines(t,
+		formatHold("us.a", "us.due", "1s"), formatHold("us.a", "us.not-due", "3s"), formatHold("us.b", "us.other-account", "1s"),
+		formatLine("withdraw", "us.w1", 1, formatConfirmation(2e9)), formatLine("withdraw", "us.w2", 99, formatConfirmation(2e9+1)),
+	), send)
+	require.NoError(t, err)
+	require.Equal(t, []string{"us.due"}, expiredIDs)
+	require.Equal(t, map[string]int{"applied": 4, "unfunded": 1}, report.Counts)
 }
