@@ -119,6 +119,11 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 		{"GetStatementCsv", `{"end_time": "9999-01-01T00:00:00Z"}`, 200},
 		{"ListChanges", `{"page_size": 50}`, 200},
 		{"GetStatus", `{"hot_account_count": 5}`, 200},
+		{"ReplayWrites", `{"writes": [{
+			"request": {"deposit": {"account_id": "ACCOUNT", "id": "us.deposit", "amount": "100"}},
+			"answer": {"id": "us.deposit", "status": "confirmed", "reason": "", "timestamp": "1", "consistency_token": "",
+				"cross_region": false, "lifted_freeze_ids": []}
+		}]}`, 200},
 		{"GetAccount", `{}`, 200}, {"GetHold", `{}`, 200}, {"GetPayment", `{}`, 200}, {"ListEntries", `{}`, 200},
 		{"GetAudit", `{}`, 200}, {"GetConfiguration", `{}`, 200}, {"ApplyConfiguration", `{}`, 400},
 	} {

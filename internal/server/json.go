@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/flatjson"
 )
 
@@ -78,8 +79,28 @@ func (m *jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
 		if err != nil {
 			return err
 		}
+		if _, isReplay := message.(*pb.ReplayWritesRequest); isReplay {
+			data = removeEmptyReasons(data)
+		}
 		return unmarshalStrict(data, message)
 	})
+}
+
+// removeEmptyReasons deletes the reason that Marshal writes as "" from each answer in the body of ReplayWrites. It returns a
+// malformed body unchanged.
+func removeEmptyReasons(data []byte) []byte {
+	var body map[string][]map[string]map[string]json.RawMessage
+	if json.Unmarshal(data, &body) != nil {
+		return data
+	}
+	for _, write := range body["writes"] {
+		if answer := write["answer"]; string(answer["reason"]) == `""` {
+			delete(answer, "reason")
+		}
+	}
+	// Encoding what Unmarshal has accepted cannot fail.
+	data, _ = json.Marshal(body)
+	return data
 }
 
 var errUndiagnosedBody = errors.New("invalid request body: expected the JSON object that GET /openapi.json describes")

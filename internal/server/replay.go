@@ -55,8 +55,8 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 	if err := options.requireScope(config.ScopeAdmin); err != nil {
 		return nil, err
 	}
-	if len(message.Writes) > MaxReplayWrites {
-		return nil, newFieldError("writes length", len(message.Writes), "the limit is %d", MaxReplayWrites)
+	if len(message.Writes) == 0 || len(message.Writes) > MaxReplayWrites {
+		return nil, newFieldError("writes length", len(message.Writes), "expected 1 to %d", MaxReplayWrites)
 	}
 	// A node of an earlier version would execute a replay as a new write.
 	if current := s.cluster.Load().GetClusterVersion(); current < version.V4 {

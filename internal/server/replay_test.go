@@ -22,6 +22,7 @@ func TestReplayRoute(t *testing.T) {
 	}
 
 	for answer, expected := range map[string]*wire.Replay{
+		`{"status": "confirmed", "reason": "", "timestamp": "8"}`:                                     {Timestamp: 8},
 		`{"status": "confirmed", "timestamp": "7"}`:                                                   {Timestamp: 7},
 		`{"status": "refused", "reason": "account_frozen"}`:                                           {Reason: pb.Reason_account_frozen},
 		fmt.Sprintf(`{"status": "confirmed", "consistency_token": %q}`, token.Format([]uint64{3, 9})): {Timestamp: 9, IsUpperBound: true},
@@ -37,12 +38,14 @@ func TestReplayRoute(t *testing.T) {
 		_, body := replayWrite(deposit, answer)
 		require.Contains(t, body, "invalid "+field)
 	}
+	httpStatus, _ := f.sendHTTP(t, route, `{}`, authorizationHeader, adminHeader)
+	require.Equal(t, http.StatusBadRequest, httpStatus)
 	const confirmation = `{"status": "confirmed", "timestamp": 7}`
 	_, body := replayWrite(`{"get_account": {"id": "us.a"}}`, confirmation)
 	require.Contains(t, body, "expected a write")
 
 	backend.setResponse(wire.NewFailure(wire.Code_UNAVAILABLE, "no leader"))
-	httpStatus, _ := replayWrite(deposit, confirmation)
+	httpStatus, _ = replayWrite(deposit, confirmation)
 	require.Equal(t, http.StatusServiceUnavailable, httpStatus)
 	httpStatus, _ = f.sendHTTP(t, route, `{}`)
 	require.Equal(t, http.StatusForbidden, httpStatus)
