@@ -179,11 +179,8 @@ func requireJSONSubset(t *testing.T, expected, actual any, path string) {
 
 // requireNewWrites checks that the stored freezes, refunds and holds decide new writes.
 func (c *devCluster) requireNewWrites(t *testing.T) {
-	c.requireSuccess(t, "cluster", "upgrade")
 	c.executeWrites(t, []scriptedWrite{
 		{"withdraw eu.frozen 1 --id us.new-1", "account_frozen"},
-		{"account unfreeze eu.frozen --id us.new-2", "confirmed"},
-		{"withdraw eu.frozen 500 --id us.new-3", "confirmed"},
 		{"withdraw us.unfrozen 1 --id eu.new-4", "confirmed"},
 		{"account freeze us.unfrozen --id eu.new-5", "confirmed"},
 		{"withdraw us.unfrozen 1 --id eu.new-6", "account_frozen"},
@@ -191,6 +188,12 @@ func (c *devCluster) requireNewWrites(t *testing.T) {
 		{"refund eu.shop us.alice us.capture 170 --id us.new-8", "confirmed"},
 		{"hold capture us.alice us.voided 1 --id us.new-9", "hold_closed"},
 		{"hold capture us.alice us.expired 1 --id us.new-10", "hold_expired"},
+	})
+	// Only an unfreeze needs cluster version 4.
+	c.requireSuccess(t, "cluster", "upgrade")
+	c.executeWrites(t, []scriptedWrite{
+		{"account unfreeze eu.frozen --id us.new-2", "confirmed"},
+		{"withdraw eu.frozen 500 --id us.new-3", "confirmed"},
 	})
 }
 

@@ -22,6 +22,8 @@ type operator struct {
 	revokedCertificates []string
 	// isUpgrading means that the cluster version has yet to be raised.
 	isUpgrading bool
+	// clockError is that of the machine that runs a restore.
+	clockError time.Duration
 }
 
 type membershipKey struct {

@@ -68,7 +68,7 @@ func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup
 	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V4)
 	merged, remove := s.openArchive()
 	defer remove()
-	gatherer, stopTime := &backup.Gatherer{Archive: merged, Peers: restorePeers{s}, Sources: sources}, epoch.Add(s.now)
+	gatherer, stopTime := &backup.Gatherer{Archive: merged, Peers: restorePeers{s}, Sources: sources}, epoch.Add(s.now+s.operator.clockError)
 	for region := range s.regions {
 		if region != lost {
 			gatherer.PeerRegions = append(gatherer.PeerRegions, region)

@@ -179,3 +179,13 @@ func TestRestoredRegionWithoutPeersDatesWritesAfterItsLostPeriod(t *testing.T) {
 		require.Greater(r.t, uint64(page.GetEntries()[0].GetTime().AsTime().UnixNano()), r.cluster.Regions[0].Restore.LostPeriods[0].Until)
 	})
 }
+
+func TestOperatorClockDatesNoRestoredRegionAhead(t *testing.T) {
+	forEachRestoreSeed(t, func(r restoreRun) {
+		r.loseRegion()
+		r.client.isLoading, r.operator.clockError = false, time.Hour
+		r.simulation.restoreRegion(0, nil)
+		resumeTime := time.Unix(0, int64(r.cluster.Regions[0].Restore.LostPeriods[0].Until))
+		require.LessOrEqual(r.t, resumeTime.Sub(epoch), r.now+maxTimeError)
+	})
+}
