@@ -28,6 +28,8 @@ type callOptions struct {
 	freezeID  *string
 	reference string
 	metadata  map[string]string
+
+	allowPendingCredits bool
 }
 
 func collectOptions(options []CallOption) callOptions {
@@ -62,6 +64,12 @@ func WithMetadata(metadata map[string]string) CallOption {
 // WithConsistencyToken sends token instead of the client's token. With "", the call sends none.
 func WithConsistencyToken(token string) CallOption {
 	return func(o *callOptions) { o.ConsistencyToken, o.OmitClientToken = token, true }
+}
+
+// WithAllowPendingCredits makes GetAccount answer without waiting for the region's other shards. The account has every
+// debit and deposit, and may lack credits that other shards confirmed moments ago, this client's transfers included.
+func WithAllowPendingCredits() CallOption {
+	return func(o *callOptions) { o.allowPendingCredits = true }
 }
 
 // CreateAccount opens an account. id is the idempotency key, and currency is three upper-case letters.
@@ -115,11 +123,11 @@ func (c *Client) executeTransfer(
 	return c.executeWrite(ctx, collected, &pb.Operation{Request: &pb.Operation_Transfer{Transfer: request}})
 }
 
-// GetAccount reads one account, linearizably within the region.
+// GetAccount reads one account, linearizably within the region unless [WithAllowPendingCredits] is given.
 func (c *Client) GetAccount(ctx context.Context, id string, options ...CallOption) (*pb.Account, error) {
-	result, err := c.executeOperation(ctx, collectOptions(options), &pb.Operation{
-		Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: id}},
-	})
+	collected := collectOptions(options)
+	request := &pb.GetAccountRequest{Id: id, AllowPendingCredits: collected.allowPendingCredits}
+	result, err := c.executeOperation(ctx, collected, &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: request}})
 	return result.GetAccount(), err
 }
 

@@ -64,15 +64,23 @@ func newAccountCreateCommand() *cobra.Command {
 
 func newAccountGetCommand() *cobra.Command {
 	var flags apiFlags
+	var allowPendingCredits bool
 	command := &cobra.Command{
 		Use:     "get ACCOUNT...",
 		Short:   "Show balances and each region's rights; several accounts come from one snapshot",
 		Example: "  escrowdb account get us.alice eu.bob --region ap",
 		Args:    requireArguments(func(count int) bool { return count > 0 }),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			var options []client.CallOption
+			if allowPendingCredits {
+				if len(arguments) > 1 {
+					return fmt.Errorf("--allow-pending-credits applies to one account, got %d", len(arguments))
+				}
+				options = append(options, client.WithAllowPendingCredits())
+			}
 			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
 				if len(arguments) == 1 {
-					account, err := ledger.GetAccount(command.Context(), arguments[0])
+					account, err := ledger.GetAccount(command.Context(), arguments[0], options...)
 					if err != nil {
 						return err
 					}
@@ -88,6 +96,8 @@ func newAccountGetCommand() *cobra.Command {
 		},
 	}
 	flags.registerFlags(command)
+	command.Flags().BoolVar(&allowPendingCredits, "allow-pending-credits", false,
+		"with one account: answer sooner, possibly without the credits that other shards confirmed moments ago")
 	return command
 }
 

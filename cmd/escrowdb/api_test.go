@@ -106,18 +106,19 @@ func TestRefusalAndUnknownOutcomeFail(t *testing.T) {
 func TestAPICommandsRejectBadInput(t *testing.T) {
 	cluster := startScriptedCluster(t, func(string, *clienttest.Node) {})
 	for line, expected := range map[string]string{
-		"deposit us.a 12.50":                     `AMOUNT is "12.50", expected a whole number of minor units`,
-		"deposit us.a 0":                         `AMOUNT is "0"`,
-		"deposit us.a 9223372036854775808":       "from 1 to 9223372036854775807",
-		"deposit alice 1":                        `ID "alice": expected <region>.<name>`,
-		"deposit xx.alice 1":                     `prefix "xx"`,
-		"deposit us.a 1 --id=":                   `--id is ""`,
-		"deposit us.a 1 --timeout 0s":            "--timeout is 0s",
-		"transfer us.a us.b 1 us.c":              "got 4 arguments",
-		"account get us.a --consistency-token x": `consistency_token "x"`,
-		"cluster wait --timeout 0s":              "--timeout is 0s",
-		"hold create us.a us.b 1 --expires-in 0": "--expires-in is 0s",
-		"audit --region xx":                      `region is "xx"`,
+		"deposit us.a 12.50":                            `AMOUNT is "12.50", expected a whole number of minor units`,
+		"deposit us.a 0":                                `AMOUNT is "0"`,
+		"deposit us.a 9223372036854775808":              "from 1 to 9223372036854775807",
+		"deposit alice 1":                               `ID "alice": expected <region>.<name>`,
+		"deposit xx.alice 1":                            `prefix "xx"`,
+		"deposit us.a 1 --id=":                          `--id is ""`,
+		"deposit us.a 1 --timeout 0s":                   "--timeout is 0s",
+		"transfer us.a us.b 1 us.c":                     "got 4 arguments",
+		"account get us.a us.b --allow-pending-credits": "applies to one account, got 2",
+		"account get us.a --consistency-token x":        `consistency_token "x"`,
+		"cluster wait --timeout 0s":                     "--timeout is 0s",
+		"hold create us.a us.b 1 --expires-in 0":        "--expires-in is 0s",
+		"audit --region xx":                             `region is "xx"`,
 	} {
 		_, err := cluster.runCommand(t, line)
 		require.ErrorContains(t, err, expected, line)

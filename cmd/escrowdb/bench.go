@@ -93,6 +93,8 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
 	flags.BoolVar(&options.AssumeStaticRights, "assume-static-rights", false,
 		"the rights policy is even or shortfall: check local_only refusals against the region's credits")
+	flags.BoolVar(&options.AllowPendingCredits, "allow-pending-credits", false,
+		"set allow_pending_credits on the workload's account reads, and check them against its weaker promise")
 	flags.IntVar(&options.ClientCount, "clients", 1, "with sdk: number of clients per region, each with its own connections")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
 	flags.DurationVar(&options.BatchInterval, "batch-interval", 0,

@@ -73,6 +73,8 @@ type Options struct {
 	AssumeStaticRights bool
 	// Exclusive states that the cluster holds only this run's accounts, so that the audit's counts must match exactly.
 	Exclusive bool
+	// AllowPendingCredits sets allow_pending_credits on the account reads of the load, but not of the verification.
+	AllowPendingCredits bool
 	// ClientCount is the number of SDK clients per region that share the load. 0 selects 1.
 	ClientCount int
 	// BatchInterval is the SDK's minimum time between messages on a stream. 0 sends at once.

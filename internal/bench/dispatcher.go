@@ -222,7 +222,7 @@ func (r *run) buildOperation(item *request) *pb.Operation {
 	if item.schedule.Kind != workload.Read {
 		return r.checker.BuildOperation(item.write)
 	}
-	read := &pb.GetAccountRequest{Id: r.workload.GetAccountID(item.schedule.Account)}
+	read := &pb.GetAccountRequest{Id: r.workload.GetAccountID(item.schedule.Account), AllowPendingCredits: r.AllowPendingCredits}
 	return &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: read}}
 }
 
@@ -292,10 +292,13 @@ func (d *dispatcher) handleAnswer(item *request) {
 	outcome := checker.ParseResult(item.result)
 	if item.schedule.Kind == workload.Read {
 		state := item.result.GetAccount()
-		if state != nil {
-			d.checker.RecordRead(item.write.Account, item.attempt, state)
-		} else {
+		switch {
+		case state == nil:
 			d.checker.RecordReadError(item.write.Account, item.attempt, outcome)
+		case d.AllowPendingCredits:
+			d.checker.RecordPendingCreditsRead(item.write.Account, item.attempt, state)
+		default:
+			d.checker.RecordRead(item.write.Account, item.attempt, state)
 		}
 		d.metrics.addRead(item.schedule.At, item.attempt.AnsweredAt, state != nil)
 		return

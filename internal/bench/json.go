@@ -117,7 +117,10 @@ func (c *jsonConnection) fillRequest(httpRequest *fasthttp.Request, operation *p
 	case *pb.Operation_Refund:
 		path, body = request.Refund.GetAccountId()+"/refunds", messageBody{request.Refund}
 	default:
-		httpRequest.SetRequestURI(c.accountsURL + operation.GetGetAccount().GetId())
+		if path = operation.GetGetAccount().GetId(); operation.GetGetAccount().GetAllowPendingCredits() {
+			path += "?allow_pending_credits=true"
+		}
+		httpRequest.SetRequestURI(c.accountsURL + path)
 		return nil
 	}
 	content, err := json.Marshal(body)

@@ -99,7 +99,7 @@ func (r *run) verifyCluster(ctx context.Context, peers peerGroup, statuses *stat
 	cluster := &verificationCluster{ctx: ctx, run: r}
 	options := checker.VerifyOptions{
 		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
-		BatchSize: verifiedBatchSize,
+		BatchSize: verifiedBatchSize, AuditsConcurrently: true,
 	}
 	r.progress.StartPhase("verifying", progress.UnknownTotal)
 	options.HistoryCount = dividedRunHistoryCount

@@ -115,6 +115,21 @@ func TestCheck(t *testing.T) {
 		{"concurrent stale read", func(f fixture) { f.RecordRead(bob, newAttempt(us, 20, 30), newState(0)) }, ""},
 		{"read from the future", func(f fixture) { f.RecordRead(bob, newAttempt(us, 5, 9), newState(30)) }, RuleReadBounds},
 		{"credit applied twice", func(f fixture) { f.RecordRead(bob, laterInEU, newState(60)) }, RuleReadBounds},
+		{"pending credit allowed", func(f fixture) { f.RecordPendingCreditsRead(bob, later, newState(0)) }, ""},
+		{"pending debit", func(f fixture) { f.RecordPendingCreditsRead(alice, later, newState(100)) }, RuleReadBounds},
+		{"pending credits above the sent credits", func(f fixture) { f.RecordPendingCreditsRead(bob, later, newState(31)) }, RuleReadBounds},
+		{"pending deposit", func(f fixture) {
+			f.recordPayment(newDeposit(bob, 5), newAttempt(us, 21, 22), Confirmed)
+			f.RecordPendingCreditsRead(bob, later, newState(0))
+		}, RuleReadBounds},
+		{"observed credit is pending again", func(f fixture) {
+			f.RecordRead(bob, newAttempt(us, 21, 22), newState(30))
+			f.RecordPendingCreditsRead(bob, later, newState(0))
+		}, RuleMonotonicRead},
+		{"stale payee after a pending credit", func(f fixture) {
+			f.RecordPendingCreditsRead(bob, newAttempt(us, 21, 22), newState(0))
+			f.RecordRead(bob, later, newState(0))
+		}, RuleReadBounds},
 		{"stale read elsewhere", func(f fixture) { f.RecordRead(bob, laterInEU, newState(0)) }, ""},
 		{"stale read with token", func(f fixture) { f.RecordRead(bob, withToken, newState(0)) }, RuleReadBounds},
 		{"stale read after retry elsewhere", func(f fixture) {

@@ -188,7 +188,7 @@ func (i *Importer) ImportChunk(chunk []byte) error {
 		*i.checker.reads.get(i.readBase + i.importedCount - i.header.WriteCount) = readRecord{
 			sentAt: sentAt, answeredAt: answeredAt, balance: reader.ReadVarint(), account: i.readAccount(&reader),
 			token: i.TranslateIndex(WriteIndex(reader.ReadUvarint(uint64(i.header.WriteCount)))), region: i.readRegion(&reader),
-			kind: ReadKind(reader.ReadUvarint(uint64(StatementRead))),
+			kind: ReadKind(reader.ReadUvarint(uint64(len(readKinds) - 1))),
 		}
 	}
 	return reader.Err()

@@ -37,6 +37,9 @@ func (p *checkPass) checkReadOrder(getSubject func() string) {
 			continue
 		}
 		read := t.queries[item.index].read
+		if read.kind == PendingCreditsRead {
+			continue
+		}
 		if order := &p.readOrders[read.region]; p.collectUncertain(order, read) && !order.addRead(read) {
 			var writes []string
 			for _, candidate := range order.uncertain {

@@ -15,19 +15,23 @@ import (
 // ReadKind is the request that showed a balance.
 type ReadKind uint8
 
-// All kinds but SnapshotRead are linearizable within a region. A snapshot is the state at a cut, which orders
-// concurrent postings by timestamp.
+// All kinds but SnapshotRead and PendingCreditsRead are linearizable within a region. A snapshot is the state at a cut,
+// which orders concurrent postings by timestamp. A PendingCreditsRead may lack confirmed credits from other accounts.
 const (
 	AccountRead ReadKind = iota
 	SnapshotRead
 	EntriesRead
 	StatementRead
+	PendingCreditsRead
 )
 
 var readKinds = [...]struct {
 	name       string
 	boundsRule Rule
-}{{"read", RuleReadBounds}, {"snapshot", RuleReadBounds}, {"entry listing", RuleHistory}, {"statement", RuleStatement}}
+}{
+	{"read", RuleReadBounds}, {"snapshot", RuleReadBounds}, {"entry listing", RuleHistory}, {"statement", RuleStatement},
+	{"read with allow_pending_credits", RuleReadBounds},
+}
 
 type readRecord struct {
 	sentAt, answeredAt time.Duration
@@ -65,6 +69,12 @@ type auditRecord struct {
 func (c *Checker) RecordRead(account AccountIndex, attempt Attempt, state *pb.Account) {
 	c.checkDeadline(attempt)
 	c.recordState(AccountRead, account, attempt, state)
+}
+
+// RecordPendingCreditsRead records a successful GetAccount with allow_pending_credits.
+func (c *Checker) RecordPendingCreditsRead(account AccountIndex, attempt Attempt, state *pb.Account) {
+	c.checkDeadline(attempt)
+	c.recordState(PendingCreditsRead, account, attempt, state)
 }
 
 // RecordReadError records a read of an account that returned an error.

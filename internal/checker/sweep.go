@@ -14,6 +14,8 @@ import (
 //   - Interval: it includes what was certain at its start, and at most what was possible at its end.
 //   - Monotonic: it also includes as many credits and debits as the reads that ended before its start must have included.
 //   - Instant: unless it is a snapshot, it includes what was certain, and at most what was possible, at one instant.
+//
+// For a PendingCreditsRead the only certain credits are the deposits, and it has no lower bound at an instant.
 type sweep struct {
 	possible, confirmed sums
 	held, released      int64
@@ -24,6 +26,8 @@ type sweep struct {
 
 type regionSweep struct {
 	certain sums
+	// certainDeposits is part of certain.credits.
+	certainDeposits int64
 	// confirmed counts the writes that their first confirmation made certain here.
 	confirmed sums
 	// observed holds the lowest totals that explain the finished reads.
@@ -70,7 +74,7 @@ func (s *sweep) reset(regionCount int) {
 	*s = sweep{regions: s.regions, openQueries: s.openQueries}
 	for index := range s.regions {
 		region := &s.regions[index]
-		region.certain, region.confirmed, region.observed = sums{}, sums{}, sums{}
+		region.certain, region.confirmed, region.observed, region.certainDeposits = sums{}, sums{}, sums{}, 0
 	}
 }
 
@@ -129,6 +133,9 @@ func (p *checkPass) confirmPosting(current *posting, regions regionMask, getSubj
 			if s.regions[index].certain.add(current.amount); isFirst {
 				s.regions[index].confirmed.add(current.amount)
 			}
+			if current.isDeposit {
+				s.regions[index].certainDeposits += current.amount
+			}
 		}
 	}
 	current.certainIn |= regions
@@ -138,6 +145,7 @@ func (p *checkPass) startQuery(item query, eventIndex int) queryStart {
 	s, region := &p.sweep, &p.sweep.regions[item.region]
 	region.openQueryCount++
 	start := queryStart{eventIndex, region.certain, region.confirmed, region.observed, s.released}
+	certainDeposits := region.certainDeposits
 	if item.read == nil {
 		// The barrier brings in what any region had posted.
 		start.certain = s.confirmed
@@ -149,6 +157,12 @@ func (p *checkPass) startQuery(item query, eventIndex int) queryStart {
 		if start.certain.add(covered.amount); covered.certainIn == 0 {
 			start.confirmed.add(covered.amount)
 		}
+		if covered.isDeposit {
+			certainDeposits += covered.amount
+		}
+	}
+	if item.read != nil && item.read.kind == PendingCreditsRead {
+		start.certain.credits = certainDeposits
 	}
 	start.observed.raiseTo(start.certain)
 	return start
@@ -175,6 +189,9 @@ func (p *checkPass) finishQuery(item query, start queryStart, getSubject func() 
 		held := s.held - start.released
 		p.classifyRefusal(item.refusal, interval.minimum-held, max(monotonic.minimum, instant.minimum)-held)
 		return
+	}
+	if read.kind == PendingCreditsRead {
+		instant.minimum = monotonic.minimum
 	}
 	report := func(rule Rule, expected bounds) {
 		p.timeline.hasInvalidRead = true

@@ -34,6 +34,7 @@ type posting struct {
 	amount    int64
 	write     WriteIndex
 	certainIn regionMask
+	isDeposit bool
 }
 
 // query is a read, or a refusal for lack of funds or rights if read is nil.
@@ -105,7 +106,7 @@ func (p *checkPass) addPosting(index WriteIndex, amount int64) {
 		return
 	}
 	postingIndex := uint32(len(t.postings))
-	t.postings = append(t.postings, posting{amount: amount, write: index})
+	t.postings = append(t.postings, posting{amount: amount, write: index, isDeposit: write.getKind() == pb.PaymentKind_deposit})
 	t.events = append(t.events, event{write.sentAt, postingIndex, 0, eventSent})
 	if write.outcome == Confirmed {
 		t.events = append(t.events, event{write.answeredAt, postingIndex, 1<<write.owner | 1<<write.region, eventConfirmed})

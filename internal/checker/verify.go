@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -52,6 +53,8 @@ type VerifyOptions struct {
 	// StepTimeout bounds the retries of one request, and the wait for convergence. Default 30 s.
 	StepTimeout time.Duration
 	Seed        uint64
+	// AuditsConcurrently audits all regions at once. Cluster.GetAudit and Cluster.Now must then be safe for concurrent use.
+	AuditsConcurrently bool
 }
 
 type verifier struct {
@@ -196,23 +199,48 @@ func haveEqualBalances(a, b *pb.Audit) bool {
 	return proto.Equal(dropHistory(a), dropHistory(b))
 }
 
+type auditAnswer struct {
+	attempt Attempt
+	audit   *pb.Audit
+	err     error
+}
+
+func (v *verifier) requestAudit(region int) auditAnswer {
+	sentAt := v.cluster.Now()
+	audit, err := v.cluster.GetAudit(region)
+	return auditAnswer{Attempt{Region: region, SentAt: sentAt, AnsweredAt: v.cluster.Now()}, audit, err}
+}
+
+func (v *verifier) requestAllAudits() []auditAnswer {
+	answers := make([]auditAnswer, len(v.options.Regions))
+	var requests sync.WaitGroup
+	for region := range answers {
+		requests.Go(func() { answers[region] = v.requestAudit(region) })
+	}
+	requests.Wait()
+	return answers
+}
+
 func (v *verifier) waitForAudits(areEqual func(a, b *pb.Audit) bool) *pb.Audit {
 	var first *pb.Audit
 	var difference string
 	converged := v.retryUntil(func() bool {
+		getAnswer := v.requestAudit
+		if v.AuditsConcurrently {
+			answers := v.requestAllAudits()
+			getAnswer = func(region int) auditAnswer { return answers[region] }
+		}
 		for region, name := range v.options.Regions {
-			attempt := Attempt{Region: region, SentAt: v.cluster.Now()}
-			audit, err := v.cluster.GetAudit(region)
-			if err != nil {
-				difference = fmt.Sprintf("audit in %s: %v", name, err)
+			answer := getAnswer(region)
+			if answer.err != nil {
+				difference = fmt.Sprintf("audit in %s: %v", name, answer.err)
 				return false
 			}
-			attempt.AnsweredAt = v.cluster.Now()
-			v.RecordAudit(attempt, audit)
+			v.RecordAudit(answer.attempt, answer.audit)
 			if region == 0 {
-				first = audit
-			} else if !areEqual(first, audit) {
-				difference = fmt.Sprintf("%s has {%v}, %s has {%v}", v.options.Regions[0], first, name, audit)
+				first = answer.audit
+			} else if !areEqual(first, answer.audit) {
+				difference = fmt.Sprintf("%s has {%v}, %s has {%v}", v.options.Regions[0], first, name, answer.audit)
 				return false
 			}
 		}

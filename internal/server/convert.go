@@ -135,6 +135,7 @@ func (c *Converter) ConvertTransfer(source *pb.TransferRequest, target *wire.Req
 // ConvertGetAccount converts to a GET_ACCOUNT request.
 func (c *Converter) ConvertGetAccount(source *pb.GetAccountRequest, target *wire.Request) error {
 	target.Operation, target.Account = wire.Operation_GET_ACCOUNT, source.GetId()
+	target.AllowPendingCredits = source.GetAllowPendingCredits()
 	return c.validateID("id", target.Account)
 }
 

@@ -47,6 +47,8 @@ type reader struct {
 	region int
 	// after, if set, is a confirmed payment.
 	after *payment
+	// allowPendingCredits applies to readAccount.
+	allowPendingCredits bool
 }
 
 func (r reader) getToken() string {
@@ -125,13 +127,18 @@ func (c *client) openAccounts(openings []checker.Write) {
 }
 
 func (c *client) readAccount(from reader, account checker.AccountIndex, accountID string) {
-	operation := &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: accountID}}}
+	request := &pb.GetAccountRequest{Id: accountID, AllowPendingCredits: from.allowPendingCredits}
+	operation := &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: request}}
 	c.s.sendOperation(from.region, operation, from.getToken(), server.DefaultTimeout, func(attempt checker.Attempt, result *pb.Result) {
-		if state := result.GetAccount(); state != nil {
+		switch state := result.GetAccount(); {
+		case state == nil:
+			c.s.checker.RecordReadError(account, attempt, checker.ParseResult(result))
+		case from.allowPendingCredits:
+			c.s.counters["sim_pending_credits_reads"]++
+			c.s.checker.RecordPendingCreditsRead(account, from.addToken(attempt), state)
+		default:
 			c.s.counters["sim_reads"]++
 			c.s.checker.RecordRead(account, from.addToken(attempt), state)
-		} else {
-			c.s.checker.RecordReadError(account, attempt, checker.ParseResult(result))
 		}
 	})
 }

@@ -191,6 +191,7 @@ func (t *randomTraffic) sendProbe() {
 		t.sendPayment(t.drawOpening(t.nextLate, drawElement(random, "USD", "USD", "EUR")))
 		t.nextLate++
 	case draw < 88:
+		from.allowPendingCredits = draw >= 85
 		client.readAccount(from, anyAccount, t.accountIDs[anyAccount])
 	case draw < 97:
 		client.readSnapshot(from, t.closedSet, t.accountIDs[t.closed.start:t.closed.end])
@@ -268,7 +269,7 @@ func (t *randomTraffic) sendFollowUp(sent *payment, region int, outcome checker.
 		account = sent.Payee
 	}
 	if outcome == checker.Confirmed && random.drawChance(0.4) {
-		from = reader{t.drawRegion(), sent}
+		from = reader{region: t.drawRegion(), after: sent}
 	}
 	switch draw := random.IntN(100); {
 	case draw < 10 && sent.Amount > 0:
@@ -280,6 +281,7 @@ func (t *randomTraffic) sendFollowUp(sent *payment, region int, outcome checker.
 	case draw < 60 && account < t.closed.end:
 		client.readSnapshot(from, t.closedSet, t.accountIDs[t.closed.start:t.closed.end])
 	default:
+		from.allowPendingCredits = draw >= 92
 		client.readAccount(from, account, t.accountIDs[account])
 	}
 }

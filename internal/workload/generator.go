@@ -78,14 +78,17 @@ type Generator struct {
 	workload *Workload
 	part     Part
 	random   source
-	// rates holds the payments per second of each class, and then of each hot account group.
-	rates       []float64
-	rateSum     float64
-	classes     []classState
-	hotGroups   []hotGroupState
-	nextArrival float64 // Seconds.
-	sequence    uint64
-	pending     operationQueue
+	// rates holds the payments per second of each class, then of each hot account group, and then the reads per second
+	// of each group in polledGroups.
+	rates        []float64
+	rateSum      float64
+	classes      []classState
+	hotGroups    []hotGroupState
+	polledGroups []*accountGroup
+	pollCount    int
+	nextArrival  float64 // Seconds.
+	sequence     uint64
+	pending      operationQueue
 }
 
 type classState struct {
@@ -142,6 +145,11 @@ func (w *Workload) NewGenerator(part Part) (*Generator, error) {
 		g.rates = append(g.rates, rate)
 		g.hotGroups = append(g.hotGroups, w.newHotGroupState(index))
 	}
+	for index, hot := range w.spec.HotAccounts {
+		if group := &w.groups[len(w.spec.Populations)+index]; hot.ReadRate > 0 {
+			g.rates, g.polledGroups = append(g.rates, hot.ReadRate*float64(group.count)), append(g.polledGroups, group)
+		}
+	}
 	for _, rate := range g.rates {
 		g.rateSum += rate
 	}
@@ -158,11 +166,23 @@ func (g *Generator) GenerateOperation() Operation {
 			return g.pending.popOperation()
 		}
 		g.nextArrival += g.random.drawExponential() / g.rateSum
-		if index := g.random.drawWeightedIndex(g.rates); index < len(g.classes) {
+		switch index := g.random.drawWeightedIndex(g.rates); {
+		case index < len(g.classes):
 			g.generateClassPayment(index, at)
-		} else {
+		case index < len(g.classes)+len(g.hotGroups):
 			g.generateHotPayment(index-len(g.classes), at)
+		default:
+			g.generateHotRead(g.polledGroups[index-len(g.classes)-len(g.hotGroups)], at)
 		}
+	}
+}
+
+// generateHotRead queues a read of HotAccount.ReadRate, if it belongs to this part.
+func (g *Generator) generateHotRead(group *accountGroup, at time.Duration) {
+	account := group.firstIndex + g.random.drawIndex(group.count)
+	region := g.workload.GetHome(account)
+	if g.pollCount++; g.pollCount%g.part.Count == g.part.Index && g.part.hasRegion(g.workload, region) {
+		g.pending.pushOperation(Operation{At: at, Kind: Read, Account: account, Region: region})
 	}
 }
 

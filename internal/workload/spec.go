@@ -130,6 +130,8 @@ type HotAccount struct {
 	TopUp         TopUp         `yaml:"top_up"`
 	Credits       Credits       `yaml:"credits"`
 	Retries       Retries       `yaml:"retries"`
+	// ReadRate is the number of balance reads per second of each account, in its home region.
+	ReadRate float64 `yaml:"read_rate"`
 }
 
 // Drift multiplies each region's weight by a new lognormal(1, Sigma) factor every Period.

@@ -156,6 +156,7 @@ func (v *validator) checkRetries(field string, retries Retries) {
 func (v *validator) checkHotAccount(field string, hot HotAccount) {
 	checkRange(v, field+".count", hot.Count, 0, MaxHotAccountCount)
 	v.checkWeights(field+".homes", hot.Homes)
+	checkRange(v, field+".read_rate", hot.ReadRate, 0, MaxRate/float64(max(hot.Count, 1)))
 	checkRange(v, field+".rate_share", hot.RateShare, 1e-6, 1)
 	if hot.MaxRate != 0 {
 		checkRange(v, field+".max_rate", hot.MaxRate, minRate, MaxRate)

@@ -1483,10 +1483,13 @@ func (x *WriteResponse) GetLiftedFreezeIds() []string {
 }
 
 type GetAccountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Answers without waiting for the region's other shards. The account has every debit and deposit, and may lack credits
+	// that other shards confirmed moments ago, even with their consistency token.
+	AllowPendingCredits bool `protobuf:"varint,2,opt,name=allow_pending_credits,json=allowPendingCredits,proto3" json:"allow_pending_credits,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetAccountRequest) Reset() {
@@ -1524,6 +1527,13 @@ func (x *GetAccountRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *GetAccountRequest) GetAllowPendingCredits() bool {
+	if x != nil {
+		return x.AllowPendingCredits
+	}
+	return false
 }
 
 type Account struct {
@@ -4941,9 +4951,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\x12*\n" +
 	"\x11lifted_freeze_ids\x18\b \x03(\tR\x0fliftedFreezeIdsB\n" +
 	"\n" +
-	"\b_regions\"(\n" +
+	"\b_regions\"\\\n" +
 	"\x11GetAccountRequest\x12\x13\n" +
-	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\"\xd8\x03\n" +
+	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x122\n" +
+	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\"\xd8\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
