@@ -100,3 +100,6 @@ had received 100. The simulator's accounts never spend released money, so it had
 | Expire every hold that was due at the record's last timestamp | Rejected for the same reason, if the clock jumped before the loss. |
 | Let the ledger search an unfunded account's holds | Rejected on reading the code: open holds are indexed by deadline only. |
 | Expire a hold on evidence | Chosen. A refusal with `hold_expired` proves the expiry, and so does a confirmed debit after the deadline that lacks funds. The command replays the second as such a refusal, so the API is unchanged. |
+
+The first version expired holds only after the last pass. With random holds of 3 s for an account's whole share, later writes had by then
+taken the money of a blocked hold, which stayed unfunded. A batch now ends at each debit that follows the deadline of an unclosed hold.

@@ -1,8 +1,11 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -10,30 +13,83 @@ import (
 	"woodhaven.example/escrowdb/internal/ids"
 )
 
-// expireDueHolds expires each of holds whose deadline precedes an unfunded write of its account, and returns the others.
+// unclosedHolds has, by account and in the order of their deadlines, the holds whose expiry a restore may have lost.
 //
 // No record has the expiries, and a replayed hold gets its whole timeout again. So it can keep money that it had released,
 // and that a later write had spent. The deadline alone proves no expiry, since a hold whose timestamp lagged is postponed.
-func expireDueHolds(ctx context.Context, holds []*Write, undecided []Problem, send SendFunc) (remaining []*Write, _ error) {
-	lastUnfundedTimestamps, expiriesByRegion := map[string]uint64{}, map[int][]*Write{}
-	for _, problem := range undecided {
-		if problem.Outcome == pb.ReplayOutcome_unfunded.String() {
-			lastUnfundedTimestamps[problem.Account] = max(lastUnfundedTimestamps[problem.Account], problem.timestamp)
+type unclosedHolds map[string][]*Write
+
+// listUnclosedHolds returns the confirmed holds of writes that no void or final capture follows.
+func listUnclosedHolds(writes []*Write) unclosedHolds {
+	holds, isClosed := unclosedHolds{}, map[writeKey]bool{}
+	for _, write := range writes {
+		if request := write.message.Request; write.message.Answer.Status == pb.Status_confirmed && !request.GetCaptureHold().GetKeepOpen() {
+			if holdID := cmp.Or(request.GetCaptureHold().GetHoldId(), request.GetVoidHold().GetHoldId()); holdID != "" {
+				isClosed[writeKey{account: write.Account, id: holdID}] = true
+			}
 		}
 	}
-	for _, hold := range holds {
-		if hold.holdDeadline > lastUnfundedTimestamps[hold.Account] {
-			remaining = append(remaining, hold)
-		} else {
-			expiriesByRegion[hold.region] = append(expiriesByRegion[hold.region], newExpiry(hold))
+	for _, write := range writes {
+		if write.holdDeadline != 0 && !isClosed[write.getKey()] {
+			holds[write.Account] = append(holds[write.Account], write)
 		}
 	}
-	for region, expiries := range expiriesByRegion {
-		if _, err := sendBatches(ctx, region, expiries, send); err != nil {
+	for _, list := range holds {
+		slices.SortStableFunc(list, func(a, b *Write) int { return cmp.Compare(a.holdDeadline, b.holdDeadline) })
+	}
+	return holds
+}
+
+// listDue returns the holds of the account of debit whose deadline is not after its timestamp, or nil for any other write.
+func (h unclosedHolds) listDue(debit *Write) []*Write {
+	if !debit.mayNeedFunds {
+		return nil
+	}
+	holds := h[debit.Account]
+	return holds[:sort.Search(len(holds), func(index int) bool { return holds[index].holdDeadline > debit.timestamp })]
+}
+
+// sendWithExpiries is sendBatches, but ends a batch with each debit that follows the deadline of a hold. If that debit is
+// unfunded, it expires those holds and sends it again, before a later write can take its money.
+func (h unclosedHolds) sendWithExpiries(ctx context.Context, region int, writes []*Write, send SendFunc) (results []*pb.ReplayResult, _ error) {
+	for index, write := range writes {
+		if index < len(writes)-1 && len(h.listDue(write)) == 0 {
+			continue
+		}
+		sent, err := sendBatches(ctx, region, writes[len(results):index+1], send)
+		if err != nil {
 			return nil, err
 		}
+		results = append(results, sent...)
+		if results[index].GetOutcome() != pb.ReplayOutcome_unfunded || len(h.listDue(write)) == 0 {
+			continue
+		}
+		if err := h.expireDue(ctx, write, send); err != nil {
+			return nil, err
+		}
+		if sent, err = sendBatches(ctx, region, []*Write{write}, send); err != nil {
+			return nil, err
+		}
+		results[index] = sent[0]
 	}
-	return remaining, nil
+	return results, nil
+}
+
+// expireDue expires and removes the holds of listDue, except those that have yet to be replayed.
+func (h unclosedHolds) expireDue(ctx context.Context, debit *Write, send SendFunc) error {
+	due := h.listDue(debit)
+	var remaining []*Write
+	for _, hold := range due {
+		results, err := sendBatches(ctx, hold.region, []*Write{newExpiry(hold)}, send)
+		if err != nil {
+			return err
+		}
+		if results[0].GetOutcome() == pb.ReplayOutcome_unfunded {
+			remaining = append(remaining, hold)
+		}
+	}
+	h[debit.Account] = slices.Replace(h[debit.Account], 0, len(due), remaining...)
+	return nil
 }
 
 // newExpiry returns a void of hold that was refused with hold_expired. Its replay expires the hold, if that is open.

@@ -33,6 +33,10 @@ const (
 // rejectionCodes are the errors that prove that an attempt had no effect. After any other, the outcome is unknown.
 var rejectionCodes = []codes.Code{codes.InvalidArgument, codes.AlreadyExists, codes.Unauthenticated, codes.PermissionDenied}
 
+var debitOperations = []wire.Operation{
+	wire.Operation_WITHDRAW, wire.Operation_TRANSFER, wire.Operation_HOLD, wire.Operation_CAPTURE, wire.Operation_REFUND,
+}
+
 // Write is one line of a record.
 type Write struct {
 	File    string `json:"file"`
@@ -47,6 +51,8 @@ type Write struct {
 	timestamp uint64
 	// holdDeadline is timestamp plus the timeout of a confirmed hold, and otherwise 0.
 	holdDeadline uint64
+	// mayNeedFunds marks a confirmed debit that is not known to have survived.
+	mayNeedFunds bool
 	// message lacks the answer if the request got no final one.
 	message *pb.AnsweredWrite
 }
@@ -125,11 +131,15 @@ func parseLine(cluster *config.Cluster, line []byte) (*Write, error) {
 		Account: request.Account, ID: cmp.Or(request.PaymentId, request.Account), isOpening: request.Operation == wire.Operation_OPEN,
 		timestamp: request.Replay.GetTimestamp(), message: message,
 	}
-	if request.Operation == wire.Operation_HOLD && answer.GetStatus() == pb.Status_confirmed {
+	isDebit := answer.GetStatus() == pb.Status_confirmed && slices.Contains(debitOperations, request.Operation)
+	if isDebit && request.Operation == wire.Operation_HOLD {
 		write.holdDeadline = write.timestamp + uint64(request.Terms.HoldTimeout)
 	}
 	owner, _ := ids.Split(write.ID)
 	write.region, _ = cluster.FindRegion(owner)
+	periods := cluster.Regions[write.region].Restore.LostPeriods
+	hasSurvived := len(periods) > 0 && !slices.ContainsFunc(periods, func(period config.LostPeriod) bool { return period.After < write.timestamp })
+	write.mayNeedFunds = isDebit && !hasSurvived
 	return write, nil
 }
 

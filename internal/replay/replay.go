@@ -67,12 +67,11 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 		slices.SortStableFunc(queue, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
 	}
 	var undecided []Problem
-	// holds are in effect, and expireDueHolds has not expired them.
-	var holds []*Write
+	holds := listUnclosedHolds(slices.Concat(queues...))
 	for hasProgress := true; hasProgress; {
 		hasProgress, undecided = false, nil
 		for region, queue := range queues {
-			results, err := sendBatches(ctx, region, queue, send)
+			results, err := holds.sendWithExpiries(ctx, region, queue, send)
 			if err != nil {
 				return nil, fmt.Errorf("replay in region %s: %w; it is safe to run the command again", cluster.Regions[region].Name, err)
 			}
@@ -83,22 +82,12 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 					// A skipped write also counts as progress, since an attempt whose response was lost may have applied it.
 					hasProgress = true
 					report.Counts[problem.Outcome]++
-					if problem.holdDeadline != 0 {
-						holds = append(holds, problem.Write)
-					}
 				case pb.ReplayOutcome_unfunded, pb.ReplayOutcome_ambiguous:
 					queues[region], undecided = append(queues[region], queue[index]), append(undecided, problem)
 				default:
 					report.Problems = append(report.Problems, problem)
 				}
 			}
-		}
-		if !hasProgress {
-			remaining, err := expireDueHolds(ctx, holds, undecided, send)
-			if err != nil {
-				return nil, fmt.Errorf("replay the expiries of holds: %w; it is safe to run the command again", err)
-			}
-			holds, hasProgress = remaining, len(remaining) < len(holds)
 		}
 	}
 	report.Problems = append(report.Problems, undecided...)

@@ -163,20 +163,25 @@ func TestRunKeepsBatchesWithinTheRequestLimit(t *testing.T) {
 	require.Len(t, ledger.appliedIDs, server.MaxReplayWrites)
 }
 
-func TestRunExpiresOnlyTheHoldsThatWereDueAtAnUnfundedWrite(t *testing.T) {
+func TestRunExpiresDueHoldsBeforeItPassesAnUnfundedWrite(t *testing.T) {
 	formatHold := func(account, id, timeout string) string {
 		return fmt.Sprintf(`{"request":{"create_hold":{"account_id":%q,"id":%q,"to":"us.z","amount":1,"timeout":%q}},"answer":%s}`,
 			account, id, timeout, formatConfirmation(1))
 	}
-	var expiredIDs []string
+	var effects []string
 	send := func(_ context.Context, _ int, writes []*pb.AnsweredWrite) (results []*pb.ReplayResult, _ error) {
 		for _, write := range writes {
 			require.NoError(t, server.NewConverter(testCluster, 0).ConvertReplay(write, new(wire.Request)))
 			result := &pb.ReplayResult{Outcome: pb.ReplayOutcome_applied}
-			if write.Answer.Reason == pb.Reason_hold_expired {
-				expiredIDs, result.Outcome = append(expiredIDs, write.Request.GetVoidHold().GetHoldId()), pb.ReplayOutcome_recorded
-			} else if withdrawal := write.Request.GetWithdraw(); withdrawal.GetAmount() > int64(len(expiredIDs)) {
+			switch withdrawal := write.Request.GetWithdraw(); {
+			case write.Answer.Reason == pb.Reason_hold_expired:
+				effects, result.Outcome = append(effects, write.Request.GetVoidHold().GetHoldId()), pb.ReplayOutcome_recorded
+			case withdrawal.GetAmount() > 9, withdrawal.GetAmount() > 1 && !slices.Contains(effects, "us.due"):
 				result.Outcome = pb.ReplayOutcome_unfunded
+			case slices.Contains(effects, withdrawal.GetId()):
+				result.Outcome = pb.ReplayOutcome_skipped
+			case withdrawal != nil:
+				effects = append(effects, withdrawal.Id)
 			}
 			results = append(results, result)
 		}
@@ -184,9 +189,13 @@ func TestRunExpiresOnlyTheHoldsThatWereDueAtAnUnfundedWrite(t *testing.T) {
 	}
 	report, err := Run(t.Context(), testCluster, []int{0}, parseLines(t,
 		formatHold("us.a", "us.due", "1s"), formatHold("us.a", "us.not-due", "3s"), formatHold("us.b", "us.other-account", "1s"),
-		formatLine("withdraw", "us.w1", 1, formatConfirmation(2e9)), formatLine("withdraw", "us.w2", 99, formatConfirmation(2e9+1)),
+		formatHold("us.a", "us.voided", "1s"),
+		`{"request":{"void_hold":{"account_id":"us.a","hold_id":"us.voided","id":"us.v"}},"answer":`+formatConfirmation(2)+`}`,
+		formatLine("withdraw", "us.funded", 1, formatConfirmation(2e9)), formatLine("withdraw", "us.funded", 1, formatConfirmation(2e9)),
+		formatLine("withdraw", "us.blocked", 2, formatConfirmation(2e9+1)),
+		formatLine("withdraw", "us.later", 1, formatConfirmation(2e9+2)), formatLine("withdraw", "us.unfunded", 99, formatConfirmation(2e9+3)),
 	), send)
 	require.NoError(t, err)
-	require.Equal(t, []string{"us.due"}, expiredIDs)
-	require.Equal(t, map[string]int{"applied": 4, "unfunded": 1}, report.Counts)
+	require.Equal(t, []string{"us.funded", "us.due", "us.blocked", "us.later"}, effects)
+	require.Equal(t, map[string]int{"applied": 8, "skipped": 1, "unfunded": 1}, report.Counts)
 }
