@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/credentials"
 	"woodhaven.example/escrowdb/internal/node"
+	"woodhaven.example/escrowdb/internal/rawio"
 	"woodhaven.example/escrowdb/internal/replica"
 )
 
@@ -40,7 +41,7 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 				return fmt.Errorf("--data-dir %s contains the configuration file, expected a directory for the node's data only",
 					options.DataDirectory)
 			}
-			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("node", options.Name)
+			options.Logger = slog.New(slog.NewJSONHandler(rawio.WrapOutput(command.ErrOrStderr()), nil)).With("node", options.Name)
 			if format {
 				return formatDataDirectory(options)
 			}

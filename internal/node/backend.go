@@ -29,6 +29,7 @@ type backend struct {
 	// describeProcess adds the state of the process and its connections to a STATUS response.
 	describeProcess func(status *pb.NodeStatus)
 	reloader        *reloader
+	stages          stageTimes
 	auditor         auditor
 	quarantineAlarm quarantineAlarm
 	// unavailableReason is non-nil while there is no host.
@@ -94,18 +95,28 @@ func (s *submission) answerRequest(index int, response *wire.Response) {
 		return
 	}
 	s.unansweredCount.Add(-1)
-	if status := response.Status; status != nil {
-		if status.Counters == nil {
-			status.Counters = map[string]uint64{}
-		}
-		s.backend.describeProcess(status)
-		s.backend.auditor.describeAudits(status)
-		s.backend.quarantineAlarm.describeQuarantines(status)
-		if alarm := s.backend.reloader.alarm.Load(); alarm != nil {
-			status.Alarms = append(status.Alarms, *alarm)
-		}
+	if response.Status == nil {
+		s.done(index, response)
+		return
 	}
-	s.done(index, response)
+	go func() {
+		s.backend.completeStatus(response.Status)
+		s.done(index, response)
+	}()
+}
+
+// completeStatus adds everything that needs no state of the host. It reads /proc, so the event loop must not call it.
+func (b *backend) completeStatus(status *pb.NodeStatus) {
+	if status.Counters == nil {
+		status.Counters = map[string]uint64{}
+	}
+	b.describeProcess(status)
+	b.stages.addCounters(status.Counters)
+	b.auditor.describeAudits(status)
+	b.quarantineAlarm.describeQuarantines(status)
+	if alarm := b.reloader.alarm.Load(); alarm != nil {
+		status.Alarms = append(status.Alarms, *alarm)
+	}
 }
 
 func (s *submission) rejectAll(code wire.Code, message string) {

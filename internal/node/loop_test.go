@@ -127,8 +127,34 @@ func TestStatusHasProcessCountersAndShutdownHandsOver(t *testing.T) {
 	counters := receiveValue(t, submitRequests(loop.backend, 1, testTimeout)).Status.Counters
 	require.Positive(t, counters["cpu_microseconds"])
 	require.Positive(t, counters["heap_bytes"])
+	require.EqualValues(t, 1, counters["stage_sync_count"])
+	require.EqualValues(t, 1, counters["stage_queue_count"])
+	require.Positive(t, counters["stage_turn_count"])
 	loop.beginShutdown()
 	receiveValue(t, loop.handedOver)
+}
+
+func TestLoopRunsWhileAStatusIsCompleted(t *testing.T) {
+	loop, _ := startLoop(t, t.TempDir(), succeed, succeed)
+	entered, release := make(chan struct{}), make(chan struct{})
+	defer close(release)
+	loop.backend.describeProcess = func(*pb.NodeStatus) {
+		close(entered)
+		<-release
+	}
+	submitRequests(loop.backend, 1, testTimeout)
+	receiveValue(t, entered)
+	loop.beginShutdown()
+	receiveValue(t, loop.handedOver)
+}
+
+func TestStageCounters(t *testing.T) {
+	var stages stageTimes
+	stages.turn.record(slowStageDuration)
+	stages.turn.record(slowStageDuration + time.Millisecond)
+	counters := map[string]uint64{}
+	stages.addCounters(counters)
+	require.Subset(t, counters, map[string]uint64{"stage_turn_microseconds": 21_000, "stage_turn_count": 2, "stage_turn_over_10ms": 1})
 }
 
 func TestBlockedLoopAnswersTimeoutThenOverloaded(t *testing.T) {

@@ -1,32 +1,6 @@
 package node
 
-import (
-	"maps"
-	"sync"
-	"time"
-
-	"github.com/prometheus/procfs"
-)
-
-// machineSampleLifetime bounds the time that status requests and health probes make the event loop spend in /proc.
-const machineSampleLifetime = 100 * time.Millisecond
-
-// machineSampler caches the machine's counters. The zero value is ready, and safe for concurrent use.
-type machineSampler struct {
-	mutex      sync.Mutex
-	counters   map[string]uint64
-	sampleTime time.Time
-}
-
-func (s *machineSampler) addCounters(counters map[string]uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if time.Since(s.sampleTime) >= machineSampleLifetime {
-		s.counters, s.sampleTime = map[string]uint64{}, time.Now()
-		addMachineCounters(s.counters, procfs.DefaultMountPoint)
-	}
-	maps.Copy(counters, s.counters)
-}
+import "github.com/prometheus/procfs"
 
 // addMachineCounters sets the machine_* counters, which are totals since boot. Without procPath it sets none.
 func addMachineCounters(counters map[string]uint64, procPath string) {

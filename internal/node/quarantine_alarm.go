@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"fmt"
-	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/rawio"
 )
 
 const quarantinePollInterval = time.Second
@@ -22,13 +24,14 @@ func (a *quarantineAlarm) watchDirectory(ctx context.Context, path string) {
 	ticker := time.NewTicker(quarantinePollInterval)
 	defer ticker.Stop()
 	for {
-		if entries, err := os.ReadDir(path); err == nil {
-			var names []string
-			for _, entry := range entries {
-				if entry.IsDir() && strings.HasPrefix(entry.Name(), quarantinePrefix) {
-					names = append(names, entry.Name())
+		if names, err := rawio.ListDirectory(path); err == nil {
+			names = slices.DeleteFunc(names, func(name string) bool {
+				if !strings.HasPrefix(name, quarantinePrefix) {
+					return true
 				}
-			}
+				info, err := rawio.GetInfo(filepath.Join(path, name))
+				return err != nil || !info.IsDirectory
+			})
 			a.names.Store(&names)
 		}
 		select {

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/rawio"
 	"woodhaven.example/escrowdb/internal/replica"
 )
 
@@ -72,7 +72,7 @@ func (r *reloader) reloadFile() {
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
 	current := r.current.Load()
-	content, err := os.ReadFile(r.path)
+	content, err := rawio.ReadFile(r.path)
 	if err == nil && current == r.lastCluster && bytes.Equal(content, r.lastContent) {
 		return
 	}

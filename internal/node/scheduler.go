@@ -3,6 +3,7 @@ package node
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/storage"
 )
@@ -22,13 +23,14 @@ type lane struct {
 // scheduler implements storage.Scheduler with one goroutine per lane. It serves one host.
 type scheduler struct {
 	inbox    *inbox
+	syncTime *stageTime
 	lanes    [storage.LaneCount]lane
 	canceled atomic.Bool
 	workers  sync.WaitGroup
 }
 
-func startScheduler(inbox *inbox) *scheduler {
-	s := &scheduler{inbox: inbox}
+func startScheduler(inbox *inbox, syncTime *stageTime) *scheduler {
+	s := &scheduler{inbox: inbox, syncTime: syncTime}
 	for index := range s.lanes {
 		lane := &s.lanes[index]
 		lane.changed.L = &lane.mutex
@@ -63,7 +65,12 @@ func (s *scheduler) runLane(lane *lane) {
 			if s.canceled.Load() {
 				return
 			}
-			if err := next.work(); err != nil {
+			startTime := time.Now()
+			err := next.work()
+			if lane == &s.lanes[storage.LaneWAL] {
+				s.syncTime.record(time.Since(startTime))
+			}
+			if err != nil {
 				s.cancel()
 				s.inbox.addCompletion(completion{err: err})
 			} else if next.done != nil {

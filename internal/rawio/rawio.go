@@ -1,20 +1,53 @@
-// Package rawio makes the system calls of a Raft round without involving the Go scheduler.
+// Package rawio makes a node's system calls without involving the Go scheduler.
 //
 // Each ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs plus the timer slack.
 // With GOMAXPROCS 1 it also moves the scheduler to another thread during every synced write. Those context switches end
-// only if both the sockets and the synced write avoid ordinary system calls.
+// only if both the sockets and the files avoid ordinary system calls.
+//
+// The idle monitor thread polls only every 10 ms, so an ordinary system call that blocks can then keep the only processor
+// for 20 ms. A running node must therefore use this package for files (journal/driver-wake-ups.md).
 package rawio
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"runtime"
+	"slices"
+	"syscall"
 )
 
-// IsEnabled reports whether ESCROWDB_RAW_IO is 1, on a supported system with GOMAXPROCS 1.
-//
-// It saves about a third of a node's voluntary context switches. It is off by default because the idle monitor thread
-// polls only every 10 ms, so a slow background write can then block all goroutines for up to 20 ms. Turn it on for a
-// one-core machine with a fast disk, if a benchmark there shows a lower p99 (journal/driver-wake-ups.md).
+// IsEnabled reports whether GOMAXPROCS is 1 on a supported system, and ESCROWDB_RAW_IO is not 0.
 func IsEnabled() bool {
-	return isSupported && os.Getenv("ESCROWDB_RAW_IO") == "1" && runtime.GOMAXPROCS(0) == 1
+	return isSupported && runtime.GOMAXPROCS(0) == 1 && os.Getenv("ESCROWDB_RAW_IO") != "0"
+}
+
+// FileInfo describes a file.
+type FileInfo struct {
+	Inode       uint64
+	Size        int64
+	IsDirectory bool
+}
+
+// ReadFile is os.ReadFile.
+func ReadFile(path string) ([]byte, error) {
+	file, err := OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	// Each read costs a round trip to a thread, so the first one should get everything.
+	content := bytes.NewBuffer(make([]byte, 0, 32<<10))
+	_, err = content.ReadFrom(file)
+	return content.Bytes(), errors.Join(err, file.Close())
+}
+
+// ListDirectory returns the sorted names of the files and subdirectories in path.
+func ListDirectory(path string) ([]string, error) {
+	directory, err := OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY)
+	if err != nil {
+		return nil, err
+	}
+	names, err := directory.readNames()
+	slices.Sort(names)
+	return names, errors.Join(err, directory.Close())
 }

@@ -5,8 +5,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
@@ -16,11 +14,25 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// connectPair returns a plain connection and its wrapped peer.
-func connectPair(t *testing.T) (*net.TCPConn, net.Conn) {
-	t.Setenv("ESCROWDB_RAW_IO", "1")
+func useOneProcessor(t *testing.T) {
+	t.Setenv("ESCROWDB_RAW_IO", "")
 	previous := runtime.GOMAXPROCS(1)
 	t.Cleanup(func() { runtime.GOMAXPROCS(previous) })
+}
+
+func TestEnabledByDefaultWithOneProcessor(t *testing.T) {
+	useOneProcessor(t)
+	require.Equal(t, isSupported, IsEnabled())
+	runtime.GOMAXPROCS(2)
+	require.False(t, IsEnabled())
+	runtime.GOMAXPROCS(1)
+	t.Setenv("ESCROWDB_RAW_IO", "0")
+	require.False(t, IsEnabled())
+}
+
+// connectPair returns a plain connection and its wrapped peer.
+func connectPair(t *testing.T) (*net.TCPConn, net.Conn) {
+	useOneProcessor(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -71,49 +83,4 @@ func TestResetIsReportedAsASocketError(t *testing.T) {
 	require.ErrorAs(t, err, new(*net.OpError))
 	_, err = wrapped.Write([]byte{1})
 	require.ErrorIs(t, err, syscall.EPIPE)
-}
-
-func createFileAndWriter(t *testing.T, flags int) (*os.File, *FileWriter) {
-	file, err := os.OpenFile(filepath.Join(t.TempDir(), "file"), os.O_CREATE|flags, 0o600)
-	require.NoError(t, err)
-	writer, err := StartFileWriter()
-	require.NoError(t, err)
-	t.Cleanup(func() { _, _ = file.Close(), writer.Close() })
-	return file, writer
-}
-
-func TestConcurrentWritesDuringGarbageCollectionAndClose(t *testing.T) {
-	const blockSize, blockCount = 512, 400
-	file, writer := createFileAndWriter(t, os.O_WRONLY)
-	expected := generateBytes(blockSize * blockCount)
-	var writes errgroup.Group
-	writes.SetLimit(2)
-	for index := range blockCount {
-		if index%10 == 0 {
-			go runtime.GC()
-		}
-		if index == blockCount-10 {
-			require.NoError(t, writer.Close())
-		}
-		writes.Go(func() error {
-			block := [blockSize]byte(expected[index*blockSize:])
-			_, err := writer.WriteAt(file, block[:], int64(index*blockSize))
-			return err
-		})
-	}
-	require.NoError(t, writes.Wait())
-	actual, err := os.ReadFile(file.Name())
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(expected, actual))
-}
-
-func TestWriteErrorsMatchThoseOfTheFile(t *testing.T) {
-	file, writer := createFileAndWriter(t, os.O_RDONLY)
-	count, err := writer.WriteAt(file, []byte{1}, 0)
-	require.Zero(t, count)
-	require.ErrorIs(t, err, syscall.EBADF)
-	require.ErrorContains(t, err, file.Name())
-	require.NoError(t, file.Close())
-	_, err = writer.WriteAt(file, []byte{1}, 0)
-	require.ErrorIs(t, err, os.ErrClosed)
 }

@@ -3,6 +3,7 @@
 package rawio
 
 import (
+	"io"
 	"net"
 	"os"
 	"syscall"
@@ -21,16 +22,44 @@ func WriteNonblocking(descriptor int, data []byte) (int, error) {
 	return syscall.Write(descriptor, data)
 }
 
-// FileWriter writes on the calling goroutine.
-type FileWriter struct{}
+// WrapOutput returns output.
+func WrapOutput(output io.Writer) io.Writer { return output }
 
-// StartFileWriter returns a FileWriter.
-func StartFileWriter() (*FileWriter, error) { return new(FileWriter), nil }
+// File is an os.File.
+type File struct{ *os.File }
 
-// WriteAt is file.WriteAt.
-func (*FileWriter) WriteAt(file *os.File, data []byte, offset int64) (int, error) {
-	return file.WriteAt(data, offset)
+// OpenFile is os.OpenFile. A new file gets the mode 0600.
+func OpenFile(path string, flags int) (*File, error) {
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &File{file}, nil
 }
 
-// Close does nothing.
-func (*FileWriter) Close() error { return nil }
+// SyncData is Sync, which uses F_FULLFSYNC on macOS.
+func (f *File) SyncData() error { return f.Sync() }
+
+// WriteBack leaves the timing of writes to the operating system.
+func (*File) WriteBack(int64, int64) error { return nil }
+
+// GetInfo describes the open file.
+func (f *File) GetInfo() (FileInfo, error) { return convertInfo(f.Stat()) }
+
+func (f *File) readNames() ([]string, error) { return f.Readdirnames(0) }
+
+// GetInfo describes the file at path. It follows symbolic links.
+func GetInfo(path string) (FileInfo, error) { return convertInfo(os.Stat(path)) }
+
+func convertInfo(info os.FileInfo, err error) (FileInfo, error) {
+	if err != nil {
+		return FileInfo{}, err
+	}
+	return FileInfo{Inode: info.Sys().(*syscall.Stat_t).Ino, Size: info.Size(), IsDirectory: info.IsDir()}, nil
+}
+
+// Rename is os.Rename.
+func Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// Remove is os.Remove.
+func Remove(path string) error { return os.Remove(path) }

@@ -14,9 +14,7 @@ import (
 
 // OSFS is an FS on a directory of the operating system. It is safe for concurrent use.
 type OSFS struct {
-	directory *os.File
-	// syncedWriter is nil unless rawio is enabled.
-	syncedWriter *rawio.FileWriter
+	directory *rawio.File
 
 	mutex sync.Mutex
 	files map[*osFile]struct{} // nil after Close
@@ -27,17 +25,11 @@ func NewOSFS(directory string) (*OSFS, error) {
 	if err := createDirectory(filepath.Clean(directory)); err != nil {
 		return nil, err
 	}
-	handle, err := os.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	handle, err := rawio.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY)
 	if err != nil {
 		return nil, err
 	}
-	fs := &OSFS{directory: handle, files: map[*osFile]struct{}{}}
-	if rawio.IsEnabled() {
-		if fs.syncedWriter, err = rawio.StartFileWriter(); err != nil {
-			return nil, errors.Join(err, handle.Close())
-		}
-	}
-	return fs, nil
+	return &OSFS{directory: handle, files: map[*osFile]struct{}{}}, nil
 }
 
 // createDirectory durably creates path and its missing parents.
@@ -78,11 +70,11 @@ func (fs *OSFS) OpenDirect(name string) (File, error) {
 }
 
 func (fs *OSFS) openFile(name string, flags int) (File, error) {
-	handle, err := os.OpenFile(fs.getPath(name), os.O_RDWR|flags, 0o600)
+	handle, err := rawio.OpenFile(fs.getPath(name), os.O_RDWR|flags)
 	if err != nil {
 		return nil, err
 	}
-	info, err := handle.Stat()
+	info, err := handle.GetInfo()
 	if err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
@@ -91,45 +83,37 @@ func (fs *OSFS) openFile(name string, flags int) (File, error) {
 	if fs.files == nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", name, os.ErrClosed), handle.Close())
 	}
-	file := &osFile{File: handle, fs: fs, id: getFileID(info), writesThrough: flags&syscall.O_DSYNC != 0}
+	file := &osFile{File: handle, fs: fs, id: info.Inode, writesThrough: flags&syscall.O_DSYNC != 0}
 	fs.files[file] = struct{}{}
 	return file, nil
 }
 
 // Stat implements FS.
 func (fs *OSFS) Stat(name string) (FileInfo, error) {
-	info, err := os.Stat(fs.getPath(name))
+	info, err := rawio.GetInfo(fs.getPath(name))
 	if err != nil {
 		return FileInfo{}, err
 	}
-	return FileInfo{getFileID(info), info.Size()}, nil
+	return FileInfo{info.Inode, info.Size}, nil
 }
-
-func getFileID(info os.FileInfo) FileID { return info.Sys().(*syscall.Stat_t).Ino }
 
 // Rename implements FS.
 func (fs *OSFS) Rename(oldName, newName string) error {
-	return os.Rename(fs.getPath(oldName), fs.getPath(newName))
+	return rawio.Rename(fs.getPath(oldName), fs.getPath(newName))
 }
 
 // Remove implements FS.
 func (fs *OSFS) Remove(name string) error {
-	return os.Remove(fs.getPath(name))
+	return rawio.Remove(fs.getPath(name))
 }
 
 // List implements FS. It omits subdirectories, such as lost+found.
 func (fs *OSFS) List() ([]string, error) {
-	entries, err := os.ReadDir(fs.directory.Name())
-	if err != nil {
-		return nil, err
-	}
-	var names []string
-	for _, entry := range entries {
-		if !entry.IsDir() {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, nil
+	names, err := rawio.ListDirectory(fs.directory.Name())
+	return slices.DeleteFunc(names, func(name string) bool {
+		info, err := rawio.GetInfo(fs.getPath(name))
+		return err == nil && info.IsDirectory
+	}), err
 }
 
 // SyncDirectory implements FS.
@@ -144,7 +128,7 @@ func (fs *OSFS) Close() error {
 	if fs.files == nil {
 		return nil
 	}
-	err := errors.Join(fs.directory.Close(), fs.syncedWriter.Close())
+	err := fs.directory.Close()
 	for file := range fs.files {
 		err = errors.Join(err, file.closeHandle())
 	}
@@ -157,7 +141,7 @@ func (fs *OSFS) getPath(name string) string {
 }
 
 type osFile struct {
-	*os.File
+	*rawio.File
 	fs            *OSFS
 	id            FileID
 	writesThrough bool // opened with O_DSYNC: every write is durable when it returns
@@ -195,12 +179,12 @@ const writebackSize = 256 << 10
 // disk at the next sync, and the commits of the write-ahead log would queue behind them.
 func (file *osFile) WriteAt(data []byte, offset int64) (written int, err error) {
 	if file.writesThrough {
-		return file.fs.syncedWriter.WriteAt(file.File, data, offset)
+		return file.File.WriteAt(data, offset)
 	}
 	for piece := range slices.Chunk(data, writebackSize) {
 		count, err := file.File.WriteAt(piece, offset+int64(written))
 		if err == nil {
-			err = writeBack(file.File, offset+int64(written), int64(count))
+			err = file.WriteBack(offset+int64(written), int64(count))
 		}
 		if written += count; err != nil {
 			return written, err
@@ -213,22 +197,19 @@ func (file *osFile) Sync() error {
 	if file.writesThrough {
 		return nil
 	}
-	return syncData(file.File)
+	return file.SyncData()
 }
 
 func (file *osFile) Truncate(size int64) error {
 	if err := file.File.Truncate(size); err != nil || !file.writesThrough {
 		return err
 	}
-	return syncData(file.File) // O_DSYNC does not cover truncation.
+	return file.SyncData() // O_DSYNC does not cover truncation.
 }
 
 func (file *osFile) Size() (int64, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
+	info, err := file.GetInfo()
+	return info.Size, err
 }
 
 func (file *osFile) GetID() FileID { return file.id }
