@@ -53,6 +53,10 @@ type NodeRates struct {
 	SyncsPerSecond           float64            `json:"syncs_per_second"`
 	RoundsPerSecond          float64            `json:"rounds_per_second"`
 	StageMeanMs              map[string]float64 `json:"stage_mean_ms"`
+	// ApplyNanosecondsPerByte compares the machines of one shard's replicas. LateCommitShare is that of the node's own entries.
+	ApplyNanosecondsPerByte float64 `json:"apply_nanoseconds_per_byte"`
+	LateCommitShare         float64 `json:"late_commit_share"`
+	SpeedHandoverCount      uint64  `json:"speed_handover_count"`
 }
 
 func newNodeUsage(status *pb.NodeStatus, now time.Duration) NodeUsage {
@@ -74,6 +78,8 @@ func (u *NodeUsage) addSample(status *pb.NodeStatus, now time.Duration) {
 		StolenCPUShare: getRate("machine_stolen_microseconds") / 1e6, ContextSwitchesPerSecond: getRate("machine_context_switches"),
 		PacketsSentPerSecond: getRate("machine_packets_sent"), PacketsReceivedPerSecond: getRate("machine_packets_received"),
 		SyncsPerSecond: getRate("syncs"), RoundsPerSecond: getRate("entries_proposed"), StageMeanMs: computeStageMeans(u.increases),
+		ApplyNanosecondsPerByte: computeRatio(getRate("apply_nanoseconds"), getRate("entry_bytes_applied")),
+		LateCommitShare:         computeRatio(getRate("late_commits"), getRate("entries_proposed")), SpeedHandoverCount: u.increases["speed_handovers"],
 	}
 	for shard, leader := range status.GetShardLeaders() {
 		if leader == u.Name {

@@ -24,9 +24,7 @@ const (
 type proxyState struct {
 	isSelected bool
 	// canLead is the peer's last claim that it is healthy.
-	canLead bool
-	// leadsShard includes a preferred leader, which is about to lead.
-	leadsShard bool
+	canLead, leadsShard bool
 	// roundCount is the number of envelopes with a shard's Raft messages that the peer was sent in this period.
 	roundCount int
 	// sample is the round whose acknowledgement is being timed. Its sequence is 0 if there is none.
@@ -57,11 +55,12 @@ func (o *Outbox) updateProxies(period time.Duration) {
 		other.proxy.leadsShard = false
 	}
 	for shard, leader := range o.turn.Leaders[:o.turn.ShardCount] {
-		if o.getPeer(placement[shard][0]).proxy.leadsShard = true; leader.Term == 0 {
+		if leader.Term == 0 {
 			continue
 		}
 		if o.getPeer(leader.Node).proxy.leadsShard = true; leader.Node == o.turn.Node {
-			followers = append(followers, placement[shard]...)
+			// The preferred leader comes last: if it is a follower, it may be slow, or about to lead.
+			followers = append(append(followers, placement[shard][1:]...), placement[shard][0])
 		}
 	}
 	o.proxies = o.proxies[:0]

@@ -41,6 +41,8 @@ type testNode struct {
 	counters     map[string]int
 
 	isLeading, isIsolated, isStalled, isStopping bool
+	// otherLedCount is the number of other groups that the node leads.
+	otherLedCount int
 
 	outbox map[config.NodeID]*wire.Envelope
 	// records is what a restart recovers. pendingWrites run at the next sync.
@@ -70,6 +72,7 @@ func (n *testNode) restart() {
 	n.isLeading, n.pendingWrites, n.outbox = false, nil, map[config.NodeID]*wire.Envelope{}
 	n.group, err = Start(Options{
 		Self: n.id, Placement: testPlacement, JoinVersions: testJoinVersions, CheckpointBytes: 1000, Node: n,
+		SpeedPeriod:  time.Second,
 		RebuildCount: n.rebuildCount, Random: rand.New(rand.NewPCG(1, uint64(n.id))), Logger: slog.New(slog.DiscardHandler),
 		OnLeadership: func(leading bool) { n.isLeading = leading },
 	}, stored, n, n.cluster.now)
@@ -151,6 +154,14 @@ func (n *testNode) IsPlacementCurrent() bool     { return true }
 func (n *testNode) IsStopping() bool             { return n.isStopping }
 func (n *testNode) IncrementCounter(name string) { n.counters[name]++ }
 func (n *testNode) Fail(err error)               { require.NoError(n.cluster.t, err) }
+
+func (n *testNode) CountLedGroups(node config.NodeID) int {
+	peer := n.cluster.nodes[node]
+	if peer.isLeading {
+		return peer.otherLedCount + 1
+	}
+	return peer.otherLedCount
+}
 
 func (n *testNode) CanLead(node config.NodeID) bool {
 	peer := n.cluster.nodes[node]

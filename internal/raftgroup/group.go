@@ -53,6 +53,8 @@ type Node interface {
 	IsStopping() bool
 	// CanLead reports whether another node is healthy enough to take over leadership.
 	CanLead(node config.NodeID) bool
+	// CountLedGroups returns the number of groups that a node of the region leads, apart from those that it is handing over.
+	CountLedGroups(node config.NodeID) int
 	// IncrementCounter adds 1 to a named counter.
 	IncrementCounter(name string)
 	// Fail stops the node.
@@ -73,9 +75,11 @@ type Options struct {
 	RebuildCount uint64
 	// CheckpointBytes is the volume of applied entries between checkpoints.
 	CheckpointBytes int
-	Node            Node
-	Random          *rand.Rand
-	Logger          *slog.Logger
+	// SpeedPeriod is the unit of time in which the replicas' speeds are compared. With 0, no leader moves for speed.
+	SpeedPeriod time.Duration
+	Node        Node
+	Random      *rand.Rand
+	Logger      *slog.Logger
 	// OnLeadership is called with true once this replica leads and has applied all entries of earlier terms, and with
 	// false when that ends. In between, applied entries are exactly those that Propose accepted, in order.
 	OnLeadership func(leading bool)
@@ -108,6 +112,7 @@ type Group struct {
 	transfer      transferState
 	membership    membershipState
 	announcements announcements
+	speed         speedTracker
 }
 
 // Start returns a running replica whose machine is in the state of stored's checkpoint.
@@ -116,6 +121,7 @@ func Start(options Options, stored *Stored, machine StateMachine, now time.Durat
 		Options: options, machine: machine, now: now, applied: stored.checkpoint.GetIndex(),
 		id:            newRaftID(options.Self, options.Node.GetIncarnation(options.Self), options.JoinVersion+options.RebuildCount),
 		announcements: announcements{ids: map[config.NodeID]uint64{}},
+		speed:         speedTracker{period: options.SpeedPeriod, periodStart: now},
 	}
 	var err error
 	if g.log, err = newLogStore(g, stored); err != nil {
@@ -143,6 +149,9 @@ func (g *Group) Receive(encoded *wire.RaftMessage) {
 	}
 	if encoded.To != g.id {
 		return
+	}
+	if encoded.Speed != nil {
+		g.speed.receiveReport(getNodeID(encoded.From), encoded.Speed, g.now)
 	}
 	message := decodeMessage(encoded)
 	if g.observeMessage(message); message.GetType() == raftpb.MsgSnap && g.beginTransfer(message) {
@@ -188,7 +197,7 @@ func (g *Group) setState(state raft.SoftState) {
 	if state.RaftState == raft.StateLeader {
 		g.Node.IncrementCounter("terms_won")
 	}
-	g.state, g.heartbeats = state, heartbeatFilter{}
+	g.state, g.heartbeats, g.speed.isReportDue = state, heartbeatFilter{}, true
 }
 
 func (g *Group) dispatchMessages(messages []*raftpb.Message) {
@@ -226,6 +235,8 @@ func canPrecedeSync(messageType raftpb.MessageType) bool {
 
 func (g *Group) setLeading(leading bool) {
 	g.leading, g.reads, g.membership = leading, readQueue{}, membershipState{}
+	g.speed.discardCommits()
+	g.speed.declinesHandback = g.speed.declinesHandback && !leading
 	g.Logger.Info("leadership changed", "leading", leading, "term", g.GetTerm())
 	g.OnLeadership(leading)
 }
@@ -242,9 +253,14 @@ func (g *Group) sendMessage(message *raftpb.Message) {
 		g.Node.IncrementCounter("snapshots_sent")
 	}
 	envelope := g.Node.GetEnvelope(getNodeID(message.GetTo()), false)
-	if !g.isDuplicateAppend(message, envelope) {
-		envelope.RaftMessages = append(envelope.RaftMessages, encodeMessage(g.Group, message))
+	if g.isDuplicateAppend(message, envelope) {
+		return
 	}
+	encoded := encodeMessage(g.Group, message)
+	if message.GetTo() == g.state.Lead {
+		encoded.Speed = g.speed.takeReport()
+	}
+	envelope.RaftMessages = append(envelope.RaftMessages, encoded)
 }
 
 // isDuplicateAppend reports whether envelope already has the entries of message. Raft repeats its probe of up to

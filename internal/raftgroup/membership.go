@@ -121,21 +121,20 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
 }
 
 // balanceLeadership hands leadership to the first fit replica of the placement if this one is unfit or departs, and
-// otherwise back to the preferred leader once that has been fit for a while.
+// otherwise back to the preferred leader once that has been fit for a while, or to a faster replica.
 func (g *Group) balanceLeadership(caughtUp []uint64) {
 	state := &g.membership
 	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) {
 		state.slowFor = 0
 	}
-	successor := raft.None
-	for _, node := range g.Placement {
+	successors := slices.DeleteFunc(slices.Clone(g.Placement), func(node config.NodeID) bool {
 		id := g.getCurrentID(node)
-		if id != g.id && g.isVoter(id) && slices.Contains(caughtUp, id) && g.Node.CanLead(node) {
-			successor = id
-			break
-		}
+		return id == g.id || !g.isVoter(id) || !slices.Contains(caughtUp, id) || !g.Node.CanLead(node)
+	})
+	if g.isHandbackDeclined() && len(successors) > 1 && successors[0] == g.Placement[0] {
+		successors = append(successors[1:], successors[0])
 	}
-	if state.preferredFor += heartbeatInterval; successor == raft.None || getNodeID(successor) != g.Placement[0] {
+	if state.preferredFor += heartbeatInterval; !slices.Contains(successors, g.Placement[0]) || g.isHandbackDeclined() {
 		state.preferredFor = 0
 	}
 	if state.preferredUpFor += heartbeatInterval; !g.Node.CanLead(g.Placement[0]) {
@@ -143,16 +142,31 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 	}
 	isHandbackDue := min(state.preferredFor, state.preferredUpFor-state.extraHandbackDelay) > preferredLeaderDelay
 	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
-	if successor != raft.None && (mustYield || isHandbackDue) {
+	switch {
+	case len(successors) == 0:
+	case mustYield || isHandbackDue:
 		g.Logger.Info("handing over leadership", "to_preferred_leader", !mustYield, "disk_lag", state.slowFor.String())
-		state.preferredFor, state.slowFor = 0, 0
-		g.Node.IncrementCounter("leadership_handovers")
-		g.raft.TransferLeader(successor)
+		g.startHandover(successors[0])
+	case state.extraHandbackDelay == 0 && !g.IsHandingOver():
+		g.moveToFasterReplica(successors)
 	}
 }
 
-// PostponeHandback restarts the wait after which a leader yields to the preferred one.
-func (g *Group) PostponeHandback() { g.membership.preferredFor = 0 }
+func (g *Group) startHandover(successor config.NodeID) {
+	g.membership.preferredFor, g.membership.slowFor = 0, 0
+	g.Node.IncrementCounter("leadership_handovers")
+	g.raft.TransferLeader(g.getCurrentID(successor))
+}
 
-// SetExtraHandbackDelay lengthens that wait by delay, after an election and whenever the preferred leader was unable to lead.
+// IsHandingOver reports whether this replica leads, and has begun to hand over.
+func (g *Group) IsHandingOver() bool { return g.raft.BasicStatus().LeadTransferee != raft.None }
+
+// PostponeHandback restarts the waits after which a leader yields to the preferred one, or to a faster replica.
+func (g *Group) PostponeHandback() {
+	g.membership.preferredFor = 0
+	g.speed.discardCommits()
+}
+
+// SetExtraHandbackDelay lengthens the first of those by delay, after an election and whenever the preferred leader was unable
+// to lead. While delay is not 0, the leader does not move for speed.
 func (g *Group) SetExtraHandbackDelay(delay time.Duration) { g.membership.extraHandbackDelay = delay }

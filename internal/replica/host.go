@@ -77,6 +77,7 @@ func NewHost(options Options) (*Host, error) {
 	}
 	h.Now, h.outbox, h.directory = options.Clock.Elapsed(), outbox.New(h.Context, options.Network), shard.NewDirectory(h.Context, h.shards)
 	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
+	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed, Simulate: options.SimulateApply}
 	h.supportedVersions = version.GetSupported()
 	h.router, h.repair = router.New(h.Context, h.outbox), h.newRepairState()
 	var records map[uint32][][]byte
@@ -273,6 +274,18 @@ func (n groupNode) CanLead(node config.NodeID) bool {
 }
 func (n groupNode) IncrementCounter(name string) { n.Counters[name]++ }
 func (n groupNode) Fail(err error)               { n.RecordFailure(err) }
+
+func (n groupNode) CountLedGroups(node config.NodeID) (count int) {
+	for group, leader := range n.Leaders {
+		if leader.Term == 0 || leader.Node != node {
+			continue
+		}
+		if local := n.findGroup(uint32(group)); local == nil || !local.IsHandingOver() {
+			count++
+		}
+	}
+	return count
+}
 
 func (n groupNode) GetIncarnation(node config.NodeID) uint64 {
 	if node == n.Node {

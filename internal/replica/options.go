@@ -45,6 +45,8 @@ type Options struct {
 	Random    *rand.Rand
 	Logger    *slog.Logger
 	Tuning    turn.Tuning
+	// SimulateApply, if set, returns the time to apply an entry of byteCount, for a Clock that does not advance meanwhile.
+	SimulateApply func(byteCount int) time.Duration
 	// OnCluster, if set, is called with each configuration that the Host switches to, which may come from a peer.
 	OnCluster func(cluster *config.Cluster)
 	// SkipWitnessCheck is the operator's word that the disk is current, for a node that can reach no witness.

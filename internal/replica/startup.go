@@ -127,7 +127,7 @@ func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(lead
 	placement, joinVersions := h.getTargetPlacement(group)
 	return raftgroup.Start(raftgroup.Options{
 		Group: uint32(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
-		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes,
+		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes, SpeedPeriod: h.Tuning.SpeedPeriod,
 		Node: groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
 		OnLeadership: onLeadership,
 	}, h.startup.stored[group], machine, h.Now)

@@ -75,9 +75,14 @@ func (s *Replica) CanApply() bool {
 // Apply implements raftgroup.StateMachine.
 func (s *Replica) Apply(entry []byte) error {
 	round := s.getComparisonRound()
+	s.turn.ApplyTimer.StartEntry()
 	if err := s.Ledger.Apply(entry); err != nil {
 		return err
 	}
+	duration := s.turn.ApplyTimer.FinishEntry(len(entry))
+	s.group.ObserveApply(len(entry), duration)
+	s.turn.Counters["apply_nanoseconds"] += uint64(duration)
+	s.turn.Counters["entry_bytes_applied"] += uint64(len(entry))
 	if s.getComparisonRound() != round {
 		s.publishFingerprint()
 	}

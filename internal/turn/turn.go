@@ -42,6 +42,7 @@ type Context struct {
 
 	// Background takes offers during a tick.
 	Background background.Budget
+	ApplyTimer ApplyTimer
 
 	// FlushTime is when something that this turn held back becomes due, or 0.
 	FlushTime time.Duration

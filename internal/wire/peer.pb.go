@@ -737,8 +737,10 @@ type RaftMessage struct {
 	Context    []byte                 `protobuf:"bytes,13,opt,name=context,proto3" json:"context,omitempty"`
 	// The message is not for Raft. It only says that from replaces the earlier Raft IDs of its node.
 	IsAnnouncement bool `protobuf:"varint,14,opt,name=is_announcement,json=isAnnouncement,proto3" json:"is_announcement,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Accompanies a follower's message to its leader about once a second.
+	Speed         *SpeedReport `protobuf:"bytes,15,opt,name=speed,proto3" json:"speed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -869,6 +871,68 @@ func (x *RaftMessage) GetIsAnnouncement() bool {
 	return false
 }
 
+func (x *RaftMessage) GetSpeed() *SpeedReport {
+	if x != nil {
+		return x.Speed
+	}
+	return nil
+}
+
+// SpeedReport lets a leader compare its machine with a follower's.
+type SpeedReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The recent time to apply one KiB of entries, in nanoseconds, or 0 if it is unknown.
+	ApplyCost uint32 `protobuf:"varint,1,opt,name=apply_cost,json=applyCost,proto3" json:"apply_cost,omitempty"`
+	// The follower has handed over because it was slow, and the group has not been idle since.
+	DeclinesHandback bool `protobuf:"varint,2,opt,name=declines_handback,json=declinesHandback,proto3" json:"declines_handback,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SpeedReport) Reset() {
+	*x = SpeedReport{}
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpeedReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpeedReport) ProtoMessage() {}
+
+func (x *SpeedReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpeedReport.ProtoReflect.Descriptor instead.
+func (*SpeedReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SpeedReport) GetApplyCost() uint32 {
+	if x != nil {
+		return x.ApplyCost
+	}
+	return 0
+}
+
+func (x *SpeedReport) GetDeclinesHandback() bool {
+	if x != nil {
+		return x.DeclinesHandback
+	}
+	return false
+}
+
 // LogChunk is a range of one history log of a group. A request has no data.
 type LogChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +946,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +958,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +971,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -952,7 +1016,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1028,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1041,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1028,7 +1092,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1104,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1117,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1094,7 +1158,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1170,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1183,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1147,7 +1211,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1223,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1236,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -1204,7 +1268,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1280,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1293,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -1288,7 +1352,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1364,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1377,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -1362,7 +1426,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1438,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1451,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -1446,7 +1510,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1522,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1535,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -1532,7 +1596,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1608,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1621,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1642,7 +1706,7 @@ type StagedNetReport struct {
 
 func (x *StagedNetReport) Reset() {
 	*x = StagedNetReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1718,7 @@ func (x *StagedNetReport) String() string {
 func (*StagedNetReport) ProtoMessage() {}
 
 func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1731,7 @@ func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
 func (*StagedNetReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StagedNetReport) GetOrigin() uint32 {
@@ -1701,7 +1765,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1777,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1790,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -1771,7 +1835,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1847,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1860,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -1927,7 +1991,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2003,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2016,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -2057,7 +2121,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2133,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2146,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -2151,7 +2215,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2227,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2240,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -2239,7 +2303,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2315,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2328,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -2293,7 +2357,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2369,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2382,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -2354,7 +2418,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2430,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2443,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -2407,7 +2471,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2483,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2496,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -2523,7 +2587,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\rR\x06window\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12%\n" +
-	"\x0esnapshot_index\x18\x05 \x01(\x04R\rsnapshotIndex\"\xa1\x03\n" +
+	"\x0esnapshot_index\x18\x05 \x01(\x04R\rsnapshotIndex\"\xd3\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -2540,7 +2604,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vreject_hint\x18\f \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\r \x01(\fR\acontext\x12'\n" +
-	"\x0fis_announcement\x18\x0e \x01(\bR\x0eisAnnouncement\"^\n" +
+	"\x0fis_announcement\x18\x0e \x01(\bR\x0eisAnnouncement\x120\n" +
+	"\x05speed\x18\x0f \x01(\v2\x1a.escrowdb.wire.SpeedReportR\x05speed\"Y\n" +
+	"\vSpeedReport\x12\x1d\n" +
+	"\n" +
+	"apply_cost\x18\x01 \x01(\rR\tapplyCost\x12+\n" +
+	"\x11declines_handback\x18\x02 \x01(\bR\x10declinesHandback\"^\n" +
 	"\bLogChunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\rR\x03log\x12\x16\n" +
@@ -2696,7 +2765,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
 	(*ProxiedEnvelope)(nil), // 1: escrowdb.wire.ProxiedEnvelope
@@ -2705,92 +2774,94 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Fragment)(nil),        // 4: escrowdb.wire.Fragment
 	(*Fingerprint)(nil),     // 5: escrowdb.wire.Fingerprint
 	(*RaftMessage)(nil),     // 6: escrowdb.wire.RaftMessage
-	(*LogChunk)(nil),        // 7: escrowdb.wire.LogChunk
-	(*BlockRange)(nil),      // 8: escrowdb.wire.BlockRange
-	(*Call)(nil),            // 9: escrowdb.wire.Call
-	(*Reply)(nil),           // 10: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),    // 11: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),     // 12: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),       // 13: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),     // 14: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),       // 15: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),     // 16: escrowdb.wire.ShardReport
-	(*StagedNetReport)(nil), // 17: escrowdb.wire.StagedNetReport
-	(*CutBatch)(nil),        // 18: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),   // 19: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),      // 20: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),   // 21: escrowdb.wire.CatchUpStatus
-	(*StreamBatch)(nil),     // 22: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 23: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 24: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 25: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 26: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 27: escrowdb.wire.DiskPosition
-	(*Membership)(nil),      // 28: escrowdb.wire.Membership
-	(*RaftEntry)(nil),       // 29: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 30: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),         // 31: escrowdb.wire.Request
-	(*Response)(nil),        // 32: escrowdb.wire.Response
-	(*Cursor)(nil),          // 33: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 34: escrowdb.wire.Cut
-	(*Hint)(nil),            // 35: escrowdb.wire.Hint
+	(*SpeedReport)(nil),     // 7: escrowdb.wire.SpeedReport
+	(*LogChunk)(nil),        // 8: escrowdb.wire.LogChunk
+	(*BlockRange)(nil),      // 9: escrowdb.wire.BlockRange
+	(*Call)(nil),            // 10: escrowdb.wire.Call
+	(*Reply)(nil),           // 11: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),    // 12: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),     // 13: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),       // 14: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),     // 15: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),       // 16: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),     // 17: escrowdb.wire.ShardReport
+	(*StagedNetReport)(nil), // 18: escrowdb.wire.StagedNetReport
+	(*CutBatch)(nil),        // 19: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),   // 20: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),      // 21: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),   // 22: escrowdb.wire.CatchUpStatus
+	(*StreamBatch)(nil),     // 23: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 24: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 25: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 26: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 27: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 28: escrowdb.wire.DiskPosition
+	(*Membership)(nil),      // 29: escrowdb.wire.Membership
+	(*RaftEntry)(nil),       // 30: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 31: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),         // 32: escrowdb.wire.Request
+	(*Response)(nil),        // 33: escrowdb.wire.Response
+	(*Cursor)(nil),          // 34: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 35: escrowdb.wire.Cut
+	(*Hint)(nil),            // 36: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	27, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	28, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	3,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
 	6,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	9,  // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	10, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	11, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	12, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	13, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	14, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	15, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	16, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	18, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	19, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	7,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	7,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	25, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	26, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	10, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	11, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	12, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	13, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	14, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	15, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	16, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	17, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	19, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	20, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	8,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	8,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	26, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	27, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	5,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	28, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	29, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
 	4,  // 19: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	8,  // 20: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	8,  // 21: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	9,  // 20: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	9,  // 21: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
 	2,  // 22: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
 	1,  // 23: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	29, // 24: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	30, // 25: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	31, // 26: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	32, // 27: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	33, // 28: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	33, // 29: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	34, // 30: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	17, // 31: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	34, // 32: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	34, // 33: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	20, // 34: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	22, // 35: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	23, // 36: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	24, // 37: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	9,  // 38: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	10, // 39: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	35, // 40: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	22, // 41: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	33, // 42: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	21, // 43: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	33, // 44: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	33, // 45: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	33, // 46: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	33, // 47: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	33, // 48: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	27, // 49: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	30, // 24: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	31, // 25: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	7,  // 26: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	32, // 27: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	33, // 28: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	34, // 29: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	34, // 30: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	35, // 31: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	18, // 32: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	35, // 33: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	35, // 34: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	21, // 35: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	23, // 36: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	24, // 37: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	25, // 38: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	10, // 39: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	11, // 40: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	36, // 41: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	23, // 42: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	34, // 43: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	22, // 44: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	34, // 45: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	34, // 46: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	34, // 47: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	34, // 48: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	34, // 49: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	28, // 50: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -2800,14 +2871,14 @@ func file_internal_wire_peer_proto_init() {
 	}
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
