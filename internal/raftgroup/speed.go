@@ -14,8 +14,8 @@ const (
 	windowPeriodCount, latePeriodCount = 5, 4
 	// A period is busy if applying entries took at least minApplyShare of it, and late if minLateShare of its commits were too.
 	minApplyShare, minLateShare = 0.01, 0.03
-	// minCostRatio is the least ratio of a leader's cost to its successor's.
-	minCostRatio = 1.25
+	// minCostRatio is the least ratio of a leader's cost to its successor's. On equal machines it is about 1.1.
+	minCostRatio = 1.3
 	// A replica's backoff doubles if it moves again within backoffResetPeriodCount of the end of the last one.
 	minBackoffPeriodCount, maxBackoffPeriodCount, backoffResetPeriodCount = 20, 640, 120
 	// A replica that has moved declines the handback until idlePeriodCount consecutive periods were not busy.
