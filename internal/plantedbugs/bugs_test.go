@@ -15,8 +15,11 @@ var ignoreStaleDisk = substitution{
 	"	record := answer.Record\n	if c.vouches[witness] = true; !c.isNewDisk {\n		return nil\n	}\n",
 }
 
-// scenarioBugs need orders of events that the simulator rarely draws. The tests of the package that each changes catch it.
+// scenarioBugs need orders of events that the simulator rarely draws. Scenario files and scripted runs catch them.
 var scenarioBugs = []plantedBug{
+	{"answer_peer_without_credit_round", "", []substitution{
+		{"shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, ", "l.group.Read("},
+	}},
 	{"read_before_watch_is_listed", "", []substitution{
 		{"shard/credit/barrier.go", "&watch{round: b.requestRound()}", "&watch{round: b.requestRound() - 1}"},
 	}},
@@ -116,9 +119,6 @@ var plantedBugs = []plantedBug{
 	}},
 	{"snapshot_without_credit_round", "local_delay,loss", []substitution{
 		{"shard/operation.go", "l.serveShardRead(operation, l.reader.ReplyWithPosition)", "l.serveRead(operation, l.reader.ReplyWithPosition)"},
-	}},
-	{"answer_peer_without_credit_round", "local_delay,loss", []substitution{
-		{"shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, ", "l.group.Read("},
 	}},
 	{"read_changed_account", "local_delay,loss", []substitution{
 		{"shard/credit/barrier.go", "b.countChanges(key) == changeCount", "b.countChanges(key) >= changeCount"},

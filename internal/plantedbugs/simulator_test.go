@@ -107,11 +107,14 @@ func TestSimulatorCatchesBug(t *testing.T) {
 }
 
 func TestScenarioCatchesBug(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short selects sampleNames only")
+	}
 	for _, bug := range scenarioBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			overlayPath, directory := writeOverlay(t, applySubstitutions(t, bug)), "../"+filepath.Dir(bug.substitutions[0].path)
-			output, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", directory).CombinedOutput()
+			output, _ := exec.Command("go", "test", "-overlay", writeOverlay(t, applySubstitutions(t, bug)), "-vet=off",
+				"-run", "^(TestScenarios|TestRequestsThatOvertakeACredit)$", "../shard/...", "../sim").CombinedOutput()
 			require.Contains(t, string(output), "--- FAIL: ")
 		})
 	}
