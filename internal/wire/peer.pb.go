@@ -56,10 +56,12 @@ type Envelope struct {
 	MembershipVersion uint64 `protobuf:"varint,41,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	RestoreVersion    uint64 `protobuf:"varint,42,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	// For the leader of the coordinator.
-	MembershipProposal *Membership   `protobuf:"bytes,43,opt,name=membership_proposal,json=membershipProposal,proto3" json:"membership_proposal,omitempty"`
-	Fragment           *Fragment     `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	BlockRequests      []*BlockRange `protobuf:"bytes,50,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
-	BlockReplies       []*BlockRange `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
+	MembershipProposal *Membership     `protobuf:"bytes,43,opt,name=membership_proposal,json=membershipProposal,proto3" json:"membership_proposal,omitempty"`
+	Fragment           *Fragment       `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	BlockRequests      []*BlockRange   `protobuf:"bytes,50,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
+	BlockReplies       []*BlockRange   `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
+	PayeeRequests      []*PayeeRequest `protobuf:"bytes,60,rep,name=payee_requests,json=payeeRequests,proto3" json:"payee_requests,omitempty"`
+	PayeePages         []*PayeePage    `protobuf:"bytes,61,rep,name=payee_pages,json=payeePages,proto3" json:"payee_pages,omitempty"`
 	// The highest cluster version that the sender has seen. Nothing in the envelope is newer.
 	ClusterVersion uint32 `protobuf:"varint,25,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Absent unless the sender or the receiver has used a proxy.
@@ -298,6 +300,20 @@ func (x *Envelope) GetBlockRequests() []*BlockRange {
 func (x *Envelope) GetBlockReplies() []*BlockRange {
 	if x != nil {
 		return x.BlockReplies
+	}
+	return nil
+}
+
+func (x *Envelope) GetPayeeRequests() []*PayeeRequest {
+	if x != nil {
+		return x.PayeeRequests
+	}
+	return nil
+}
+
+func (x *Envelope) GetPayeePages() []*PayeePage {
+	if x != nil {
+		return x.PayeePages
 	}
 	return nil
 }
@@ -2517,7 +2533,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x9c\x0e\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x9b\x0f\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -2552,7 +2568,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x13membership_proposal\x18+ \x01(\v2\x19.escrowdb.wire.MembershipR\x12membershipProposal\x123\n" +
 	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12@\n" +
 	"\x0eblock_requests\x182 \x03(\v2\x19.escrowdb.wire.BlockRangeR\rblockRequests\x12>\n" +
-	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12'\n" +
+	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12B\n" +
+	"\x0epayee_requests\x18< \x03(\v2\x1b.escrowdb.wire.PayeeRequestR\rpayeeRequests\x129\n" +
+	"\vpayee_pages\x18= \x03(\v2\x18.escrowdb.wire.PayeePageR\n" +
+	"payeePages\x12'\n" +
 	"\x0fcluster_version\x18\x19 \x01(\rR\x0eclusterVersion\x12=\n" +
 	"\froute_status\x18\x1c \x01(\v2\x1a.escrowdb.wire.RouteStatusR\vrouteStatus\x12K\n" +
 	"\x11proxied_envelopes\x18\x1b \x03(\v2\x1e.escrowdb.wire.ProxiedEnvelopeR\x10proxiedEnvelopes\"\xd7\x01\n" +
@@ -2797,13 +2816,15 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*WitnessAnswer)(nil),   // 27: escrowdb.wire.WitnessAnswer
 	(*DiskPosition)(nil),    // 28: escrowdb.wire.DiskPosition
 	(*Membership)(nil),      // 29: escrowdb.wire.Membership
-	(*RaftEntry)(nil),       // 30: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 31: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),         // 32: escrowdb.wire.Request
-	(*Response)(nil),        // 33: escrowdb.wire.Response
-	(*Cursor)(nil),          // 34: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 35: escrowdb.wire.Cut
-	(*Hint)(nil),            // 36: escrowdb.wire.Hint
+	(*PayeeRequest)(nil),    // 30: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),       // 31: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),       // 32: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 33: escrowdb.wire.RaftSnapshot
+	(*Request)(nil),         // 34: escrowdb.wire.Request
+	(*Response)(nil),        // 35: escrowdb.wire.Response
+	(*Cursor)(nil),          // 36: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 37: escrowdb.wire.Cut
+	(*Hint)(nil),            // 38: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	28, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -2828,40 +2849,42 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	4,  // 19: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
 	9,  // 20: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
 	9,  // 21: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	2,  // 22: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	1,  // 23: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	30, // 24: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	31, // 25: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	7,  // 26: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	32, // 27: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	33, // 28: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	34, // 29: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	34, // 30: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	35, // 31: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	18, // 32: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	35, // 33: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	35, // 34: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	21, // 35: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	23, // 36: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	24, // 37: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	25, // 38: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	10, // 39: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	11, // 40: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	36, // 41: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	23, // 42: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	34, // 43: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	22, // 44: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	34, // 45: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	34, // 46: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	34, // 47: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	34, // 48: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	34, // 49: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	28, // 50: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	30, // 22: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	31, // 23: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	2,  // 24: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	1,  // 25: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	32, // 26: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	33, // 27: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	7,  // 28: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	34, // 29: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	35, // 30: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	36, // 31: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	36, // 32: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	37, // 33: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	18, // 34: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	37, // 35: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	37, // 36: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	21, // 37: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	23, // 38: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	24, // 39: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	25, // 40: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	10, // 41: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	11, // 42: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	38, // 43: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	23, // 44: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	36, // 45: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	22, // 46: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	36, // 47: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	36, // 48: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	36, // 49: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	36, // 50: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	36, // 51: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	28, // 52: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -2869,6 +2892,7 @@ func file_internal_wire_peer_proto_init() {
 	if File_internal_wire_peer_proto != nil {
 		return
 	}
+	file_internal_wire_payee_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
 	file_internal_wire_peer_proto_msgTypes[21].OneofWrappers = []any{}
