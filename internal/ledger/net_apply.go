@@ -150,7 +150,7 @@ func (l *Ledger) collectNetPostings(net *stagedNet) {
 func (l *Ledger) applyCoveredWithNets(ends []int, nets []*stagedNet) error {
 	observer := l.observer
 	if len(nets) > 0 {
-		// An observer reads accounts, which folds net changes, which needs every opening of this cut.
+		// The shares lack the net changes until those are folded, so they would mislead an observer.
 		l.observer = nil
 	}
 	err := l.applyCovered(ends)
@@ -249,11 +249,6 @@ func (l *Ledger) foldBlock(pending *fold, block int) {
 func (l *Ledger) getLocalShare(key AccountKey, account row) money.Sum {
 	l.foldAccount(key)
 	return l.accounts.getShare(key, account, l.options.Region)
-}
-
-// EstimateShare is GetShare without the cost of folding, so it may lack a net change that was applied seconds ago.
-func (l *Ledger) EstimateShare(key AccountKey, region int) int64 {
-	return max(0, l.accounts.getShare(key, l.accounts.getRow(key), region).Clamp())
 }
 
 // CanRewind reports whether the state in snapshot can still be derived. A net change cannot be undone.

@@ -2,21 +2,23 @@ package ledger
 
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/money"
 )
 
 // Activity summarises an applied posting for the placement policy.
 type Activity struct {
-	Account AccountKey
-	Origin  int
-	// Change is the addition to the origin's share: negative for a debit, and positive for a credit.
-	Change    int64
-	Timestamp cut.Timestamp
+	Account  AccountKey
+	Currency money.Currency
 	// IsRefused marks a debit that was refused for lack of funds or rights. It is demand, but changed no share.
 	IsRefused bool
+	Origin    int
+	// Change is the addition to the origin's share: negative for a debit, and positive for a credit.
+	Change int64
+	// Share is the origin's share before the posting. It may lack a net change that was applied seconds ago.
+	Share int64
 }
 
-// Observer learns of the debits and credits of every origin. It is called during Apply, and may only read the Ledger.
+// Observer learns of the debits and credits of every origin. It is called during Apply, before payments are answered.
 type Observer interface {
 	ObserveActivity(activity Activity)
 }
@@ -28,7 +30,7 @@ func (l *Ledger) notifyObserver(record *Record) {
 	if record.Kind == KindOpening || record.Kind == KindGrant {
 		return
 	}
-	activity := Activity{Account: record.Account, Origin: record.origin, Timestamp: record.Timestamp}
+	activity := Activity{Account: record.Account, Origin: record.origin}
 	record.visitChanges(record.origin, func(_ int, share, _ int64) { activity.Change += share })
 	switch record.Refusal {
 	case pb.Reason_none:
@@ -40,6 +42,8 @@ func (l *Ledger) notifyObserver(record *Record) {
 		return
 	}
 	if activity.Change != 0 {
+		account := l.accounts.getRow(activity.Account)
+		activity.Currency, activity.Share = account.getCurrency(), max(0, l.accounts.getShare(activity.Account, account, record.origin).Clamp())
 		l.observer.ObserveActivity(activity)
 	}
 }

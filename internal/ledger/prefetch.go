@@ -86,3 +86,12 @@ func (l *Ledger) prefetchWrites(writes []Write) {
 	l.index.Prefetch(indexHashes[:len(writes)])
 	prefetcher.Load()
 }
+
+// PrefetchRows loads the rows of existing accounts.
+func (l *Ledger) PrefetchRows(keys []AccountKey) {
+	var touched uint64
+	for _, key := range keys {
+		touched |= l.accounts.getRow(key)[0]
+	}
+	runtime.KeepAlive(touched)
+}

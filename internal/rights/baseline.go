@@ -70,7 +70,7 @@ type thresholdPolicy struct {
 }
 
 func (p *thresholdPolicy) ObserveActivity(activity ledger.Activity) {
-	if activity.Change < 0 && activity.Origin == p.Region && p.Shard.GetShare(activity.Account, p.Region)+activity.Change < refillThreshold {
+	if activity.Change < 0 && activity.Origin == p.Region && activity.Share+activity.Change < refillThreshold {
 		p.refills.add(activity.Account, activity.Origin)
 	}
 }

@@ -1,6 +1,7 @@
 package rights
 
 import (
+	"runtime"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
@@ -25,11 +26,13 @@ func hashAccount(account ledger.AccountKey, bitCount int) uint32 {
 	return uint32(account) * 0x9E3779B1 >> (32 - bitCount)
 }
 
-// busyTable finds the busy accounts and holds their demand, in bounded memory. A posting of any other account costs
-// one slot of the sketch, which has no pointers and fits in the L2 cache.
+// busyTable finds the busy accounts and holds their demand, in bounded memory. A debit of any other account costs
+// one slot of the sketch, and a credit one bit of hasChain.
 type busyTable struct {
-	sketch   [1 << sketchBits]sketchSlot
-	accounts map[ledger.AccountKey]*busyAccount
+	sketch [1 << sketchBits]sketchSlot
+	// chains lists the busy accounts by hash. hasChain has a bit for each chain that is not empty, and fits in the L1 cache.
+	chains   [1 << sketchBits]*busyAccount
+	hasChain [1 << sketchBits / 64]uint64
 	// expiries holds every busy account.
 	expiries delayQueue
 }
@@ -38,11 +41,15 @@ type sketchSlot struct {
 	// candidate has score points, as of the half-life with the number epoch.
 	candidate    ledger.AccountKey
 	score, epoch uint8
-	// busyCount is the number of busy accounts that hash to this slot.
-	busyCount uint16
 }
 
 type busyAccount struct {
+	account ledger.AccountKey
+	// isQueued and isQueuedLazily mean that the account is in busyReviews and in lazyReviews.
+	isQueued, isQueuedLazily bool
+	next                     *busyAccount
+	// slack is the volume of postings that may still pass before the account needs a prompt review.
+	slack float64
 	// demand is indexed by region.
 	demand       []rateEstimator
 	localCredits decayingRate
@@ -50,14 +57,21 @@ type busyAccount struct {
 	amount average
 	// debitCount counts from the last check for expiry.
 	debitCount int
-	isQueued   bool
+}
+
+func (t *busyTable) getChain(account ledger.AccountKey) *busyAccount {
+	if index := hashAccount(account, sketchBits); t.hasChain[index/64]>>(index%64)&1 != 0 {
+		return t.chains[index]
+	}
+	return nil
 }
 
 func (t *busyTable) find(account ledger.AccountKey) *busyAccount {
-	if t.sketch[hashAccount(account, sketchBits)].busyCount == 0 {
-		return nil
+	busy := t.getChain(account)
+	for busy != nil && busy.account != account {
+		busy = busy.next
 	}
-	return t.accounts[account]
+	return busy
 }
 
 // countDebit scores a debit of an account that is not busy, and reports whether the account should become busy.
@@ -75,28 +89,56 @@ func (t *busyTable) countDebit(account ledger.AccountKey, origin int, epoch uint
 	default:
 		slot.candidate, slot.score = account, points
 	}
-	return slot.score == busyScore && len(t.accounts) < maxBusyAccounts
+	return slot.score == busyScore && t.expiries.countEntries() < maxBusyAccounts
 }
 
 func (t *busyTable) add(account ledger.AccountKey, options *Options) *busyAccount {
-	slot, busy := &t.sketch[hashAccount(account, sketchBits)], &busyAccount{demand: make([]rateEstimator, options.RegionCount)}
-	slot.score, slot.busyCount = 0, slot.busyCount+1
+	index := hashAccount(account, sketchBits)
+	busy := &busyAccount{account: account, next: t.chains[index], demand: make([]rateEstimator, options.RegionCount)}
+	t.sketch[index].score, t.chains[index] = 0, busy
+	t.hasChain[index/64] |= 1 << (index % 64)
 	for region := range busy.demand {
 		busy.demand[region].progress = options.Shard.GetProgress(region)
 	}
-	t.accounts[account] = busy
 	t.expiries.add(account, 0)
 	return busy
 }
 
 func (t *busyTable) dropIdle(now time.Duration) {
 	t.expiries.visitDue(now, func(account ledger.AccountKey, _ int) {
-		if busy := t.accounts[account]; busy.debitCount >= minBusyDebitCount {
+		if busy := t.find(account); busy.debitCount >= minBusyDebitCount {
 			busy.debitCount = 0
 			t.expiries.add(account, 0)
-			return
+		} else {
+			t.remove(busy)
 		}
-		delete(t.accounts, account)
-		t.sketch[hashAccount(account, sketchBits)].busyCount--
 	})
+}
+
+func (t *busyTable) remove(busy *busyAccount) {
+	index := hashAccount(busy.account, sketchBits)
+	link := &t.chains[index]
+	for *link != busy {
+		link = &(*link).next
+	}
+	if *link = busy.next; t.chains[index] == nil {
+		t.hasChain[index/64] &^= 1 << (index % 64)
+	}
+}
+
+// preloadEntries is demandPolicy.preloadSlots for the busy accounts among at most ledger.PrefetchBatchSize activities.
+func (t *busyTable) preloadEntries(activities []ledger.Activity) {
+	var heads [ledger.PrefetchBatchSize]*busyAccount
+	var touched int
+	for index := range activities {
+		heads[index] = t.getChain(activities[index].Account)
+	}
+	for index, busy := range heads[:len(activities)] {
+		if busy != nil && activities[index].Change < 0 {
+			touched |= int(busy.demand[activities[index].Origin].progress)
+		} else if busy != nil {
+			touched |= int(busy.account)
+		}
+	}
+	runtime.KeepAlive(touched)
 }

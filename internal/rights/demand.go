@@ -2,6 +2,8 @@ package rights
 
 import (
 	"math"
+	"runtime"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
@@ -11,6 +13,9 @@ import (
 const (
 	// busyReviewDelay is the least time between two reviews of a busy account, apart from those for large credits.
 	busyReviewDelay = 50 * time.Millisecond
+	// lazyReviewDelay replaces it while the postings since the last review are below slackFraction of the smallest share.
+	lazyReviewDelay = 2 * time.Second
+	slackFraction   = 1.0 / 256
 	// ordinaryReviewDelay gives a new leader the time to notice that an account is busy.
 	ordinaryReviewDelay = 200 * time.Millisecond
 	// returnDelay is how long a credit outside the owner region stays where it arrived.
@@ -30,6 +35,8 @@ const (
 	sampleInterval = 4
 	// busySurplusDivisor sizes a busy account's borrow, since more debits will follow before a push arrives.
 	busySurplusDivisor = 4
+	// maxBufferedActivities is the postings of a tick at 400,000 per second. A larger burst is processed during Apply.
+	maxBufferedActivities = 2048
 )
 
 // demandPolicy pushes rights to where they will be spent, before a debit needs them.
@@ -53,9 +60,13 @@ type demandPolicy struct {
 	budget  grantBudget
 	reads   readModel
 
-	urgentReviews, busyReviews, ordinaryReviews, returns, lateReturns delayQueue
+	urgentReviews, busyReviews, lazyReviews, ordinaryReviews, returns, lateReturns delayQueue
 	// prefetches holds the accounts whose rights a read has asked for, until they return if no debit has followed.
 	prefetches delayQueue
+
+	// activities holds the postings since the last Rebalance.
+	activities  []ledger.Activity
+	dueAccounts []ledger.AccountKey
 
 	now, hintSweepTime time.Duration
 	scoreEpoch         uint8
@@ -65,12 +76,12 @@ type demandPolicy struct {
 func newDemandPolicy(options Options) *demandPolicy {
 	return &demandPolicy{
 		Options:       options,
-		busy:          busyTable{accounts: map[ledger.AccountKey]*busyAccount{}, expiries: newDelayQueue(busyLifetime)},
+		busy:          busyTable{expiries: newDelayQueue(busyLifetime)},
 		hints:         hintTable{byAccount: map[ledger.AccountKey][]Hint{}},
 		amounts:       map[money.Currency]*amountModel{},
 		travel:        travelModel{awayRate: average{priorAwayRate, priorWeight}, repeatRate: average{priorRepeatRate, weakPriorWeight}},
 		reads:         readModel{followRate: average{0, weakPriorWeight}},
-		urgentReviews: newDelayQueue(0), busyReviews: newDelayQueue(busyReviewDelay),
+		urgentReviews: newDelayQueue(0), busyReviews: newDelayQueue(busyReviewDelay), lazyReviews: newDelayQueue(lazyReviewDelay),
 		ordinaryReviews: newDelayQueue(ordinaryReviewDelay), returns: newDelayQueue(returnDelay),
 		lateReturns: newDelayQueue(lateReturnDelay), prefetches: newDelayQueue(readLifetime),
 	}
@@ -79,7 +90,7 @@ func newDemandPolicy(options Options) *demandPolicy {
 func (p *demandPolicy) getAmountModel(currency money.Currency) *amountModel {
 	model := p.amounts[currency]
 	if model == nil {
-		model = new(newAmountModel())
+		model = newAmountModel()
 		p.amounts[currency] = model
 	}
 	return model
@@ -113,7 +124,37 @@ func (p *demandPolicy) SetHint(account ledger.AccountKey, hint Hint) bool {
 	return p.hints.set(account, hint)
 }
 
+// ObserveActivity leaves its work to Rebalance, since payments wait for it.
 func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
+	if p.activities = append(p.activities, activity); len(p.activities) == maxBufferedActivities {
+		p.processActivities()
+	}
+}
+
+func (p *demandPolicy) processActivities() {
+	for batch := range slices.Chunk(p.activities, ledger.PrefetchBatchSize) {
+		p.preloadSlots(batch)
+		p.busy.preloadEntries(batch)
+		for index := range batch {
+			p.processActivity(&batch[index])
+		}
+	}
+	p.activities = p.activities[:0]
+}
+
+// preloadSlots loads the slots that debits will read, in independent reads whose cache misses overlap.
+func (p *demandPolicy) preloadSlots(activities []ledger.Activity) {
+	var touched int
+	for index := range activities {
+		if account := activities[index].Account; activities[index].Change < 0 {
+			touched |= int(p.busy.sketch[hashAccount(account, sketchBits)].score) | *p.ordinaryReviews.getChain(account) |
+				int(p.travel.visits[hashAccount(account, visitSampleBits)].region)
+		}
+	}
+	runtime.KeepAlive(touched)
+}
+
+func (p *demandPolicy) processActivity(activity *ledger.Activity) {
 	account, busy := activity.Account, p.busy.find(activity.Account)
 	if activity.Origin == p.Region {
 		p.budget.recordPosting()
@@ -128,10 +169,10 @@ func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
 	}
 	switch {
 	case busy != nil:
-		p.observeBusy(&activity, busy)
+		p.observeBusy(activity, busy)
 	case activity.Change < 0:
-		p.observeOrdinaryDebit(&activity)
-	case activity.Origin != p.Region || !p.isSignificant(&activity):
+		p.observeOrdinaryDebit(activity)
+	case activity.Origin != p.Region || !isSignificant(activity):
 	case activity.Origin == account.GetOwner() || len(p.hints.byAccount[account]) > 0:
 		p.ordinaryReviews.add(account, account.GetOwner())
 	default:
@@ -140,7 +181,7 @@ func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
 }
 
 func (p *demandPolicy) observeBusy(activity *ledger.Activity, busy *busyAccount) {
-	if activity.Change > 0 && activity.Origin == p.Region && activity.Change > p.Shard.GetShare(activity.Account, p.Region) {
+	if activity.Change > 0 && activity.Origin == p.Region && activity.Change > activity.Share {
 		p.urgentReviews.add(activity.Account, activity.Origin)
 	}
 	if activity.Change > 0 && activity.Origin == p.Region {
@@ -157,9 +198,12 @@ func (p *demandPolicy) observeBusy(activity *ledger.Activity, busy *busyAccount)
 		busy.amount.add(amount)
 		busy.debitCount++
 	}
-	if !busy.isQueued {
+	if busy.slack -= math.Abs(float64(activity.Change)); busy.slack <= 0 && !busy.isQueued {
 		busy.isQueued = true
 		p.busyReviews.add(activity.Account, activity.Origin)
+	} else if busy.slack > 0 && !busy.isQueuedLazily {
+		busy.isQueuedLazily = true
+		p.lazyReviews.add(activity.Account, activity.Origin)
 	}
 }
 
@@ -171,22 +215,24 @@ func (p *demandPolicy) observeOrdinaryDebit(activity *ledger.Activity) {
 	}
 	if p.debitCount++; p.debitCount%sampleInterval == 0 && !activity.IsRefused {
 		p.travel.awayRate.addEvent(isAway)
-		p.getAmountModel(p.Shard.GetCurrency(activity.Account)).add(-activity.Change)
+		p.getAmountModel(activity.Currency).add(-activity.Change)
 	}
-	if !activity.IsRefused && (isAway || p.isSignificant(activity)) {
+	if !activity.IsRefused && (isAway || isSignificant(activity)) {
 		p.ordinaryReviews.add(activity.Account, activity.Origin)
 	}
 }
 
 // isSignificant reports whether activity moves its share across one of four boundaries per power of two. Large
 // changes always do, and a series of small ones does in time.
-func (p *demandPolicy) isSignificant(activity *ledger.Activity) bool {
+func isSignificant(activity *ledger.Activity) bool {
 	const ignoredMantissaBits = 50
-	before := float64(p.Shard.GetShare(activity.Account, activity.Origin))
+	before := float64(activity.Share)
 	return (math.Float64bits(before)^math.Float64bits(before+float64(activity.Change)))>>ignoredMantissaBits != 0
 }
 
 func (p *demandPolicy) Rebalance(now time.Duration) {
+	p.processActivities()
+	p.preloadDueViews(now)
 	p.now, p.scoreEpoch = now, uint8(now/scoreHalfLife)
 	p.busy.dropIdle(now)
 	if now >= p.hintSweepTime {
@@ -195,6 +241,7 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	}
 	p.urgentReviews.visitDue(now, p.reviewOwnAccount)
 	p.busyReviews.visitDue(now, p.reviewOwnAccount)
+	p.lazyReviews.visitDue(now, p.reviewOwnAccount)
 	p.ordinaryReviews.visitDue(now, p.reviewOwnAccount)
 	p.prefetches.visitDue(now, func(account ledger.AccountKey, home int) { p.returns.add(account, home) })
 	p.returns.visitDue(now, func(account ledger.AccountKey, home int) {
@@ -202,6 +249,14 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 		p.reviewOwnAccount(account, home)
 	})
 	p.lateReturns.visitDue(now, func(account ledger.AccountKey, home int) { p.reviewAccount(account, home, true) })
+}
+
+func (p *demandPolicy) preloadDueViews(now time.Duration) {
+	p.dueAccounts = p.dueAccounts[:0]
+	for _, queue := range [...]*delayQueue{&p.lazyReviews, &p.ordinaryReviews, &p.returns, &p.lateReturns} {
+		p.dueAccounts = queue.appendDue(p.dueAccounts, now)
+	}
+	p.Shard.PreloadViews(p.dueAccounts)
 }
 
 func (p *demandPolicy) reviewOwnAccount(account ledger.AccountKey, visited int) {
@@ -212,7 +267,7 @@ func (p *demandPolicy) reviewOwnAccount(account ledger.AccountKey, visited int) 
 // that the surplus has waited here for lateReturnDelay.
 func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isLate bool) {
 	if busy := p.busy.find(account); busy != nil {
-		busy.isQueued = false
+		busy.isQueued, busy.isQueuedLazily = false, false
 		p.reviewBusy(account, busy)
 		return
 	}

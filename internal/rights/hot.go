@@ -32,8 +32,8 @@ func ListHotAccounts(policy Policy, limit int) (hottest []HotAccount) {
 	if !hasTable {
 		return nil
 	}
-	for account, busy := range p.busy.accounts {
-		hot := HotAccount{Account: account}
+	for _, account := range p.busy.expiries.listAccounts() {
+		hot, busy := HotAccount{Account: account}, p.busy.find(account)
 		for region := range busy.demand {
 			hot.DebitRates[region] = busy.demand[region].getRecentRate(p.Shard.GetProgress(region)) / max(busy.amount.value, 1)
 			hot.totalRate += hot.DebitRates[region]

@@ -43,9 +43,7 @@ func (m *model) GetView(account ledger.AccountKey) View {
 	return View{Shares: *m.shares[account], Reachable: [config.MaxRegions]bool{true, true, true, true, true}}
 }
 
-func (m *model) GetShare(account ledger.AccountKey, region int) int64 {
-	return m.shares[account][region]
-}
+func (m *model) PreloadViews([]ledger.AccountKey)             {}
 func (m *model) GetCurrency(ledger.AccountKey) money.Currency { return 0 }
 func (m *model) GetProgress(int) cut.Timestamp                { return cut.Timestamp(m.now) }
 
@@ -97,7 +95,7 @@ func (m *model) post(account ledger.AccountKey, region int, change int64) bool {
 		}
 	}
 	for _, policy := range m.policies {
-		policy.ObserveActivity(ledger.Activity{Account: account, Origin: region, Change: change, IsRefused: isRefused})
+		policy.ObserveActivity(ledger.Activity{Account: account, Origin: region, Change: change, Share: shares[region], IsRefused: isRefused})
 	}
 	if !isRefused {
 		shares[region] += change

@@ -41,10 +41,38 @@ func (a *average) addEvent(happened bool) {
 
 // amountModel is a log-logistic distribution of the debits of ordinary accounts in one currency. Its tail is a power
 // law, so the best split of a large balance is a fixed proportion, whatever the scale of the amounts.
-type amountModel struct{ logMean, logVariance average }
+type amountModel struct {
+	logMean, logVariance average
+	// exceedances tabulates the distribution from 1 to 2^64. Its index is the exponent and the first mantissa bits of a
+	// float64. It lacks the last newSampleCount samples.
+	exceedances    [64<<tableMantissaBits + 1]float32
+	newSampleCount int
+}
 
-func newAmountModel() amountModel {
-	return amountModel{average{math.Log(priorMedianAmount), priorWeight}, average{priorLogDeviation * priorLogDeviation, priorWeight}}
+const (
+	tableMantissaBits = 3
+	tableShift        = 52 - tableMantissaBits
+	// float64One is math.Float64bits(1).
+	float64One = 1023 << 52
+	// The table is rebuilt once the samples that it lacks have 1/tableRebuildDivisor of the weight.
+	tableRebuildDivisor = 8
+)
+
+func newAmountModel() *amountModel {
+	m := &amountModel{
+		logMean: average{math.Log(priorMedianAmount), priorWeight}, logVariance: average{priorLogDeviation * priorLogDeviation, priorWeight},
+	}
+	m.rebuildTable()
+	return m
+}
+
+func (m *amountModel) rebuildTable() {
+	shape := math.Pi / math.Sqrt(3*max(m.logVariance.value, minLogDeviation*minLogDeviation))
+	for index := range m.exceedances {
+		share := math.Float64frombits(float64One + uint64(index)<<tableShift)
+		m.exceedances[index] = float32(1 / (1 + math.Exp(shape*(math.Log(share)-m.logMean.value))))
+	}
+	m.newSampleCount = 0
 }
 
 func (m *amountModel) add(amount int64) {
@@ -52,6 +80,9 @@ func (m *amountModel) add(amount int64) {
 	difference := min(max(math.Log(float64(amount))-m.logMean.value, -limit), limit)
 	m.logMean.add(m.logMean.value + difference)
 	m.logVariance.add(difference * difference)
+	if m.newSampleCount++; m.newSampleCount*tableRebuildDivisor >= int(m.logMean.weight) {
+		m.rebuildTable()
+	}
 }
 
 // getExceedance returns the probability that a debit exceeds share.
@@ -59,8 +90,9 @@ func (m *amountModel) getExceedance(share float64) float64 {
 	if share < 1 {
 		return 1
 	}
-	shape := math.Pi / math.Sqrt(3*max(m.logVariance.value, minLogDeviation*minLogDeviation))
-	return 1 / (1 + math.Exp(shape*(math.Log(share)-m.logMean.value)))
+	position := int64(min(math.Float64bits(share)-float64One, 64<<52-1))
+	low, high := m.exceedances[position>>tableShift], m.exceedances[position>>tableShift+1]
+	return float64(low) + float64(high-low)*float64(position&(1<<tableShift-1))/(1<<tableShift)
 }
 
 const (

@@ -28,8 +28,8 @@ type View struct {
 // Shard is what a Policy may read and do. It is the leader of one shard in one region.
 type Shard interface {
 	GetView(account ledger.AccountKey) View
-	// GetShare and GetCurrency may be called from ObserveActivity, which precedes the change of the share.
-	GetShare(account ledger.AccountKey, region int) int64
+	// PreloadViews overlaps the cache misses of the GetView calls that follow.
+	PreloadViews(accounts []ledger.AccountKey)
 	GetCurrency(account ledger.AccountKey) money.Currency
 	// GetProgress returns the timestamp up to which the postings of origin have been observed.
 	GetProgress(origin int) cut.Timestamp
@@ -53,7 +53,7 @@ type Policy interface {
 	GetCreditRate(account ledger.AccountKey) float64
 	// SetHint records a hint, and returns false if the policy has no room for it.
 	SetHint(account ledger.AccountKey, hint Hint) bool
-	// Rebalance moves the rights of the accounts that are due. It is called in every turn of the event loop.
+	// Rebalance moves the rights of the accounts that are due. It is called at every tick.
 	Rebalance(now time.Duration)
 }
 

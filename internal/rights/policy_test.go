@@ -89,6 +89,25 @@ func TestFirstDebitsOfABusyAccountLeaveRightsInEveryRegion(t *testing.T) {
 	require.Greater(t, slices.Min(m.shares[account][:regionCount]), int64(balance/100))
 }
 
+func TestLargeDebitEndsLazyReviews(t *testing.T) {
+	const balance = 1 << 40
+	m := newModel(config.RightsDemand)
+	account := m.openAccount(0, balance)
+	for step := range 200 {
+		m.post(account, 0, -10)
+		m.advanceTo(time.Duration(step) * busyReviewDelay)
+	}
+	m.post(account, 0, -10)
+	m.advanceTo(m.now + 10*time.Millisecond)
+	policy := m.policies[0].(*demandPolicy)
+	require.Nil(t, policy.busyReviews.findEntry(account))
+	require.NotNil(t, policy.lazyReviews.findEntry(account))
+
+	m.post(account, 2, -m.shares[account][2])
+	m.advanceTo(m.now + 2*busyReviewDelay)
+	require.Greater(t, m.shares[account][2], int64(balance/100))
+}
+
 func TestCreditReturnsHomeLazily(t *testing.T) {
 	m := newModel(config.RightsDemand)
 	account := m.openAccount(0, 0)
@@ -107,6 +126,19 @@ func TestLargeSurplusReturnsLate(t *testing.T) {
 	require.Zero(t, m.grantCount)
 	m.advanceTo(lateReturnDelay + 2*returnDelay)
 	require.Greater(t, m.shares[account][0], int64(100_000_000))
+}
+
+func TestExceedanceTableFollowsDistribution(t *testing.T) {
+	model := newAmountModel()
+	shape := math.Pi / math.Sqrt(3) / priorLogDeviation
+	for share := 1.0; share < 1<<63; share *= 1.07 {
+		require.InEpsilon(t, 1/(1+math.Pow(share/priorMedianAmount, shape)), model.getExceedance(share), 0.01)
+	}
+	require.Less(t, model.getExceedance(1<<68), 1e-9)
+	for range 8 * maxSampleWeight {
+		model.add(100_000)
+	}
+	require.InDelta(t, 0.5, model.getExceedance(100_000), 0.01)
 }
 
 func TestSpentHintIsDropped(t *testing.T) {
@@ -132,10 +164,13 @@ func TestStateIsBounded(t *testing.T) {
 		}
 		require.Equal(t, index < MaxHintedAccounts, policy.SetHint(account, Hint{}))
 	}
-	require.Len(t, policy.busy.accounts, maxBusyAccounts)
-	require.Len(t, policy.ordinaryReviews.entries, maxQueuedAccounts)
+	policy.processActivities()
+	require.Len(t, policy.busy.expiries.listAccounts(), maxBusyAccounts)
+	require.Equal(t, maxQueuedAccounts, policy.ordinaryReviews.countEntries())
 	m.advanceTo(2 * time.Minute)
-	require.Empty(t, policy.busy.accounts)
+	require.Zero(t, policy.busy.expiries.countEntries())
+	require.Zero(t, policy.busy.chains)
+	require.Zero(t, policy.busy.hasChain)
 	require.Empty(t, policy.hints.byAccount)
 }
 
@@ -161,14 +196,9 @@ func TestEstimatorIsPreciseAndFollowsChange(t *testing.T) {
 }
 
 func BenchmarkObserveOrdinaryDebit(b *testing.B) {
-	shard := constantShard{modelShard{model: newModel(config.RightsShortfall)}}
+	shard := modelShard{model: newModel(config.RightsShortfall)}
 	policy := New(config.RightsDemand, Options{Shard: shard, RegionCount: regionCount})
 	for account := ledger.AccountKey(0); b.Loop(); account += config.MaxRegions {
-		policy.ObserveActivity(ledger.Activity{Account: account, Change: -2500})
+		policy.ObserveActivity(ledger.Activity{Account: account, Change: -2500, Share: 1_000_000})
 	}
 }
-
-// constantShard has a share that no small debit changes significantly.
-type constantShard struct{ modelShard }
-
-func (constantShard) GetShare(ledger.AccountKey, int) int64 { return 1_000_000 }

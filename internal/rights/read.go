@@ -46,7 +46,7 @@ func (p *demandPolicy) ObserveRead(account ledger.AccountKey) {
 		return
 	}
 	p.reads.observeRead(account, p.now)
-	if p.reads.followRate.value < minFollowRate || p.prefetches.contains(account) || len(p.hints.byAccount[account]) > 0 {
+	if p.reads.followRate.value < minFollowRate || p.prefetches.findEntry(account) != nil || len(p.hints.byAccount[account]) > 0 {
 		return
 	}
 	view := p.Shard.GetView(account)

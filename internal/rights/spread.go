@@ -2,6 +2,7 @@ package rights
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
@@ -84,6 +85,7 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 	shares, now := view.getShares(), p.Shard.GetProgress(p.Region)
 	var rates, standardErrors vector
 	var reachableCount float64
+	busy.slack = slackFraction * slices.Min(shares[:p.RegionCount])
 	for region := range busy.demand {
 		progress := p.Shard.GetProgress(region)
 		if busy.demand[region].advanceTime(progress); view.Reachable[region] {

@@ -45,7 +45,7 @@ func newPlacer(borrower *Borrower, lender *Lender) *Placer {
 	p := &Placer{turn: borrower.turn, ledger: borrower.ledger, links: borrower.links, borrower: borrower, lender: lender}
 	name := cmp.Or(p.turn.Tuning.RightsPolicy, p.turn.Cluster.RightsPolicy)
 	p.Policy = rights.New(name, rights.Options{Shard: p, Region: p.turn.Region, RegionCount: p.turn.RegionCount})
-	p.Flush()
+	p.Tick()
 	p.ledger.SetObserver(p)
 	return p
 }
@@ -58,10 +58,8 @@ func (p *Placer) ObserveActivity(activity ledger.Activity) {
 // GetView implements rights.Shard.
 func (p *Placer) GetView(key ledger.AccountKey) rights.View { return p.borrower.getView(key) }
 
-// GetShare implements rights.Shard.
-func (p *Placer) GetShare(key ledger.AccountKey, region int) int64 {
-	return p.ledger.EstimateShare(key, region)
-}
+// PreloadViews implements rights.Shard.
+func (p *Placer) PreloadViews(keys []ledger.AccountKey) { p.ledger.PrefetchRows(keys) }
 
 // GetCurrency implements rights.Shard.
 func (p *Placer) GetCurrency(key ledger.AccountKey) money.Currency { return p.ledger.GetCurrency(key) }
@@ -88,8 +86,8 @@ func (p *Placer) Prefetch(key ledger.AccountKey, donor int, amount int64) {
 	p.borrower.sendRequest(key, donor, amount, barrier.PrefetchPriority)
 }
 
-// Flush runs the policy, and repeats the hints that are due.
-func (p *Placer) Flush() {
+// Tick runs the policy, and repeats the hints that are due.
+func (p *Placer) Tick() {
 	p.Policy.Rebalance(p.turn.Now)
 	for len(p.repeats) > 0 && p.repeats[0].sendTime <= p.turn.Now {
 		due := p.repeats[0]
