@@ -46,13 +46,8 @@ func newPlacer(borrower *Borrower, lender *Lender) *Placer {
 	name := cmp.Or(p.turn.Tuning.RightsPolicy, p.turn.Cluster.RightsPolicy)
 	p.Policy = rights.New(name, rights.Options{Shard: p, Region: p.turn.Region, RegionCount: p.turn.RegionCount})
 	p.Tick()
-	p.ledger.SetObserver(p)
+	p.ledger.SetObserver(p.Policy)
 	return p
-}
-
-// ObserveActivity implements ledger.Observer.
-func (p *Placer) ObserveActivity(activity ledger.Activity) {
-	p.turn.ApplyTimer.RunLeaderStep(func() { p.Policy.ObserveActivity(activity) })
 }
 
 // GetView implements rights.Shard.
