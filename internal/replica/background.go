@@ -20,6 +20,7 @@ func (h *Host) runBackgroundSlice() {
 		h.Background.DropOffers()
 		return
 	}
+	h.directory.Tick()
 	var arrivalCount uint64
 	for _, hosted := range h.shards {
 		if hosted != nil {

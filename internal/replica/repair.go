@@ -248,6 +248,7 @@ func (h *Host) sendBlockRequest(request *wire.BlockRange) {
 }
 
 func (h *Host) receiveBlockMessages(from config.NodeID, envelope *wire.Envelope) {
+	h.directory.ReceiveMessages(from, envelope)
 	for _, request := range envelope.BlockRequests {
 		blocks, err := h.copyBlocks(request)
 		if damage := storage.FindDamage(err); damage == nil {

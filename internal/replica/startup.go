@@ -36,6 +36,7 @@ type startup struct {
 }
 
 func (h *Host) beginStartup(records map[uint32][][]byte) error {
+	h.directory.StartExchange(h.outbox)
 	if err := h.adoptCluster(); err != nil {
 		return err
 	}

@@ -25,6 +25,8 @@ var gaugeHelpTexts = map[string]string{
 	"configuration_digest": "Hash of the running configuration.",
 	"pending_repairs":      "Number of damaged ranges of history that no other replica has supplied yet.",
 	"quarantined_disks":    "Number of quarantine-* subdirectories of the data directory.",
+	"payee_table_entries":  "Number of accounts of other shards in the payee table.",
+	"payee_table_bytes":    "Size of the payee table.",
 	"heap_bytes":           "Size of the objects on the heap.",
 	"resident_bytes":       "Resident memory of the process.",
 	"conservation_failed":  "1 if this node's last audit found balances that differ from the net inflow.",

@@ -1,0 +1,51 @@
+package payeetable
+
+import (
+	"encoding/binary"
+
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+const (
+	// A page ends at pageAccountCount accounts or pageSize bytes. Inserting it is one step of background work.
+	pageAccountCount = 2048
+	pageSize         = 32 << 10
+	// accountHeaderSize is the size of an account's currency and ID length.
+	accountHeaderSize = 3
+)
+
+// encodeAccounts returns the accounts of one page from key start on, and the key after them.
+func encodeAccounts(state *ledger.Ledger, start ledger.AccountKey) (accounts []byte, end ledger.AccountKey) {
+	count := min(state.CountAccountsFrom(start), pageAccountCount)
+	accounts = make([]byte, 0, min(pageSize, count*pageSize/pageAccountCount))
+	for end = start; count > 0; count, end = count-1, end.GetSuccessor() {
+		accountID := state.GetAccountID(end)
+		if len(accounts)+accountHeaderSize+len(accountID) > pageSize {
+			break
+		}
+		accounts = binary.LittleEndian.AppendUint16(accounts, uint16(state.GetCurrency(end)))
+		accounts = append(append(accounts, byte(len(accountID))), accountID...)
+	}
+	return accounts, end
+}
+
+// insertAccounts adds the accounts of a page that begins at key start, up to any truncated one. It returns their number, and the
+// key after them.
+func (t *Table) insertAccounts(accounts []byte, start ledger.AccountKey) (count int, end ledger.AccountKey) {
+	var buffer [ledger.PrefetchBatchSize]entry
+	entries := buffer[:0]
+	for end = start; len(accounts) >= accountHeaderSize; count, end = count+1, end.GetSuccessor() {
+		size := accountHeaderSize + int(accounts[accountHeaderSize-1])
+		if size > len(accounts) {
+			break
+		}
+		entries = append(entries, entry{t.hashID(accounts[accountHeaderSize:size]), end, money.Currency(binary.LittleEndian.Uint16(accounts))})
+		if accounts = accounts[size:]; len(entries) == len(buffer) {
+			t.insertEntries(entries)
+			entries = buffer[:0]
+		}
+	}
+	t.insertEntries(entries)
+	return count, end
+}
