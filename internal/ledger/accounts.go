@@ -94,6 +94,8 @@ type accountTable struct {
 	freezeLists     map[AccountKey][]byte
 	// timeOrderedFreezes is the cache of listTimeOrderedFreezes.
 	timeOrderedFreezes map[AccountKey][]Freeze
+	// digestCaches is indexed like rowChunks. Only audits use it.
+	digestCaches [config.MaxRegions][]digestCache
 }
 
 func newAccountTable(regionCount int) accountTable {

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
@@ -43,11 +41,14 @@ func (l *Ledger) GetAccountAt(key AccountKey, snapshot *Snapshot) (Account, bool
 	return account, exists, nil
 }
 
-// recordReadCost is the cost of examining one posting, in units of visiting one account.
-const recordReadCost = 8
+// The costs of examining one posting and of hashing one account, in units of reading one account's row.
+const (
+	recordReadCost = 32
+	hashCost       = 8
+)
 
 // AuditStepSize is the budget of an Audit.RunStep that takes under half a millisecond.
-const AuditStepSize = 8192
+const AuditStepSize = 32768
 
 // Audit sums a shard's accounts in a snapshot. It runs in steps, between which the ledger may change.
 //
@@ -105,11 +106,11 @@ func (a *Audit) RunStep(budget int) (*wire.ShardAudit, error) {
 		return nil, err
 	}
 	for ; a.next.owner < len(a.accountCounts); a.next = (accountIterator{owner: a.next.owner + 1}) {
-		for ; a.next.counter < a.accountCounts[a.next.owner]; a.next.counter++ {
-			if budget--; budget < 0 {
+		for ; a.next.counter < a.accountCounts[a.next.owner]; a.next.counter += rowsPerChunk {
+			if budget <= 0 {
 				return nil, nil
 			}
-			a.addAccount(newAccountKey(a.next.owner, a.next.counter))
+			budget -= a.addChunk(min(rowsPerChunk, a.accountCounts[a.next.owner]-a.next.counter))
 		}
 	}
 	return a.getResult(), nil
@@ -132,21 +133,12 @@ func (a *Audit) examineRecord(record *Record) error {
 	return nil
 }
 
-// addAccount leaves the shares out of the digest, since rights may move while balances agree.
-func (a *Audit) addAccount(key AccountKey) {
-	account := a.ledger.accounts.getRow(key)
-	balance := a.ledger.getBalance(key, account)
-	if uint64(account.getNewest()) > a.snapshot.Floor {
-		balance = balance.Add(a.corrections[key])
-	}
-	if currency := account.getCurrency(); currency != a.runCurrency {
+func (a *Audit) addBalance(currency money.Currency, balance money.Sum) {
+	if currency != a.runCurrency {
 		a.finishRun()
 		a.runCurrency = currency
 	}
 	a.runSum = a.runSum.Add(balance)
-	a.accountCount++
-	idHash := xxhash.Sum64(a.ledger.accounts.getID(account))
-	a.balanceDigest += mixHash(mixHash(idHash, balance.Low), uint64(balance.High)<<16|uint64(a.runCurrency))
 }
 
 func (a *Audit) finishRun() {
@@ -159,11 +151,7 @@ func (a *Audit) finishRun() {
 // getBalance is GetAccount(key).GetBalance() without the copy.
 func (l *Ledger) getBalance(key AccountKey, account row) (balance money.Sum) {
 	l.foldAccount(key)
-	var sum, union uint64
-	for _, word := range account[rowHeaderWords:] {
-		sum, union = sum+word, union|word
-	}
-	if union <= math.MaxInt64/config.MaxRegions && account.getHeldMask() == 0 {
+	if sum, union := account.sumShares(); union <= math.MaxInt64/config.MaxRegions && account.getHeldMask() == 0 {
 		return money.Sum{Low: sum}
 	}
 	for region := range l.origins {

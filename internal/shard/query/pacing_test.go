@@ -43,6 +43,7 @@ func TestAuditsBypassTheBudgetOnlyToMeetTheirDeadlines(t *testing.T) {
 		}
 		return f.Turn.Now - startTime
 	}
+	runAudits(1, 1) // The first audit takes more steps, since it fills the digest cache.
 	require.Less(t, runAudits(1, 0.05), 10*turn.TickInterval)
 	for _, auditCount := range []int{1, 4} {
 		require.InDelta(t, 14, runAudits(auditCount, 0).Seconds(), 1, "%d audits without a budget", auditCount)

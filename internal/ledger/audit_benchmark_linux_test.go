@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// BenchmarkAudit reports the CPU time per account of a first audit, of one without postings, of one with 7 postings per 100
+// accounts before it and 1 during it, and of the lower bound: a load of one word from each row.
+func BenchmarkAudit(b *testing.B) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	disk, err := storage.NewOSFS(b.TempDir())
+	require.NoError(b, err)
+	defer func() { require.NoError(b, disk.Close()) }()
+	s := &benchmarkShard{b: b, now: uint64(time.Now().UnixNano())}
+	s.Ledger, err = Open(Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: &s.scheduler}, nil, nil)
+	require.NoError(b, err)
+	for s.CountAccounts() < *benchmarkAccountCount {
+		s.applyPostings(s.newOpening)
+	}
+	timer := &stepTimer{durations: map[string][]time.Duration{}}
+	runAudit := func(task string, hasPostings bool) {
+		audit, postingCount := s.StartAudit(Snapshot{Cut: s.cut.Vector, Floor: s.GetArrivalCount()}), uint64(0)
+		for result := (*wire.ShardAudit)(nil); result == nil; {
+			for ; hasPostings && 100*postingCount < audit.accountCount; postingCount += postingsPerEntry {
+				s.applyPostings(s.newPayment)
+			}
+			timer.timeStep(task, func() { result, err = audit.RunStep(AuditStepSize) })
+			require.NoError(b, err)
+		}
+	}
+	runAudit("first", false)
+	for b.Loop() {
+		runAudit("update", false)
+		runAudit("idle", false)
+		for range 7 * s.CountAccounts() / 100 / postingsPerEntry {
+			s.applyPostings(s.newPayment)
+		}
+		runAudit("loaded", true)
+		timer.timeStep("roofline", func() { runtime.KeepAlive(sumFirstWords(&s.accounts)) })
+	}
+	delete(timer.durations, "update")
+	for task, durations := range timer.durations {
+		var total time.Duration
+		for _, duration := range durations {
+			total += duration
+		}
+		if task == "first" {
+			total *= time.Duration(b.N)
+		}
+		b.ReportMetric(float64(total)/float64(b.N*s.CountAccounts()), task+"-ns/account")
+	}
+}
+
+func sumFirstWords(table *accountTable) (sum uint64) {
+	for _, chunks := range table.rowChunks {
+		for _, words := range chunks {
+			for index := 0; index < len(words); index += table.rowWords {
+				sum += words[index]
+			}
+		}
+	}
+	return sum
+}

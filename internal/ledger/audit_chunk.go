@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"math"
+	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+// maxPlainShare keeps the sum of a chunk's shares within 64 bits.
+const maxPlainShare = math.MaxUint64 / (config.MaxRegions * rowsPerChunk)
+
+// digestCache holds the digest that the first rows of a chunk have with the given balances.
+//
+// Hashing an account costs several times as much as reading its row. So an audit reads every stored balance, but hashes only
+// those that differ from the cache. No write needs to invalidate it, and it cannot hide a damaged balance (journal/audit-cost.md).
+type digestCache struct {
+	balances []uint32
+	digest   uint64
+}
+
+// getDigestCache returns the cache of a chunk, with exactly rowCount balances.
+func (t *accountTable) getDigestCache(owner, chunk, rowCount int) *digestCache {
+	for len(t.digestCaches[owner]) <= chunk {
+		t.digestCaches[owner] = append(t.digestCaches[owner], digestCache{})
+	}
+	cache := &t.digestCaches[owner][chunk]
+	if len(cache.balances) > rowCount || cache.balances == nil {
+		*cache = digestCache{balances: make([]uint32, 0, rowCount)}
+	}
+	for len(cache.balances) < rowCount {
+		account := t.getRow(newAccountKey(owner, chunk*rowsPerChunk+len(cache.balances)))
+		balance, _ := account.sumShares()
+		cache.balances = append(cache.balances, uint32(balance))
+		cache.digest += hashBalance(xxhash.Sum64(t.getID(account)), account.getCurrency(), money.Sum{Low: uint64(uint32(balance))})
+	}
+	return cache
+}
+
+// hashBalance leaves the shares out of the digest, since rights may move while balances agree.
+func hashBalance(idHash uint64, currency money.Currency, balance money.Sum) uint64 {
+	return mixHash(mixHash(idHash, balance.Low), uint64(balance.High)<<16|uint64(currency))
+}
+
+// sumShares returns the wrapping sum and the bitwise OR of the share words.
+func (r row) sumShares() (sum, union uint64) {
+	for _, word := range r[rowHeaderWords:] {
+		sum, union = sum+word, union|word
+	}
+	return sum, union
+}
+
+// sumPlainRows sums the first rows of words while they have currency, the cached balance, no held amount and no posting
+// after floor. It returns their number.
+func sumPlainRows(words []uint64, rowWords int, cached []uint32, currency money.Currency, floor uint64) (total uint64, count int) {
+	firstWord := uint64(currency) << 48
+	if rowWords == 8 { // Unrolled for five regions, which halves the time.
+		for ; count < len(cached) && len(words) >= 8; count, words = count+1, words[8:] {
+			balance, union := words[3]+words[4]+words[5]+words[6]+words[7], words[3]|words[4]|words[5]|words[6]|words[7]
+			if balance != uint64(cached[count]) || union > maxPlainShare || row(words).getHeldMask() != 0 || words[0]-firstWord > floor {
+				break
+			}
+			total += balance
+		}
+		return total, count
+	}
+	for ; count < len(cached); count, words = count+1, words[rowWords:] {
+		balance, union := row(words[:rowWords]).sumShares()
+		if balance != uint64(cached[count]) || union > maxPlainShare || row(words).getHeldMask() != 0 || words[0]-firstWord > floor {
+			break
+		}
+		total += balance
+	}
+	return total, count
+}
+
+// addChunk adds the rowCount accounts from a.next on, which starts a chunk. It returns its cost, in the unit of AuditStepSize.
+func (a *Audit) addChunk(rowCount int) (cost int) {
+	table, owner, first := &a.ledger.accounts, a.next.owner, a.next.counter
+	if cost = rowCount; len(a.ledger.folds) > 0 {
+		for index := range rowCount {
+			a.ledger.foldAccount(newAccountKey(owner, first+index))
+		}
+		cost += rowCount * hashCost
+	}
+	if len(table.digestCaches[owner]) <= first/rowsPerChunk {
+		cost += rowCount * hashCost
+	}
+	words := table.rowChunks[owner][first/rowsPerChunk]
+	cache := table.getDigestCache(owner, first/rowsPerChunk, rowCount)
+	var irregular [rowsPerChunk]uint16
+	currency := row(words).getCurrency()
+	total, irregularCount, floor := uint64(0), 0, min(a.snapshot.Floor, 1<<48-1)
+	for index := 0; index < rowCount; index++ {
+		sum, count := sumPlainRows(words[index*table.rowWords:], table.rowWords, cache.balances[index:], currency, floor)
+		if total, index = total+sum, index+count; index < rowCount {
+			irregular[irregularCount], irregularCount = uint16(index), irregularCount+1
+		}
+	}
+	a.addBalance(currency, money.Sum{Low: total})
+
+	touched := 0
+	for _, index := range irregular[:irregularCount] { // The cache misses of the IDs overlap.
+		touched += len(table.getID(words[int(index)*table.rowWords:]))
+	}
+	runtime.KeepAlive(touched)
+	for _, index := range irregular[:irregularCount] {
+		a.addIrregularAccount(newAccountKey(owner, first+int(index)), cache)
+	}
+	a.accountCount, a.balanceDigest = a.accountCount+uint64(rowCount), a.balanceDigest+cache.digest
+	return cost + irregularCount*hashCost
+}
+
+// addIrregularAccount adds an account's balance, and corrects its part of cache.digest: in the cache if the balance fits there.
+func (a *Audit) addIrregularAccount(key AccountKey, cache *digestCache) {
+	account := a.ledger.accounts.getRow(key)
+	balance, currency := a.ledger.getBalance(key, account), account.getCurrency()
+	if uint64(account.getNewest()) > a.snapshot.Floor {
+		balance = balance.Add(a.corrections[key])
+	}
+	a.addBalance(currency, balance)
+	cached := &cache.balances[key.getCounter()%rowsPerChunk]
+	if balance == (money.Sum{Low: uint64(*cached)}) {
+		return
+	}
+	idHash := xxhash.Sum64(a.ledger.accounts.getID(account))
+	change := hashBalance(idHash, currency, balance) - hashBalance(idHash, currency, money.Sum{Low: uint64(*cached)})
+	if balance.High == 0 && balance.Low <= math.MaxUint32 {
+		*cached, cache.digest = uint32(balance.Low), cache.digest+change
+	} else {
+		a.balanceDigest += change
+	}
+}

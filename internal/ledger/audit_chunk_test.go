@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/money"
+)
+
+// The rows change without postings, as they would by damage. Every audit must equal one that has no cache.
+func TestRepeatedAuditsReadEveryStoredBalance(t *testing.T) {
+	random, l := rand.New(rand.NewPCG(1, 2)), newFingerprintLedger(5*rowsPerChunk-20)
+	amounts := []money.Sum{{}, {Low: 1}, {Low: math.MaxUint32}, {Low: 1 << 32}, {Low: maxPlainShare}, {Low: math.MaxInt64}, {High: 1}}
+	currencies := []money.Currency{money.PackCurrency("USD"), money.PackCurrency("EUR")}
+	for round := range 30 {
+		for range 200 {
+			owner := random.IntN(5)
+			if random.IntN(50) == 0 {
+				l.accounts.add(owner, []byte{byte(round), byte(random.Uint32()), byte(random.Uint32())}, currencies[random.IntN(2)])
+			}
+			key := newAccountKey(owner, l.accounts.counts[owner]-1-random.IntN(100))
+			set := l.accounts.setShare
+			if random.IntN(10) == 0 {
+				set = l.accounts.setHeld
+			}
+			set(key, l.accounts.getRow(key), random.IntN(2)*4, amounts[random.IntN(len(amounts))])
+		}
+		audit := l.StartAudit(Snapshot{})
+		audit.accountCounts[0] -= random.IntN(10) // An audit at an earlier cut has fewer accounts than the cache.
+		var digest uint64
+		sums := map[money.Currency]money.Sum{}
+		for owner, count := range audit.accountCounts {
+			for counter := range count {
+				key := newAccountKey(owner, counter)
+				account := l.GetAccount(key)
+				balance := account.GetBalance()
+				sums[account.Currency] = sums[account.Currency].Add(balance)
+				digest += mixHash(mixHash(xxhash.Sum64(l.GetAccountID(key)), balance.Low), uint64(balance.High)<<16|uint64(account.Currency))
+			}
+		}
+		result, err := audit.RunStep(math.MaxInt)
+		require.NoError(t, err)
+		require.Equal(t, digest, result.BalanceDigest, "round %d", round)
+		require.Equal(t, sums, audit.balanceSums, "round %d", round)
+	}
+}
