@@ -1,5 +1,5 @@
 // Package background paces the work that no payment waits for: audits, long history reads, index flushes and merges,
-// account images, checkpoints and the scrub.
+// account images, checkpoints, backfill and the scrub.
 package background
 
 import (
@@ -73,6 +73,9 @@ func (b *Budget) readClock() time.Duration {
 }
 
 func (b *Budget) chargeTime(duration time.Duration) { b.balance -= min(duration, maxStepCost) }
+
+// ChargeDeferredWork charges the estimated duration of work that the running step causes in a later turn.
+func (b *Budget) ChargeDeferredWork(duration time.Duration) { b.chargeTime(duration) }
 
 // WrapScheduler returns a Scheduler that charges b for the work that steps schedule.
 func (b *Budget) WrapScheduler(scheduler storage.Scheduler) storage.Scheduler {

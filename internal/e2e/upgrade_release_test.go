@@ -3,14 +3,19 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
@@ -84,5 +89,51 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NotRegexp(t, `exit status|quarantine|is rejected|differ`, string(content), path)
+	}
+}
+
+func TestBackfillCompletesBetweenReleases(t *testing.T) {
+	const workerCount, depositsPerWorker = 100, 10
+	currentPath, err := buildBinary()
+	require.NoError(t, err)
+	directory, cluster := newReleaseCluster(t)
+	cluster.executable = filepath.Join(directory, "escrowdb")
+	cluster.installBinary(t, buildCommit(t, previousRelease))
+	topologyPath := filepath.Join(directory, "topology.json")
+	require.NoError(t, errors.Join(os.Mkdir(cluster.directory, 0o700), os.WriteFile(topologyPath, []byte(releaseTopology), 0o600)))
+	cluster.startProcesses(t, "--topology", topologyPath, "--shards", "1")
+	cluster.requireSuccess(t, "account", "create", "us.alice", "--currency", "USD")
+	cluster.installBinary(t, currentPath)
+	cluster.requireSuccess(t, "cluster", "restart", "--region", "eu")
+	cluster.waitForConvergence(t)
+
+	// A backlog needs 512 KiB and an age of 3 s to be sent as a net change.
+	cluster.applyFault(t, "isolate eu")
+	backlogAge, metadata := time.After(5*time.Second), client.WithMetadata(map[string]string{"note": strings.Repeat("x", 1000)})
+	var workers errgroup.Group
+	for _, regionClient := range cluster.clients {
+		for range workerCount {
+			workers.Go(func() (err error) {
+				for index := 0; index < depositsPerWorker && err == nil; index++ {
+					_, err = regionClient.Deposit(t.Context(), "us.alice", 1, metadata)
+				}
+				return err
+			})
+		}
+	}
+	require.NoError(t, workers.Wait())
+	<-backlogAge
+	cluster.applyFault(t, "heal")
+
+	// Equal audits include equal histories.
+	cluster.requireBalances(t, map[string]int64{"us.alice": 2 * workerCount * depositsPerWorker})
+	for _, region := range []string{"us", "eu"} {
+		var logs []byte
+		for node := range 3 {
+			content, err := os.ReadFile(filepath.Join(cluster.directory, fmt.Sprintf("%s-%d.log", region, node+1)))
+			require.NoError(t, err)
+			logs = append(logs, content...)
+		}
+		require.Contains(t, string(logs), "net changes applied", region)
 	}
 }

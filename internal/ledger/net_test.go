@@ -240,6 +240,11 @@ func BenchmarkCatchUp(b *testing.B) {
 					require.NoError(b, netted.RunBackgroundWork())
 				}
 			})
+			measure("backfill-ms", func() {
+				for netted.GetMissingHistory(0).Size > 0 {
+					netted.receiveBackfillBatch(origin.testShard, 32<<10)
+				}
+			})
 			measure("replay-ms", func() {
 				replaying.receiveRecords(origin.testShard)
 				replaying.applyNextCut(timestamp, 0)

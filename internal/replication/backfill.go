@@ -1,35 +1,58 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// Backfill yields to live traffic. A link's congestion window keeps it from queueing ahead of the live streams. A receiver
-// proposes small batches at its share of backfillNodeRate, and none while its proposer has a queue.
-const maxBackfillBatchSize = 32 << 10
-
-// backfillNodeRate is the volume of history per second that all replicas on a node apply together. It is about 100,000
-// postings, or a tenth of a core.
-const backfillNodeRate = 6 << 20
-
-// maxBackfillCredit is how much unused time counts toward that rate, so that late ticks do not lower it.
-const maxBackfillCredit = 20 * time.Millisecond
+// Backfill has one flow control: a window per link, which the receiver grants in its statuses. A batch occupies the window
+// until the receiver proposes it, so the sender follows the slower of the link and the receiver, and no commit latency
+// enters the loop. Both ends work in steps of the node's background budget. journal/backfill-pacing.md has the reasons.
+const (
+	// backfillStepSize is the volume that one background step sends or proposes.
+	backfillStepSize = 32 << 10
+	// backfillByteCost is the estimated CPU time that a replica needs to log and apply one byte of backfill.
+	backfillByteCost = 6 * time.Nanosecond
+	// ungrantedWindowSize applies to a receiver of cluster version 3, which grants no window.
+	ungrantedWindowSize = 64 << 10
+)
 
 // incomingBackfill is the receiver's side of the missing history of one origin.
 type incomingBackfill struct {
 	// queued holds the batches that are not proposed yet, and received is the cursor after them.
 	queued   []stream.Batch
 	received stream.Cursor
+	// source is the peer that sent the newest batch.
+	source int
+	// rangeEnd is the end of the first missing range when an entry was last applied.
+	rangeEnd uint64
 
 	// proposedSize is the volume proposed since startTime, which is when this leader received its first batch.
 	proposedSize uint64
 	startTime    time.Duration
+}
+
+// getProposedOffset returns the end of the batches that have left the window.
+func (b *incomingBackfill) getProposedOffset() uint64 {
+	if len(b.queued) > 0 {
+		return b.queued[0].Start.Offset
+	}
+	return b.received.Offset
+}
+
+// outgoingBackfill is the sender's side of one subscription. Its zero value is no subscription.
+type outgoingBackfill struct {
+	sender stream.Sender
+	// end and limits are from the peer's newest status.
+	end    stream.Cursor
+	limits stream.Limits
 }
 
 // getPeerHistoryEnd returns the offset before which peer has every record of origin.
@@ -50,44 +73,88 @@ func (r *Replicator) chooseBackfillSource(origin int, offset uint64) int {
 	return origin
 }
 
-// sendBackfills serves the subscriptions in a new status from peer. They share the link's window equally.
-func (r *Replicator) sendBackfills(peer int, status *wire.LinkStatus) {
-	window, subscriptionCount, acknowledgedSize := &r.flows[peer].window, 0, 0
-	for origin := range r.incoming {
-		if catchUp, sender := r.getPeerCatchUp(peer, origin), &r.outgoing[peer][origin].backfill; catchUp.GetSubscribesBackfill() {
+// grantBackfill divides the window of the link to peer equally among the subscriptions in status.
+func (r *Replicator) grantBackfill(peer int, status *wire.LinkStatus) {
+	flow, subscriptionCount := &r.flows[peer], 0
+	if delay, found := flow.delay.TakeQueueDelay(); found {
+		flow.window.ObserveQueueDelay(delay)
+		status.QueueDelayMs = new(uint32(delay.Milliseconds()))
+	}
+	flow.window.ObserveConsumed(flow.proposedSize)
+	flow.proposedSize = 0
+	for _, catchUp := range status.CatchUps {
+		if catchUp.SubscribesBackfill {
 			subscriptionCount++
-			acknowledgedSize += min(max(0, int(catchUp.MissingStart.GetOffset()-sender.GetAcknowledged())), sender.CountBytesInFlight())
 		}
 	}
-	if status.QueueDelayMs != nil {
-		window.ObserveQueueDelay(time.Duration(*status.QueueDelayMs) * time.Millisecond)
-	}
-	window.ObserveAcknowledgement(acknowledgedSize)
-	for origin := range r.incoming {
-		r.handleStreamError(peer, origin, r.sendBackfill(peer, origin, window.GetSize()/max(1, subscriptionCount)))
+	for _, catchUp := range status.CatchUps {
+		if catchUp.SubscribesBackfill {
+			start := catchUp.MissingStart.Offset
+			committingSize := max(r.incoming[catchUp.Origin].backfill.getProposedOffset(), start) - start
+			catchUp.BackfillWindow = uint32(committingSize) + uint32(flow.window.GetSize()/subscriptionCount)
+		}
 	}
 }
 
-func (r *Replicator) sendBackfill(peer, origin, windowSize int) error {
-	sender, status := &r.outgoing[peer][origin].backfill, r.getPeerCatchUp(peer, origin)
-	if !status.GetSubscribesBackfill() || !r.links.IsDirect(peer) {
-		*sender = stream.Sender{}
+// receiveBackfillGrant takes the cursor and the window for origin from a new status of peer.
+func (r *Replicator) receiveBackfillGrant(peer, origin int) error {
+	backfill, status := &r.outgoing[peer][origin].backfill, r.getPeerCatchUp(peer, origin)
+	cursor := stream.DecodeCursor(status.GetMissingStart())
+	span := r.ledger.GetSpan(origin, cursor.Offset)
+	if !status.GetSubscribesBackfill() || cursor.Offset >= span.GetEnd().Offset {
+		*backfill = outgoingBackfill{}
 		return nil
 	}
-	cursor := stream.DecodeCursor(status.MissingStart)
-	span := r.ledger.GetSpan(origin, cursor.Offset)
-	span.Truncate(stream.DecodeCursor(status.MissingEnd))
-	if r.IsCatchingUp() {
-		// The window would otherwise count the same bytes as acknowledged in every status.
-		return sender.Acknowledge(&span, cursor, r.turn.Now)
+	if cursor.Offset < backfill.sender.GetAcknowledged() {
+		backfill.sender = stream.Sender{}
 	}
-	limits := replicationLimits
-	limits.WindowSize = min(windowSize, stream.MaxWindowSize/r.throttle.getDivisor())
-	limits.BatchSize = min(limits.WindowSize/4, maxBackfillBatchSize)
-	return r.sendRecords(peer, sender, &span, cursor, limits, batchTemplate{origin: origin, isBackfill: true})
+	if err := backfill.sender.Acknowledge(&span, cursor, r.turn.Now); err != nil {
+		*backfill = outgoingBackfill{}
+		return err
+	}
+	backfill.end, backfill.limits = stream.DecodeCursor(status.MissingEnd), replicationLimits
+	backfill.limits.WindowSize = cmp.Or(int(status.BackfillWindow), ungrantedWindowSize)
+	backfill.limits.BatchSize = min(max(backfill.limits.WindowSize/4, 1), backfillStepSize)
+	return nil
 }
 
-func (r *Replicator) receiveBackfillBatch(origin int, batch stream.Batch) error {
+func (r *Replicator) getBackfillSpan(peer, origin int) ledger.Span {
+	backfill := &r.outgoing[peer][origin].backfill
+	span := r.ledger.GetSpan(origin, backfill.sender.GetAcknowledged())
+	span.Truncate(backfill.end)
+	return span
+}
+
+// findDueBackfill returns the first subscription from nextSubscription on that has a batch to send.
+func (r *Replicator) findDueBackfill() (peer, origin int, found bool) {
+	regionCount := len(r.incoming)
+	for distance := range regionCount * regionCount {
+		index := r.nextSubscription + distance
+		peer, origin = index/regionCount%regionCount, index%regionCount
+		if backfill := &r.outgoing[peer][origin].backfill; backfill.end.Offset > 0 && r.links.IsDirect(peer) {
+			if span := r.getBackfillSpan(peer, origin); backfill.sender.IsDue(&span, backfill.limits, r.turn.Now) {
+				return peer, origin, true
+			}
+		}
+	}
+	return 0, 0, false
+}
+
+// sendBackfillStep is a background.Step that sends one batch. The subscriptions take turns.
+func (r *Replicator) sendBackfillStep() (hasMore bool) {
+	peer, origin, found := r.findDueBackfill()
+	if !found {
+		return false
+	}
+	r.nextSubscription = peer*len(r.incoming) + origin + 1
+	backfill, span := &r.outgoing[peer][origin].backfill, r.getBackfillSpan(peer, origin)
+	_, err := r.sendNextBatch(peer, &backfill.sender, &span, backfill.limits, batchTemplate{origin: origin, isBackfill: true})
+	r.handleStreamError(peer, origin, err)
+	_, _, hasMore = r.findDueBackfill()
+	return hasMore && err == nil
+}
+
+func (r *Replicator) receiveBackfillBatch(peer, origin int, batch stream.Batch) error {
 	backfill, missing := &r.incoming[origin].backfill, r.ledger.GetMissingHistory(origin)
 	if missing.Size == 0 {
 		return nil
@@ -109,25 +176,39 @@ func (r *Replicator) receiveBackfillBatch(origin int, batch stream.Batch) error 
 	}
 	if len(records) > 0 {
 		backfill.queued, backfill.received = append(backfill.queued, stream.Batch{Start: backfill.received, Records: records}), next
+		backfill.source = peer
 	}
 	return nil
 }
 
-// proposeBackfill proposes the next batch of origin if one is due, and reports whether it did.
-func (r *Replicator) proposeBackfill(origin int) bool {
-	backfill := &r.incoming[origin].backfill
-	if len(backfill.queued) == 0 {
-		if r.ledger.GetMissingHistory(origin).Size == 0 {
-			*backfill = incomingBackfill{}
+// canProposeBackfill reports whether a batch is queued, and neither live commands nor net changes would wait for it.
+func (r *Replicator) canProposeBackfill() bool {
+	for origin := range r.incoming {
+		if len(r.incoming[origin].backfill.queued) > 0 {
+			return !r.proposer.IsSaturated() && !r.IsCatchingUp()
 		}
-		return false
 	}
-	if r.turn.Now < r.backfillTime {
-		return false
+	return false
+}
+
+// proposeBackfillStep is a background.Step that proposes queued batches. The origins take turns.
+func (r *Replicator) proposeBackfillStep() (hasMore bool) {
+	size := 0
+	for size < backfillStepSize && r.canProposeBackfill() {
+		if r.lastOrigin = (r.lastOrigin + 1) % len(r.incoming); len(r.incoming[r.lastOrigin].backfill.queued) > 0 {
+			size += r.proposeBackfill(r.lastOrigin)
+		}
 	}
+	// Followers apply whatever commits, so a leader is also charged for the followers on its node, whose leaders do the same.
+	replicaCount := min(r.turn.HostedShardCount, config.ReplicaCount)
+	r.turn.Background.ChargeDeferredWork(time.Duration(size*replicaCount) * backfillByteCost)
+	return r.canProposeBackfill()
+}
+
+// proposeBackfill proposes the first queued batch of origin, and returns its size.
+func (r *Replicator) proposeBackfill(origin int) int {
+	backfill := &r.incoming[origin].backfill
 	batch, open := backfill.queued[0], r.proposer.OpenCommand()
-	interval := time.Duration(len(batch.Records)*r.turn.HostedShardCount*r.throttle.getDivisor()) * time.Second / backfillNodeRate
-	r.backfillTime = max(r.backfillTime, r.turn.Now-maxBackfillCredit) + interval
 	open.Entry = ledger.AppendBackfill(open.Entry, origin, batch)
 	backfill.queued[0], backfill.queued = stream.Batch{}, backfill.queued[1:]
 	if backfill.proposedSize == 0 {
@@ -135,7 +216,32 @@ func (r *Replicator) proposeBackfill(origin int) bool {
 	}
 	backfill.proposedSize += uint64(len(batch.Records))
 	r.turn.Counters["backfill_bytes_proposed"] += uint64(len(batch.Records))
-	return true
+	flow := &r.flows[backfill.source]
+	if flow.proposedSize += len(batch.Records); 2*flow.proposedSize >= flow.window.GetSize() {
+		r.links.RequestStatus(backfill.source)
+	}
+	return len(batch.Records)
+}
+
+// followMissingHistory subscribes at once to a range of origin that has become the first missing one.
+func (r *Replicator) followMissingHistory(origin int) {
+	incoming, missing := &r.incoming[origin], r.ledger.GetMissingHistory(origin)
+	if missing.Size == 0 {
+		incoming.backfill = incomingBackfill{}
+	} else if incoming.backfill.rangeEnd != missing.End.Offset {
+		incoming.backfill.rangeEnd = missing.End.Offset
+		r.links.RequestStatus(r.chooseBackfillSource(origin, missing.Start.Offset))
+	}
+}
+
+// offerBackfillSteps offers only steps that have work, since the budget charges for each.
+func (r *Replicator) offerBackfillSteps() {
+	if r.canProposeBackfill() {
+		r.turn.Background.OfferStep(r.proposeBackfillStep)
+	}
+	if _, _, found := r.findDueBackfill(); found {
+		r.turn.Background.OfferStep(r.sendBackfillStep)
+	}
 }
 
 // AddCatchUpStatus merges this shard's progress with origin into a node's status.

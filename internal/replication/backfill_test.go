@@ -6,31 +6,131 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-func TestPausedBackfillCountsAnAcknowledgementOnce(t *testing.T) {
+// senderFixture is a leader in us that has the stream of origin 1, and serves it to its peers.
+type senderFixture struct {
+	*Replicator
+	t        *testing.T
+	sequence uint64
+}
+
+const relayedOrigin = 1
+
+func newSenderFixture(t *testing.T, streamSize uint64) *senderFixture {
+	fixture := shardtest.NewFixture(t, 3, 1)
+	f := &senderFixture{Replicator: New(NewReadySums(fixture.Turn, fixture.Ledger), fixture.Links, fixture.Proposer), t: t}
+	var markers stream.Backlog
+	for markers.GetEnd().Offset < streamSize {
+		markers.Append([]byte{1, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0})
+	}
+	require.NoError(t, f.ledger.Apply(ledger.AppendReplicate(nil, relayedOrigin, markers.Batch)))
+	return f
+}
+
+func (f *senderFixture) receiveStatus(peer int, status *wire.LinkStatus) {
+	f.sequence++
+	status.Leader, status.Term, status.Sequence = uint32(config.NewNodeID(peer, 0)), 1, f.sequence
+	status.HeardMask, status.Cursors = 1, []*wire.Cursor{{}, {}, {}}
+	update, isNew := f.links.ReceiveStatus(peer, status)
+	require.True(f.t, isNew)
+	f.ReceiveStatus(peer, update)
+}
+
+func (f *senderFixture) receiveGrant(peer int, offset uint64, windowSize uint32) {
+	start, err := f.ledger.ReadCursor(relayedOrigin, offset)
+	require.NoError(f.t, err)
+	f.receiveStatus(peer, &wire.LinkStatus{CatchUps: []*wire.CatchUpStatus{{
+		Origin: relayedOrigin, SubscribesBackfill: true, BackfillWindow: windowSize,
+		MissingStart: start.Encode(), MissingEnd: f.ledger.GetStreamEnd(relayedOrigin).Encode(),
+	}}})
+}
+
+func (f *senderFixture) runTicks(count int) {
+	for range count {
+		f.turn.Now += turn.TickInterval
+		f.Tick()
+		f.turn.Background.RunSlice(f.turn.Now, turn.NewSingleCoreTuning().BackgroundShare)
+	}
+	require.NoError(f.t, f.turn.Err)
+}
+
+func (f *senderFixture) countBytesInFlight(peer int) int {
+	return f.outgoing[peer][relayedOrigin].backfill.sender.CountBytesInFlight()
+}
+
+func TestSenderFillsTheWindowUntilBackfillIsComplete(t *testing.T) {
+	for name, test := range map[string]struct{ grantedSize, expectedSize int }{
+		"granted window": {20_000, 20_000}, "receiver of cluster version 3": {0, ungrantedWindowSize},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const peer = 2
+			f := newSenderFixture(t, 200_000)
+			for offset, end := uint64(0), f.ledger.GetStreamEnd(relayedOrigin).Offset; offset < end; offset += uint64(f.countBytesInFlight(peer)) {
+				f.receiveGrant(peer, offset, uint32(test.grantedSize))
+				f.runTicks(10)
+				require.GreaterOrEqual(t, f.countBytesInFlight(peer), min(test.expectedSize, int(end-offset)))
+				require.LessOrEqual(t, f.countBytesInFlight(peer), test.expectedSize*5/4)
+			}
+		})
+	}
+}
+
+func TestPeersShareTheSendersBackgroundBudget(t *testing.T) {
+	f := newSenderFixture(t, 768<<10)
+	f.runTicks(1)
+	f.receiveGrant(1, 0, 768<<10)
+	f.receiveGrant(2, 0, 768<<10)
+	require.Zero(t, f.countBytesInFlight(1)+f.countBytesInFlight(2))
+	// These ticks accrue 1 ms, and the first follows an idle time. A step costs at least 0.1 ms.
+	f.runTicks(4)
+	require.InDelta(t, 12*backfillStepSize, f.countBytesInFlight(1)+f.countBytesInFlight(2), 2*backfillStepSize)
+	require.InDelta(t, f.countBytesInFlight(1), f.countBytesInFlight(2), backfillStepSize)
+}
+
+func TestOnlyUnproposedBatchesOccupyTheWindow(t *testing.T) {
 	const peer = 1
 	r := newTestLeader(t)
-	for number := range byte(100) {
-		receiveRecord(t, r, number)
+	getLimit := func() int {
+		catchUp := &wire.CatchUpStatus{Origin: peer, SubscribesBackfill: true, MissingStart: new(wire.Cursor)}
+		r.grantBackfill(peer, &wire.LinkStatus{CatchUps: []*wire.CatchUpStatus{catchUp}})
+		return int(catchUp.BackfillWindow)
 	}
-	end, sequence := r.ledger.GetStreamEnd(peer), uint64(0)
-	receiveStatus := func(missingStart stream.Cursor) (windowSize int) {
-		sequence++
-		update, isNew := r.links.ReceiveStatus(peer, &wire.LinkStatus{
-			Leader: uint32(config.NewNodeID(peer, 0)), Term: 1, Sequence: sequence, HeardMask: 1, Cursors: []*wire.Cursor{{}, {}},
-			CatchUps: []*wire.CatchUpStatus{{Origin: peer, SubscribesBackfill: true, MissingStart: missingStart.Encode(), MissingEnd: end.Encode()}},
-		})
-		require.True(t, isNew)
-		r.ReceiveStatus(peer, update)
-		return r.flows[peer].window.GetSize()
-	}
-	initialSize := receiveStatus(stream.Cursor{})
-	require.NoError(t, r.receiveNetBatch(peer, peer, &wire.StreamBatch{NetId: 9}, newNetHeader(end).Batch))
-	require.True(t, r.IsCatchingUp())
+	initialLimit, records := getLimit(), stream.Cursor{}.AppendRecord(nil, make([]byte, 1000))
+	r.incoming[peer].backfill = incomingBackfill{queued: []stream.Batch{{Records: records}}, received: stream.Cursor{}.Advance(records), source: peer}
+	require.Equal(t, initialLimit, getLimit())
+
+	// Without any commit, the batch leaves the window, and the window grows by its size once.
+	require.False(t, r.proposeBackfillStep())
 	for range 2 {
-		require.Equal(t, initialSize+int(end.Offset), receiveStatus(end))
+		require.Equal(t, initialLimit+2*len(records), getLimit())
+	}
+}
+
+func TestDroppedNetChangeIsReportedAsAGap(t *testing.T) {
+	const origin, relay = 1, 2
+	f := newSenderFixture(t, 0)
+	f.incoming[origin].source = relay
+	net := newNetHeader(stream.Cursor{})
+	f.ReceiveBatch(origin, &wire.StreamBatch{Origin: origin, NetId: 9, Pass: 1, Records: net.Records})
+
+	status := new(wire.LinkStatus)
+	f.FillStatus(origin, status)
+	require.EqualValues(t, 1<<origin, status.SubscriptionMask)
+	require.Equal(t, []*wire.StreamBatch{{Origin: origin, NetId: 9, Pass: 1}}, status.Gaps)
+}
+
+func TestGapInANetChangeRewindsItsTailOnce(t *testing.T) {
+	outgoing := outgoingStream{net: outgoingNet{encoder: new(ledger.NetEncoder)}}
+	outgoing.net.encoder.ID = 9
+	for range 2 {
+		outgoing.reportGap(&wire.StreamBatch{NetId: 9, Pass: 1})
+		require.EqualValues(t, 2, outgoing.net.sender.GetPass())
+		require.EqualValues(t, 2, outgoing.net.tail.GetPass())
 	}
 }

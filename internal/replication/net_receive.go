@@ -67,9 +67,10 @@ func (r *Replicator) resumeNet(origin int) *incomingNet {
 func (r *Replicator) receiveNetBatch(peer, origin int, encoded *wire.StreamBatch, batch stream.Batch) error {
 	incoming := &r.incoming[origin]
 	if incoming.net == nil || incoming.net.id != encoded.NetId {
-		// A late batch of an earlier net change must not replace one that is arriving.
+		// A late batch of an earlier net change must not replace one that is arriving. The sender must learn of the drop: the
+		// source can leave peer and return between two statuses to it, and it would resend only after its timeout.
 		if peer != incoming.source || (incoming.net.hasRecords() && batch.Start.Offset > 0) {
-			return nil
+			return stream.ErrGap
 		}
 		incoming.net = &incomingNet{id: encoded.NetId, source: peer, startTime: r.turn.Now}
 	}

@@ -79,7 +79,7 @@ func TestLateBatchStartsNoCatchUp(t *testing.T) {
 
 	header := stream.Batch{Records: stream.Cursor{}.AppendRecord(nil, []byte{1, 0, 0, 9, 0, 9, 50})}
 	require.NoError(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 9}, header))
-	require.NoError(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 7}, late))
+	require.ErrorIs(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 7}, late), stream.ErrGap)
 	require.EqualValues(t, 9, r.incoming[origin].net.id)
 }
 

@@ -38,9 +38,10 @@ type Replicator struct {
 	// lastOrigin is the origin whose net change or backfill was last proposed.
 	lastOrigin      int
 	appliedNetCount int
-	// stageTime and backfillTime are the earliest times for the next batch of a net change, and of backfill.
-	stageTime, backfillTime time.Duration
-	throttle                backfillThrottle
+	// nextSubscription, as peer*RegionCount + origin, is the subscription that is sent backfill next.
+	nextSubscription int
+	// stageTime is the earliest time for the next batch of a net change.
+	stageTime time.Duration
 	// hasApplied means that an entry has been applied since the last tick.
 	hasApplied bool
 	// markerTimestamp is the clock at the end of this region's last net change. The receiver can adopt that only with a
@@ -52,9 +53,10 @@ type Replicator struct {
 
 // linkFlow is the flow control of the link to one peer.
 type linkFlow struct {
-	// window bounds the backfill of all origins to the peer.
-	window stream.CongestionWindow
-	delay  stream.DelayMeter
+	// window bounds the backfill of all origins from the peer, and proposedSize has left it since the last status.
+	window       stream.CongestionWindow
+	proposedSize int
+	delay        stream.DelayMeter
 	// gaps goes into the next status.
 	gaps []*wire.StreamBatch
 }
@@ -83,7 +85,8 @@ type incomingStream struct {
 }
 
 type outgoingStream struct {
-	live, backfill stream.Sender
+	live     stream.Sender
+	backfill outgoingBackfill
 	// isFlowing means that the peer has been sent plain records since it subscribed.
 	isFlowing bool
 	net       outgoingNet
@@ -175,9 +178,6 @@ func (r *Replicator) isSubscribed(peer, origin int) bool {
 func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 	flow := &r.flows[peer]
 	status.SendTimeMs, status.Gaps, flow.gaps = uint64(r.turn.Now.Milliseconds()), flow.gaps, nil
-	if delay, found := flow.delay.TakeQueueDelay(); found {
-		status.QueueDelayMs = new(uint32(delay.Milliseconds()))
-	}
 	for origin := range r.incoming {
 		incoming := &r.incoming[origin]
 		status.Cursors = append(status.Cursors, r.ledger.GetStreamEnd(origin).Encode())
@@ -195,6 +195,7 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 			status.CatchUps = append(status.CatchUps, catchUp)
 		}
 	}
+	r.grantBackfill(peer, status)
 }
 
 // getCatchUpStatus returns nil unless the shard is catching up with origin.
@@ -241,22 +242,24 @@ func (r *Replicator) ReceiveStatus(peer int, update link.Update) {
 			outgoing.net = outgoingNet{}
 		}
 		if update.IsNewLink {
-			outgoing.backfill = stream.Sender{}
+			outgoing.backfill = outgoingBackfill{}
 		}
+		r.handleStreamError(peer, origin, r.receiveBackfillGrant(peer, origin))
 	}
 	r.sendBatchesTo(peer, false)
-	r.sendBackfills(peer, status)
 	r.recordPeerOffset(peer, status)
 }
 
 func (o *outgoingStream) reportGap(gap *wire.StreamBatch) {
 	switch {
 	case gap.IsBackfill:
-		o.backfill.ReportGap(gap.Pass)
+		o.backfill.sender.ReportGap(gap.Pass)
 	case gap.NetId == 0:
 		o.live.ReportGap(gap.Pass)
-	case o.net.encoder != nil && o.net.encoder.ID == gap.NetId:
-		o.net.sender.ReportGap(gap.Pass)
+	case o.net.encoder != nil && o.net.encoder.ID == gap.NetId && gap.Pass == o.net.sender.GetPass():
+		// The peer keeps no tail of an incomplete net change.
+		o.net.sender.Rewind()
+		o.net.tail.Rewind()
 	}
 }
 
@@ -302,23 +305,32 @@ func (r *Replicator) sendRecords(
 		return err
 	}
 	for {
-		batch, isDue, err := sender.NextBatch(source, limits, r.turn.Now)
-		if !isDue {
+		if isSent, err := r.sendNextBatch(peer, sender, source, limits, template); !isSent {
 			return err
 		}
-		message := r.links.NewMessage(peer)
-		message.Batches = []*wire.StreamBatch{{
-			Origin: uint32(template.origin), Start: batch.Start.Encode(), Records: batch.Records,
-			IsBackfill: template.isBackfill, NetId: template.netID, Pass: sender.GetPass(),
-		}}
-		if template.isBackfill {
-			message.Batches[0].SendTimeMs = uint64(r.turn.Now.Milliseconds())
-		}
-		r.links.SendDirect(peer, message, true)
-		if template.origin != r.turn.Region {
-			r.turn.Counters["stream_batches_relayed"]++
-		}
 	}
+}
+
+func (r *Replicator) sendNextBatch(
+	peer int, sender *stream.Sender, source stream.Source, limits stream.Limits, template batchTemplate,
+) (isSent bool, err error) {
+	batch, isDue, err := sender.NextBatch(source, limits, r.turn.Now)
+	if !isDue {
+		return false, err
+	}
+	message := r.links.NewMessage(peer)
+	message.Batches = []*wire.StreamBatch{{
+		Origin: uint32(template.origin), Start: batch.Start.Encode(), Records: batch.Records,
+		IsBackfill: template.isBackfill, NetId: template.netID, Pass: sender.GetPass(),
+	}}
+	if template.isBackfill {
+		message.Batches[0].SendTimeMs = uint64(r.turn.Now.Milliseconds())
+	}
+	r.links.SendDirect(peer, message, true)
+	if template.origin != r.turn.Region {
+		r.turn.Counters["stream_batches_relayed"]++
+	}
+	return true, nil
 }
 
 // handleStreamError raises an alarm for a fork, and stops the node for any other error.
@@ -349,7 +361,7 @@ func (r *Replicator) ReceiveBatch(peer int, encoded *wire.StreamBatch) {
 		err = r.receiveNetBatch(peer, origin, encoded, batch)
 	case encoded.IsBackfill:
 		r.flows[peer].delay.ObserveBatch(time.Duration(encoded.SendTimeMs)*time.Millisecond, r.turn.Now)
-		err = r.receiveBackfillBatch(origin, batch)
+		err = r.receiveBackfillBatch(peer, origin, batch)
 	case !r.incoming[origin].net.holdTail(batch):
 		err = r.receiveLiveBatch(origin, batch)
 	case r.hasGapBeforeHeldTail(origin):
@@ -379,12 +391,12 @@ func (r *Replicator) receiveLiveBatch(origin int, batch stream.Batch) error {
 	return nil
 }
 
-// ObserveApplied is called after each entry, which took commitLatency from its first command.
-func (r *Replicator) ObserveApplied(commitLatency time.Duration) {
-	r.throttle.observeCommit(commitLatency, r.turn.Now)
+// ObserveApplied is called after each entry.
+func (r *Replicator) ObserveApplied(time.Duration) {
 	r.hasApplied = true
 	for origin := range r.incoming {
 		if incoming := &r.incoming[origin]; origin != r.turn.Region {
+			r.followMissingHistory(origin)
 			if r.followLedger(origin); incoming.committed >= incoming.acknowledged+earlyAckBytes {
 				r.links.RequestStatus(incoming.source)
 			}
@@ -412,8 +424,7 @@ type TickResult struct {
 	NeedsReport bool
 }
 
-// Tick works on the outgoing net changes, and proposes batches of net changes or else of backfill. The origins take
-// turns. Backfill pauses while the proposer has a queue, and until the balances have caught up.
+// Tick works on the outgoing net changes, proposes batches of the incoming ones, and offers the steps of backfill.
 func (r *Replicator) Tick() TickResult {
 	for origin := range r.incoming {
 		if !r.links.IsReceiving(origin) {
@@ -425,19 +436,10 @@ func (r *Replicator) Tick() TickResult {
 	result := TickResult{IsTransferring: r.IsCatchingUp()}
 	result.IsTransferring = r.continueNets() || result.IsTransferring
 	result.NeedsReport, r.needsReport = r.needsReport, false
-	r.proposeCatchUp()
+	if r.proposer.HasRoom() || (r.hasApplied && !r.proposer.HasLongQueue()) {
+		r.hasApplied = false
+		r.stageNets()
+	}
+	r.offerBackfillSteps()
 	return result
-}
-
-func (r *Replicator) proposeCatchUp() {
-	if !r.proposer.HasRoom() && (!r.hasApplied || r.proposer.HasLongQueue()) {
-		return
-	}
-	r.hasApplied = false
-	r.stageNets()
-	for idleCount := 0; idleCount < len(r.incoming) && r.proposer.HasRoom() && !r.IsCatchingUp(); idleCount++ {
-		if r.lastOrigin = (r.lastOrigin + 1) % len(r.incoming); r.proposeBackfill(r.lastOrigin) {
-			idleCount = -1
-		}
-	}
 }

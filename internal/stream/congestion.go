@@ -7,15 +7,15 @@ const (
 	targetQueueDelay = 100 * time.Millisecond
 	// The window stays positive, so that background traffic completes on a link that is slow for another reason.
 	minWindowSize, initialWindowSize = 2 << 10, 8 << 10
-	// MaxWindowSize bounds a CongestionWindow, and so the memory of its receiver.
-	MaxWindowSize = 768 << 10
+	// maxWindowSize bounds a CongestionWindow, and so the memory of its receiver.
+	maxWindowSize = 768 << 10
 	// windowGain is the relative growth per round trip on an empty queue. A higher gain oscillates.
 	windowGain = 0.2
 	// maxDriftDivisor bounds the relative drift of two monotonic clocks, at 200 ppm.
 	maxDriftDivisor = 5000
 )
 
-// CongestionWindow bounds the background bytes in flight on one link. It keeps the queue of the link near
+// CongestionWindow is the number of background bytes that a receiver grants on one link. It keeps the queue of the link near
 // targetQueueDelay, as LEDBAT does, and so takes only the bandwidth that live traffic leaves. The zero value is a new link.
 type CongestionWindow struct {
 	size       float64
@@ -40,13 +40,13 @@ func (w *CongestionWindow) ObserveQueueDelay(delay time.Duration) {
 	}
 }
 
-// ObserveAcknowledgement adapts the window after size background bytes have left the link.
-func (w *CongestionWindow) ObserveAcknowledgement(size int) {
+// ObserveConsumed adapts the window after the receiver has consumed size bytes.
+func (w *CongestionWindow) ObserveConsumed(size int) {
 	gain := 1.0
 	if w.GetSize() <= 2*w.congestedSize {
 		gain = max(-0.5, windowGain*float64(targetQueueDelay-w.queueDelay)/float64(targetQueueDelay))
 	}
-	w.size = min(max(float64(w.GetSize())+gain*float64(size), minWindowSize), MaxWindowSize)
+	w.size = min(max(float64(w.GetSize())+gain*float64(size), minWindowSize), maxWindowSize)
 }
 
 // DelayMeter measures at a receiver how long one sender's batches queue. A transit time is the receiver's monotonic time

@@ -10,7 +10,7 @@ import (
 func runRoundTrips(window *CongestionWindow, count int, queueDelay time.Duration) {
 	for range count {
 		window.ObserveQueueDelay(queueDelay)
-		window.ObserveAcknowledgement(window.GetSize())
+		window.ObserveConsumed(window.GetSize())
 	}
 }
 
@@ -21,5 +21,5 @@ func TestWindowDoublesAgainOnceTheBottleneckIsGone(t *testing.T) {
 	runRoundTrips(&window, 3, 0)
 	require.Less(t, window.GetSize(), 2*minWindowSize)
 	runRoundTrips(&window, 9, 0)
-	require.Equal(t, MaxWindowSize, window.GetSize())
+	require.Equal(t, maxWindowSize, window.GetSize())
 }

@@ -72,20 +72,30 @@ func (s *Sender) ReportGap(pass uint32) {
 	}
 }
 
+func (s *Sender) isTimedOut(limits Limits, now time.Duration) bool {
+	return s.next > s.acknowledged && now-s.progressTime >= limits.ResendTimeout
+}
+
+// IsDue reports whether NextBatch has a batch to send.
+func (s *Sender) IsDue(source Source, limits Limits, now time.Duration) bool {
+	if s.isProbing || s.acknowledged >= source.GetEnd().Offset {
+		return s.isProbing
+	}
+	return s.isTimedOut(limits, now) || (!s.HasSentAll(source) && s.CountBytesInFlight() < limits.WindowSize)
+}
+
 // NextBatch returns the next batch to send, or false if none is due.
 func (s *Sender) NextBatch(source Source, limits Limits, now time.Duration) (batch Batch, isDue bool, err error) {
 	switch {
+	case !s.IsDue(source, limits, now):
+		return Batch{}, false, nil
 	case s.isProbing:
 		s.isProbing = false
 		batch.Start, err = ReadCursor(source, min(s.next, source.GetEnd().Offset))
-	case s.acknowledged >= source.GetEnd().Offset:
-		return Batch{}, false, nil
-	case s.next > s.acknowledged && now-s.progressTime >= limits.ResendTimeout:
+	case s.isTimedOut(limits, now):
 		batch, err = readBatch(source, s.acknowledged, min(probeSize, limits.BatchSize))
 		end := s.acknowledged + uint64(len(batch.Records))
 		s.progressTime, s.isProbing, s.next = now, end < s.next, max(s.next, end)
-	case s.HasSentAll(source) || s.CountBytesInFlight() >= limits.WindowSize:
-		return Batch{}, false, nil
 	default:
 		if batch, err = readBatch(source, s.next, limits.BatchSize); s.next == s.acknowledged {
 			s.progressTime = now

@@ -1998,6 +1998,7 @@ type LinkStatus struct {
 	// The sender's monotonic time.
 	SendTimeMs uint64 `protobuf:"varint,10,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
 	// The least time that a batch from the receiver has queued since the last status. Absent if none has arrived.
+	// Only cluster version 3 reads it, in place of backfill_window.
 	QueueDelayMs *uint32 `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3,oneof" json:"queue_delay_ms,omitempty"`
 	// The net changes that the sender is sending to the receiver.
 	OutgoingNetIds []uint64 `protobuf:"fixed64,12,rep,packed,name=outgoing_net_ids,json=outgoingNetIds,proto3" json:"outgoing_net_ids,omitempty"`
@@ -2129,10 +2130,12 @@ type CatchUpStatus struct {
 	MissingEnd         *Cursor `protobuf:"bytes,4,opt,name=missing_end,json=missingEnd,proto3" json:"missing_end,omitempty"`
 	SubscribesBackfill bool    `protobuf:"varint,5,opt,name=subscribes_backfill,json=subscribesBackfill,proto3" json:"subscribes_backfill,omitempty"`
 	// The net change that is being received.
-	NetId         uint64  `protobuf:"fixed64,7,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
-	NetCursor     *Cursor `protobuf:"bytes,8,opt,name=net_cursor,json=netCursor,proto3" json:"net_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NetId     uint64  `protobuf:"fixed64,7,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
+	NetCursor *Cursor `protobuf:"bytes,8,opt,name=net_cursor,json=netCursor,proto3" json:"net_cursor,omitempty"`
+	// With subscribes_backfill: the bytes after missing_start that the peer may send. Cluster version 3 leaves it 0.
+	BackfillWindow uint32 `protobuf:"varint,9,opt,name=backfill_window,json=backfillWindow,proto3" json:"backfill_window,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatchUpStatus) Reset() {
@@ -2212,6 +2215,13 @@ func (x *CatchUpStatus) GetNetCursor() *Cursor {
 		return x.NetCursor
 	}
 	return nil
+}
+
+func (x *CatchUpStatus) GetBackfillWindow() uint32 {
+	if x != nil {
+		return x.BackfillWindow
+	}
+	return 0
 }
 
 type StreamBatch struct {
@@ -2737,7 +2747,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"sendTimeMs\x12)\n" +
 	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x12(\n" +
 	"\x10outgoing_net_ids\x18\f \x03(\x06R\x0eoutgoingNetIdsB\x11\n" +
-	"\x0f_queue_delay_ms\"\xc4\x02\n" +
+	"\x0f_queue_delay_ms\"\xed\x02\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
 	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +
@@ -2747,7 +2757,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x13subscribes_backfill\x18\x05 \x01(\bR\x12subscribesBackfill\x12\x15\n" +
 	"\x06net_id\x18\a \x01(\x06R\x05netId\x124\n" +
 	"\n" +
-	"net_cursor\x18\b \x01(\v2\x15.escrowdb.wire.CursorR\tnetCursor\"\xda\x01\n" +
+	"net_cursor\x18\b \x01(\v2\x15.escrowdb.wire.CursorR\tnetCursor\x12'\n" +
+	"\x0fbackfill_window\x18\t \x01(\rR\x0ebackfillWindow\"\xda\x01\n" +
 	"\vStreamBatch\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12\x18\n" +

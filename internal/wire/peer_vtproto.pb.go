@@ -2005,6 +2005,11 @@ func (m *CatchUpStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackfillWindow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackfillWindow))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.NetCursor != nil {
 		size, err := m.NetCursor.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3177,6 +3182,9 @@ func (m *CatchUpStatus) SizeVT() (n int) {
 	if m.NetCursor != nil {
 		l = m.NetCursor.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BackfillWindow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackfillWindow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8501,6 +8509,25 @@ func (m *CatchUpStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackfillWindow", wireType)
+			}
+			m.BackfillWindow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackfillWindow |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14279,6 +14306,25 @@ func (m *CatchUpStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackfillWindow", wireType)
+			}
+			m.BackfillWindow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackfillWindow |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
