@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -133,4 +134,14 @@ func TestGapInANetChangeRewindsItsTailOnce(t *testing.T) {
 		require.EqualValues(t, 2, outgoing.net.sender.GetPass())
 		require.EqualValues(t, 2, outgoing.net.tail.GetPass())
 	}
+}
+
+func TestBacklogOfOnlyMarkersIsSentPlain(t *testing.T) {
+	const peer, origin = 1, 0
+	r := newTestLeader(t)
+	r.turn.Tuning.NetThreshold, r.turn.Tuning.NetAge = 64, 0
+	for number := uint64(1); r.ledger.GetNetLimit(origin) < r.turn.Tuning.NetThreshold; number++ {
+		require.NoError(t, r.ledger.Apply(ledger.AppendCut(nil, &cut.Cut{Number: number, Vector: cut.Vector{origin: number}}, 2)))
+	}
+	require.False(t, r.needsNet(peer, origin))
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -130,12 +131,17 @@ func (s *ReadySums) isCutOff(peer int) bool {
 
 // isOld tells a peer that was cut off at offset from one that only has a window in flight.
 func (s *ReadySums) isOld(origin int, offset uint64) bool {
+	return s.ledger.GetClock() >= s.readTimestamp(origin, offset)+uint64(s.turn.Tuning.NetAge)
+}
+
+// readTimestamp returns the timestamp of the record at offset, or 0 if it cannot be read.
+func (s *ReadySums) readTimestamp(origin int, offset uint64) cut.Timestamp {
 	span := s.ledger.GetSpan(origin, offset)
 	records, err := stream.ReadRecords(&span, offset, 64)
 	if payload, _ := stream.SplitRecord(records); err == nil && len(payload) > 0 {
-		return s.ledger.GetClock() >= ledger.GetTimestamp(payload)+uint64(s.turn.Tuning.NetAge)
+		return ledger.GetTimestamp(payload)
 	}
-	return true // Building the net change reports the fork or the read error.
+	return 0 // Building the net change reports the fork or the read error.
 }
 
 // getNetBufferLength returns the number of additions that are sorted at a time. The default takes under 1 ms.

@@ -54,11 +54,17 @@ func (r *Replicator) needsNet(peer, origin int) bool {
 		return true
 	}
 	if !outgoing.isFlowing && !outgoing.net.isAbandoned && limit >= cursor.Offset+r.turn.Tuning.NetThreshold &&
-		r.sums.isOld(origin, cursor.Offset) {
+		r.sums.isOld(origin, cursor.Offset) && !r.isIdleBacklog(origin, cursor.Offset, limit) {
 		return true
 	}
 	outgoing.net, outgoing.isFlowing = outgoingNet{}, true
 	return false
+}
+
+// isIdleBacklog reports whether the records from start to end are only markers, and fit in one window. A net change would
+// not deliver them sooner, and would make the peer refuse reads of its history until the backfill.
+func (r *Replicator) isIdleBacklog(origin int, start, end uint64) bool {
+	return isShortTail(start, end) && r.sums.readTimestamp(origin, start) > r.ledger.GetLatest(origin)
 }
 
 // isShortTail reports whether the records from start to end should follow a staged net change, and not replace it.

@@ -22,8 +22,6 @@ type repairRun struct {
 	servers []*node
 	// writes open accounts, and then deposit 1 on each of the first depositAccountCount in turn.
 	writes []*pb.Operation
-	// backfillDeadline is the time until which a read may be deferred because the history is being backfilled.
-	backfillDeadline time.Duration
 }
 
 const repairAccountCount, depositAccountCount, depositCount = 1200, 6, 1800
@@ -94,9 +92,6 @@ func (r *repairRun) requireEntries() {
 		request := &pb.ListEntriesRequest{AccountId: getRepairAccountID(index), PageSize: 100}
 		for hasMore := true; hasMore; hasMore = request.PageToken != "" {
 			page, err := blockingCluster{r.simulation}.ListEntries(regionUS, request)
-			for err != nil && strings.Contains(err.Error(), "is being backfilled") && r.now < r.backfillDeadline {
-				page, err = blockingCluster{r.simulation}.ListEntries(regionUS, request)
-			}
 			require.NoError(r.t, err)
 			entries, request.PageToken = append(entries, page.GetEntries()...), page.GetNextPageToken()
 		}
@@ -240,6 +235,5 @@ func TestBlockDamagedOnAllReplicasDiscardsNothing(t *testing.T) {
 	r.flipBit(2, "shard-*.stream-0", 100)
 	r.runFor(time.Second)
 	require.True(t, r.hasEqualHistory())
-	r.backfillDeadline = r.now + time.Second // The outage ends with a net change, 1.1 s after the election.
 	r.requireIntactLedger()
 }
