@@ -392,7 +392,7 @@ func (r *Replicator) receiveLiveBatch(origin int, batch stream.Batch) error {
 }
 
 // ObserveApplied is called after each entry.
-func (r *Replicator) ObserveApplied(time.Duration) {
+func (r *Replicator) ObserveApplied() {
 	r.hasApplied = true
 	for origin := range r.incoming {
 		if incoming := &r.incoming[origin]; origin != r.turn.Region {
