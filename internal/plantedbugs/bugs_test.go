@@ -44,9 +44,21 @@ var scenarioBugs = []plantedBug{
 	{"answer_lookup_before_credit", "", []substitution{
 		{"shard/credit/watch_list.go", " || key == UnknownKey", ""},
 	}},
+	{"payee_page_leaves_clock", "", []substitution{
+		{"shard/payeetable/fetcher.go", "max(f.turn.ObservedClock, page.Clock)", "max(f.turn.ObservedClock, 0)"},
+	}},
+	{"payee_page_after_gap", "", []substitution{
+		{"shard/payeetable/fetcher.go", "page.StartKey == progress.startKeys[owner]", "page.StartKey >= progress.startKeys[owner]"},
+	}},
+	{"payee_page_from_stale_replica", "", []substitution{
+		{"shard/payeetable/source.go", "state != nil && state.IsCurrent()", "state != nil"},
+	}},
 }
 
 var plantedBugs = []plantedBug{
+	{"payee_table_wrong_key", "loss", []substitution{
+		{"shard/payeetable/page.go", "size]), end, money", "size]), start, money"},
+	}},
 	{"confirm_before_sync", "power_loss,slow_disk", []substitution{
 		{"raftgroup/group.go", "g.sendAfterSync(message.Responses)", "g.sendMessages(message.Responses)"},
 	}},

@@ -19,7 +19,7 @@ const (
 	// budget. Each tick spends 1/importSmoothingFactor of that allowance.
 	importRateFactor      = 3
 	importSmoothingFactor = 16
-	maxImportStepCount    = 8
+	maxImportStepCount    = 16
 )
 
 // FindLedgerFunc returns the node's replica of a shard, or nil.

@@ -19,7 +19,7 @@ const (
 	// maxRequestCount is the number of shards that have a request in flight.
 	maxRequestCount = 4
 	// An answer with backlogAccountCount accounts is followed by the next request at once.
-	backlogAccountCount = pageAccountCount / 2
+	backlogAccountCount = pageAccountCount
 )
 
 // fetcher requests pages from the followers of other shards, and inserts them.

@@ -9,8 +9,8 @@ import (
 
 const (
 	// A page ends at pageAccountCount accounts or pageSize bytes. Inserting it is one step of background work.
-	pageAccountCount = 2048
-	pageSize         = 32 << 10
+	pageAccountCount = 1024
+	pageSize         = 16 << 10
 	// accountHeaderSize is the size of an account's currency and ID length.
 	accountHeaderSize = 3
 )

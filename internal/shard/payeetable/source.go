@@ -11,9 +11,9 @@ import (
 
 const (
 	// maxAnswerPageCount is the number of pages in flight for one request.
-	maxAnswerPageCount = 16
+	maxAnswerPageCount = 32
 	// pagesPerStep is the number of pages that take about as long to encode as one takes to insert.
-	pagesPerStep = 4
+	pagesPerStep = 6
 	// An answer with more than maxLiveAccountCount accounts takes the bulk connection, so that no Raft message carries it to a proxy.
 	maxLiveAccountCount = 64
 )
