@@ -96,7 +96,7 @@ func (g *Group) Tick(now time.Duration) {
 	}
 	g.now = now
 	g.announceID()
-	g.speed.advanceTime(now)
+	g.speed.observeTick(now)
 	// A transfer ends with a checkpoint of its own, which consecutive regular ones would starve.
 	if g.transfer.snapshot != nil {
 		g.continueTransfer()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -14,8 +15,8 @@ const (
 	windowPeriodCount, latePeriodCount = 5, 4
 	// A period is busy if applying entries took at least minApplyShare of it, and late if minLateShare of its commits were too.
 	minApplyShare, minLateShare = 0.01, 0.03
-	// minCostRatio is the least ratio of a leader's cost to its successor's. On equal machines it is about 1.1.
-	minCostRatio = 1.3
+	// minCostRatio is the least ratio of a leader's cost to its successor's. On equal machines it is up to 1.3.
+	minCostRatio = 1.5
 	// A replica's backoff doubles if it moves again within backoffResetPeriodCount of the end of the last one.
 	minBackoffPeriodCount, maxBackoffPeriodCount, backoffResetPeriodCount = 20, 640, 120
 	// A replica that has moved declines the handback until idlePeriodCount consecutive periods were not busy.
@@ -27,8 +28,9 @@ const (
 // speedTracker decides whether a leader should move to a faster replica.
 //
 // A leader has more work than a follower, so their loads and latencies cannot be compared. But all replicas apply the same
-// entries, and the time that they take per byte, their cost, can. Followers report it to the leader. A difference alone causes no
-// move: the leader must also be busy, and its commits late.
+// entries, so their time per byte can. An entry is too short to show the time in which a node waits for its CPU, but the node's ticks
+// then come later. So a replica's cost is its time per byte, multiplied by the factor by which its ticks are late. Followers report
+// it to the leader. A difference alone causes no move: the leader must also be busy, and its commits late.
 type speedTracker struct {
 	period      time.Duration
 	periodStart time.Duration
@@ -47,8 +49,14 @@ type speedTracker struct {
 }
 
 type speedSample struct {
-	applyTime                         time.Duration
-	byteCount, commitCount, lateCount int
+	duration, applyTime                          time.Duration
+	tickCount, byteCount, commitCount, lateCount int
+}
+
+// getCost returns nanoseconds per KiB. byteCount must not be 0.
+func (s speedSample) getCost() float64 {
+	tickFactor := float64(s.duration) / float64(time.Duration(s.tickCount)*turn.TickInterval)
+	return tickFactor * float64(s.applyTime) * 1024 / float64(s.byteCount)
 }
 
 type followerReport struct {
@@ -81,9 +89,10 @@ func (s *speedTracker) isBusy(sample speedSample) bool {
 	return float64(sample.applyTime) >= minApplyShare*float64(s.period)
 }
 
-// advanceTime ends the current period if it is over.
-func (s *speedTracker) advanceTime(now time.Duration) {
-	if s.period == 0 || now-s.periodStart < s.period {
+// observeTick ends the current period if it is over.
+func (s *speedTracker) observeTick(now time.Duration) {
+	s.current.tickCount++
+	if s.current.duration = now - s.periodStart; s.period == 0 || s.current.duration < s.period {
 		return
 	}
 	if s.idleCount++; s.isBusy(s.current) {
@@ -93,10 +102,10 @@ func (s *speedTracker) advanceTime(now time.Duration) {
 	copy(s.window[:], s.window[1:])
 	s.window[windowPeriodCount-1], s.current, s.periodStart, s.isReportDue = s.current, speedSample{}, now, true
 
-	costs := make([]int64, 0, windowPeriodCount)
+	costs := make([]float64, 0, windowPeriodCount)
 	for _, sample := range s.window {
 		if sample.byteCount > 0 {
-			costs = append(costs, int64(sample.applyTime)*1024/int64(sample.byteCount))
+			costs = append(costs, sample.getCost())
 		}
 	}
 	if s.cost = 0; len(costs) >= latePeriodCount {
@@ -175,14 +184,17 @@ func (g *Group) moveToFasterReplica(successors []config.NodeID) {
 	if best, shouldMove := g.speed.chooseSuccessor(candidates, g.now); shouldMove {
 		g.speed.recordMove(g.now)
 		g.Logger.Info("handing over leadership to a faster replica",
-			"apply_ns_per_kib", g.speed.cost, "successor_apply_ns_per_kib", best.cost, "backoff", g.speed.backoff.String())
+			"cost", g.speed.cost, "successor_cost", best.cost, "backoff", g.speed.backoff.String())
 		g.Node.IncrementCounter("speed_handovers")
 		g.startHandover(best.node)
 	}
 }
 
-// isHandbackDeclined reports whether the preferred leader has moved away for speed, and the leaders are balanced without it.
+// isHandbackDeclined reports whether the preferred leader is too slow to lead, and the leaders are balanced without it. It is
+// too slow if it has moved away for speed, or if under load its cost exceeds this leader's.
 func (g *Group) isHandbackDeclined() bool {
 	preferred := g.Placement[0]
-	return g.speed.getReport(preferred, g.now).declinesHandback && g.Node.CountLedGroups(g.Self) <= g.Node.CountLedGroups(preferred)+1
+	report := g.speed.getReport(preferred, g.now)
+	isSlower := g.speed.idleCount == 0 && g.speed.cost > 0 && report.cost > g.speed.cost
+	return (report.declinesHandback || isSlower) && g.Node.CountLedGroups(g.Self) <= g.Node.CountLedGroups(preferred)+1
 }

@@ -70,7 +70,7 @@ func TestLeaderStays(t *testing.T) {
 	for name, adjust := range map[string]func(*testCluster, *testLoad){
 		"commits are on time":         func(_ *testCluster, load *testLoad) { load.isLate = nil },
 		"load is light":               func(_ *testCluster, load *testLoad) { load.byteCount = 100 },
-		"difference is within margin": func(_ *testCluster, load *testLoad) { load.costs = [3]time.Duration{48, 40, 40} },
+		"difference is within margin": func(_ *testCluster, load *testLoad) { load.costs = [3]time.Duration{56, 40, 40} },
 		"followers lead other groups": func(c *testCluster, _ *testLoad) { c.nodes[1].otherLedCount, c.nodes[2].otherLedCount = 1, 1 },
 		"followers cannot lead":       func(c *testCluster, _ *testLoad) { c.nodes[1].isStopping, c.nodes[2].isStopping = true, true },
 		"sums are being kept":         func(c *testCluster, _ *testLoad) { c.nodes[0].group.SetExtraHandbackDelay(time.Second) },
@@ -95,7 +95,7 @@ func TestShortSlowdownsCauseNoMove(t *testing.T) {
 }
 
 func TestMovesThatDoNotHelpBackOff(t *testing.T) {
-	load := testLoad{byteCount: busyByteCount, costs: [3]time.Duration{40, 40, 40}, leaderPercent: 50, isLate: isAlwaysLate}
+	load := testLoad{byteCount: busyByteCount, costs: [3]time.Duration{40, 40, 40}, leaderPercent: 80, isLate: isAlwaysLate}
 	c := startCluster(t)
 	require.LessOrEqual(t, len(c.runLoad(load, 10*time.Minute)), 15)
 	require.LessOrEqual(t, len(c.runLoad(load, 10*time.Minute)), 3)
@@ -114,6 +114,31 @@ func TestPreferredLeaderReturnsAfterSpeedMove(t *testing.T) {
 			require.True(t, c.nodes[0].isLeading)
 		})
 	}
+}
+
+func TestSlowPreferredLeaderGetsNoHandbackUnderLoad(t *testing.T) {
+	c, load := startCluster(t), newSlowLeaderLoad()
+	load.isLate = nil
+	c.runLoad(load, 10*time.Second)
+	c.nodes[0].isIsolated = true
+	require.Len(t, c.runLoad(load, time.Second), 1)
+	c.nodes[0].isIsolated = false
+	c.runLoad(load, time.Minute)
+	require.False(t, c.nodes[0].isLeading)
+	require.Zero(t, c.nodes[1].counters["leadership_handovers"])
+
+	load.costs[0] = load.costs[1]
+	c.runLoad(load, 10*time.Second)
+	require.True(t, c.nodes[0].isLeading)
+}
+
+func TestCostIncludesLateTicks(t *testing.T) {
+	tracker := speedTracker{period: time.Second}
+	for now := 2 * testTickInterval; now <= 5*time.Second; now += 2 * testTickInterval {
+		tracker.observeApply(1024, 40*time.Microsecond)
+		tracker.observeTick(now)
+	}
+	require.EqualValues(t, 80_000, tracker.cost)
 }
 
 func TestStoppingLeaderAvoidsSlowPreferredLeader(t *testing.T) {
