@@ -106,6 +106,8 @@ type Client struct {
 	// leaders is indexed by shard. An element is nil while the leader is unknown.
 	leaders      atomic.Pointer[[]*node]
 	staleLeaders signal
+	// leaderSource is the last node that has reported a new leader since the last refresh, or nil.
+	leaderSource atomic.Pointer[node]
 
 	// discoveryMutex orders changes of nodes with Close. configurationVersion is that of the last list of nodes.
 	discoveryMutex       sync.Mutex

@@ -42,8 +42,8 @@ func (c *Client) hasResponsiveNode() bool {
 	return slices.ContainsFunc(c.getNodes(), (*node).isResponsive)
 }
 
-// trackLeaders refreshes c.nodes and c.leaders periodically and after failures, from one node at a time, so that the cost does
-// not depend on the number of nodes. A stale table costs a hop, never an answer.
+// trackLeaders refreshes c.nodes and c.leaders periodically, after failures and when a node reports an election. It asks one
+// node at a time, so that the cost does not depend on the number of nodes. A stale table costs a hop, never an answer.
 func (c *Client) trackLeaders() {
 	nodesByName := map[string]*node{}
 	for _, target := range c.getNodes() {
@@ -56,7 +56,10 @@ func (c *Client) trackLeaders() {
 		case <-c.staleLeaders:
 		case <-time.After(leaderRefreshInterval):
 		}
-		source := c.selectNode("", nil, rand.Uint32())
+		source := c.leaderSource.Swap(nil)
+		if source == nil || !source.isResponsive() {
+			source = c.selectNode("", nil, rand.Uint32())
+		}
 		if source == nil {
 			continue
 		}

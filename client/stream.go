@@ -46,12 +46,18 @@ func (n *node) runStream() error {
 	sender.Go(func() { n.runSender(ctx, stream) })
 
 	var answered []*operation
+	var leaderVersion uint32
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
 		n.paceMicroseconds.Store(batch.GetBatchIntervalUs())
+		if version := batch.GetLeaderVersion(); version != leaderVersion {
+			leaderVersion = version
+			n.client.leaderSource.Store(n)
+			n.client.staleLeaders.notify()
+		}
 		answered = n.takeAnswered(batch.GetResults(), answered[:0])
 		n.deliverResults(answered, batch)
 		clear(answered)

@@ -28,6 +28,8 @@ type Node struct {
 	HandleOperation func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result
 	// HandleUnary returns the response to a unary request. If it is nil, unary calls fail.
 	HandleUnary func(ctx context.Context, request any) (any, error)
+	// LeaderVersion is sent with all results.
+	LeaderVersion atomic.Uint32
 
 	address    string
 	server     *grpc.Server
@@ -120,7 +122,7 @@ func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
 		if err != nil {
 			return err
 		}
-		var results pb.ResultBatch
+		results := pb.ResultBatch{LeaderVersion: s.node.LeaderVersion.Load()}
 		for _, operation := range batch.GetOperations() {
 			if result := s.node.HandleOperation(batch, operation); result != nil {
 				result.Tag = operation.GetTag()

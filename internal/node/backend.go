@@ -34,6 +34,7 @@ type backend struct {
 	quarantineAlarm quarantineAlarm
 	// unavailableReason is non-nil while there is no host.
 	unavailableReason atomic.Pointer[string]
+	leaderVersion     atomic.Uint32
 
 	mutex sync.Mutex
 	// accepted holds the submissions that expireRequests has not yet seen.
@@ -57,6 +58,11 @@ type requestState struct {
 	isMarginExempt bool
 	answered       atomic.Bool
 }
+
+// GetLeaderVersion implements server.LeaderTracker.
+func (b *backend) GetLeaderVersion() uint32 { return b.leaderVersion.Load() }
+
+var _ server.LeaderTracker = (*backend)(nil)
 
 // Submit implements server.Backend.
 func (b *backend) Submit(requests []*wire.Request, done func(index int, response *wire.Response)) {

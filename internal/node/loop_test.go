@@ -50,6 +50,7 @@ func (*fakeHost) GetFlushDelay() (time.Duration, bool) { return 0, false }
 func (*fakeHost) Tick()                                {}
 func (*fakeHost) Flush() error                         { return nil }
 func (h *fakeHost) BeginShutdown()                     { h.follower = true }
+func (h *fakeHost) GetLeaderVersion() uint32           { return 0 }
 func (h *fakeHost) IsLeading() bool                    { return !h.follower }
 
 func succeed() error { return nil }

@@ -44,32 +44,54 @@ func (s *proxyState) observeRound(sequence uint64, now time.Duration) {
 	}
 }
 
-// updateProxies selects the followers that had continuous rounds in the last period, and lead no shard themselves.
-func (o *Outbox) updateProxies(period time.Duration) {
-	if !o.turn.Tuning.UsesProxies || o.turn.ClusterVersion < version.V4 {
-		return
+// ObserveNewLeader adapts the proxies at once to an election in a shard of the region. A node that was a proxy of the last
+// leader takes over its load, so it does not wait for a period of its own rounds.
+func (o *Outbox) ObserveNewLeader(shard int, previous config.NodeID) {
+	elapsed := o.turn.Now - o.periodStart
+	if o.turn.Leaders[shard].Node == o.turn.Node && previous != o.turn.Node && o.isProxyOf(o.getPeer(previous)) {
+		for _, node := range o.turn.Placement[o.turn.Region][shard] {
+			state := &o.getPeer(node).proxy
+			state.isSelected, state.roundCount = true, int(elapsed/o.turn.Tuning.BusyRoundInterval)+1
+		}
 	}
+	o.selectProxies(func(follower *peer) bool { return follower.proxy.isSelected })
+	o.reviewTime = 0
+}
+
+// updateProxies selects the followers that had continuous rounds in the last period.
+func (o *Outbox) updateProxies(period time.Duration) {
+	o.selectProxies(func(follower *peer) bool {
+		interval := o.turn.Tuning.BusyRoundInterval
+		if follower.proxy.isSelected {
+			interval += interval / 2
+		}
+		return time.Duration(follower.proxy.roundCount)*interval >= period
+	})
+	for _, other := range o.peers {
+		other.proxy.roundCount = 0
+	}
+}
+
+// selectProxies selects among the followers that lead no shard themselves.
+func (o *Outbox) selectProxies(isEligible func(follower *peer) bool) {
 	placement := o.turn.Placement[o.turn.Region]
 	var followers []config.NodeID
 	for _, other := range o.peers {
 		other.proxy.leadsShard = false
 	}
+	usesProxies := o.turn.Tuning.UsesProxies && o.turn.ClusterVersion >= version.V4
 	for shard, leader := range o.turn.Leaders[:o.turn.ShardCount] {
 		if leader.Term == 0 {
 			continue
 		}
-		if o.getPeer(leader.Node).proxy.leadsShard = true; leader.Node == o.turn.Node {
+		if o.getPeer(leader.Node).proxy.leadsShard = true; leader.Node == o.turn.Node && usesProxies {
 			// The preferred leader comes last: if it is a follower, it may be slow, or about to lead.
 			followers = append(append(followers, placement[shard][1:]...), placement[shard][0])
 		}
 	}
 	o.proxies = o.proxies[:0]
 	for _, node := range followers {
-		follower, interval := o.getPeer(node), o.turn.Tuning.BusyRoundInterval
-		if follower.proxy.isSelected {
-			interval += interval / 2
-		}
-		if !follower.proxy.leadsShard && time.Duration(follower.proxy.roundCount)*interval >= period &&
+		if follower := o.getPeer(node); !follower.proxy.leadsShard && isEligible(follower) &&
 			len(o.proxies) < maxProxyCount && !slices.Contains(o.proxies, follower) {
 			o.proxies = append(o.proxies, follower)
 		}
@@ -79,7 +101,7 @@ func (o *Outbox) updateProxies(period time.Duration) {
 		slices.Reverse(o.proxies)
 	}
 	for _, other := range o.peers {
-		other.proxy.isSelected, other.proxy.roundCount = slices.Contains(o.proxies, other), 0
+		other.proxy.isSelected = slices.Contains(o.proxies, other)
 	}
 }
 
@@ -134,8 +156,10 @@ func (o *Outbox) chooseProxy(target *peer) config.NodeID {
 
 // isProxyLane reports whether lane connects a leader and its proxy, in either direction. It then has a Raft message per round.
 func (o *Outbox) isProxyLane(lane *outboxLane) bool {
-	return !lane.isBulk && (lane.peer.proxy.isSelected || lane.peer.route.getTargetProxy(o.turn.Now) == o.turn.Node)
+	return !lane.isBulk && (lane.peer.proxy.isSelected || lane.peer.proxy.leadsShard && o.isProxyOf(lane.peer))
 }
+
+func (o *Outbox) isProxyOf(leader *peer) bool { return leader.route.getTargetProxy(o.turn.Now) == o.turn.Node }
 
 // getHoldDeadline returns when a message stops waiting for the next Raft message on a proxy lane.
 func (o *Outbox) getHoldDeadline(lane *outboxLane, isUrgent bool) time.Duration {

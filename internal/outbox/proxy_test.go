@@ -292,3 +292,22 @@ func TestBackgroundEnvelopeWaitsUntilAnUrgentMessageJoinsIt(t *testing.T) {
 	sender.GetLeaderEnvelope(1)
 	require.Positive(t, c.runFor(testStep).directCount)
 }
+
+func TestProxiesFollowAHandoverAtOnce(t *testing.T) {
+	c := startTestCluster(t, testRoundInterval)
+	replicas := c.placement[0][0]
+	previous, successor := c.nodes[replicas[0].Index()], c.nodes[replicas[1].Index()]
+	replicas[0], replicas[1] = replicas[1], replicas[0]
+	for _, node := range c.nodes {
+		if node.turn.Region == 0 {
+			node.turn.Leaders[0] = turn.Leader{Node: replicas[0], Term: 2}
+			node.ObserveNewLeader(0, replicas[1])
+		}
+	}
+	require.Empty(t, previous.proxies)
+	for range 3 {
+		require.ElementsMatch(t, []*peer{successor.getPeer(replicas[1]), successor.getPeer(replicas[2])}, successor.proxies)
+		c.runFor(spacingPeriod)
+	}
+	require.Zero(t, c.runFor(time.Second).directCount)
+}

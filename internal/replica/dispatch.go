@@ -86,14 +86,21 @@ func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 	if int(notice.Group) >= len(h.Leaders) || notice.Term < h.Leaders[notice.Group].Term {
 		return
 	}
-	isNew := notice.Term > h.Leaders[notice.Group].Term
-	if h.Leaders[notice.Group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: h.Now}); isNew {
+	previous := h.Leaders[notice.Group]
+	if h.Leaders[notice.Group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: h.Now}); notice.Term > previous.Term {
+		if int(notice.Group) < h.ShardCount {
+			h.LeaderVersion++
+			h.outbox.ObserveNewLeader(int(notice.Group), previous.Node)
+		}
 		h.router.ObserveNewLeader(int(notice.Group))
 		for _, replica := range h.replicas {
 			replica.ObserveNewLeader(int(notice.Group))
 		}
 	}
 }
+
+// GetLeaderVersion returns a number that changes with the leader of any shard.
+func (h *Host) GetLeaderVersion() uint32 { return h.LeaderVersion }
 
 func (h *Host) receiveFingerprints(from config.NodeID, fingerprints []*wire.Fingerprint) {
 	for _, fingerprint := range fingerprints {

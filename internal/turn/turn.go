@@ -28,6 +28,8 @@ type Context struct {
 	HostedShardCount int
 	// Leaders is indexed by the groups of this region.
 	Leaders []Leader
+	// LeaderVersion counts the changes of the shards' leaders in Leaders.
+	LeaderVersion uint32
 	// ClusterVersion is the newest version whose commands the node may propose.
 	ClusterVersion version.Number
 	Tuning         Tuning

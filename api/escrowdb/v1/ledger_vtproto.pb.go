@@ -4297,6 +4297,11 @@ func (m *ResultBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.BatchIntervalUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchIntervalUs))
 		i--
@@ -6134,6 +6139,9 @@ func (m *ResultBatch) SizeVT() (n int) {
 	}
 	if m.BatchIntervalUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchIntervalUs))
+	}
+	if m.LeaderVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18236,6 +18244,25 @@ func (m *ResultBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BatchIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderVersion", wireType)
+			}
+			m.LeaderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -30944,6 +30971,25 @@ func (m *ResultBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BatchIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderVersion", wireType)
+			}
+			m.LeaderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
