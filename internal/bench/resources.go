@@ -53,7 +53,7 @@ type NodeRates struct {
 	SyncsPerSecond           float64            `json:"syncs_per_second"`
 	RoundsPerSecond          float64            `json:"rounds_per_second"`
 	StageMeanMs              map[string]float64 `json:"stage_mean_ms"`
-	// ApplyNanosecondsPerByte compares the machines of one shard's replicas. LateCommitShare is that of the node's own entries.
+	// The product of the next two compares the machines of one shard's replicas.
 	ApplyNanosecondsPerByte float64 `json:"apply_nanoseconds_per_byte"`
 	TickIntervalMs          float64 `json:"tick_interval_ms"`
 	LateCommitShare         float64 `json:"late_commit_share"`
@@ -80,7 +80,7 @@ func (u *NodeUsage) addSample(status *pb.NodeStatus, now time.Duration) {
 		PacketsSentPerSecond: getRate("machine_packets_sent"), PacketsReceivedPerSecond: getRate("machine_packets_received"),
 		SyncsPerSecond: getRate("syncs"), RoundsPerSecond: getRate("entries_proposed"), StageMeanMs: computeStageMeans(u.increases),
 		ApplyNanosecondsPerByte: computeRatio(getRate("apply_nanoseconds"), getRate("entry_bytes_applied")),
-		TickIntervalMs:          computeRatio(1000, getRate("ticks")),
+		TickIntervalMs:          computeRatio(1000*float64(len(status.GetReplicas())), getRate("replica_ticks")),
 		LateCommitShare:         computeRatio(getRate("late_commits"), getRate("entries_proposed")), SpeedHandoverCount: u.increases["speed_handovers"],
 	}
 	for shard, leader := range status.GetShardLeaders() {

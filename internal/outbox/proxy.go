@@ -159,7 +159,9 @@ func (o *Outbox) isProxyLane(lane *outboxLane) bool {
 	return !lane.isBulk && (lane.peer.proxy.isSelected || lane.peer.proxy.leadsShard && o.isProxyOf(lane.peer))
 }
 
-func (o *Outbox) isProxyOf(leader *peer) bool { return leader.route.getTargetProxy(o.turn.Now) == o.turn.Node }
+func (o *Outbox) isProxyOf(leader *peer) bool {
+	return leader.route.getTargetProxy(o.turn.Now) == o.turn.Node
+}
 
 // getHoldDeadline returns when a message stops waiting for the next Raft message on a proxy lane.
 func (o *Outbox) getHoldDeadline(lane *outboxLane, isUrgent bool) time.Duration {

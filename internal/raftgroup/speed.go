@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -24,6 +23,9 @@ const (
 	// reportPeriodCount is how long a follower's report is valid.
 	reportPeriodCount = 3
 )
+
+// nominalTickInterval only scales the costs, of all replicas alike.
+const nominalTickInterval = 5 * time.Millisecond
 
 // speedTracker decides whether a leader should move to a faster replica.
 //
@@ -55,7 +57,7 @@ type speedSample struct {
 
 // getCost returns nanoseconds per KiB. byteCount must not be 0.
 func (s speedSample) getCost() float64 {
-	tickFactor := float64(s.duration) / float64(time.Duration(s.tickCount)*turn.TickInterval)
+	tickFactor := float64(s.duration) / float64(time.Duration(s.tickCount)*nominalTickInterval)
 	return tickFactor * float64(s.applyTime) * 1024 / float64(s.byteCount)
 }
 
