@@ -43,6 +43,7 @@ var faultKinds = []faultKind{
 	{"slow_syncs", 4, (*injector).overlapSlowSyncs},
 	{"triggered", 14, (*injector).armTriggers},
 	{"link_delay", 4, (*injector).delayLinks},
+	{"slow_cpu", 4, (*injector).slowDownCPU},
 }
 
 // ListFaults returns the names of all kinds of fault.
@@ -76,6 +77,7 @@ func newInjector(s *simulation) *injector {
 			failRun("unknown fault %q, expected one of %v", name, ListFaults())
 		}
 	}
+	s.shortenSpeedPeriod()
 	i, share := &injector{s: s}, drawElement(s.random, 0.4, 1)
 	for len(i.kinds) == 0 && len(s.options.Faults) > 0 {
 		for index := range faultKinds {
