@@ -71,8 +71,6 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	c.waitForEqualAudits()
 
 	c.applyFaults("isolate us")
-	first, err := us.Deposit(ctx, "eu.shop", 7)
-	require.NoError(t, err)
 	// The backlog must be 3 s old to be sent as a net change. With 1 KB of metadata per deposit, its backfill takes seconds.
 	backlogAge, metadata := time.After(4*time.Second), map[string]string{"note": strings.Repeat("x", 1000)}
 	var workers errgroup.Group
@@ -86,6 +84,9 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 		})
 	}
 	require.NoError(t, workers.Wait())
+	// Backfill delivers the oldest deposits within a round trip, and this one last.
+	last, err := us.Deposit(ctx, "eu.shop", 7)
+	require.NoError(t, err)
 	<-backlogAge
 	c.applyFaults("heal")
 	isBackfilling := func() bool {
@@ -99,7 +100,7 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	c.applyFaults("heal")
 	require.Contains(t, c.runCommand("restore us --accept-data-loss"), "has only summaries")
 
-	// The record lacks the first deposit.
+	// The record lacks the last deposit.
 	var record []byte
 	for _, answer := range answers {
 		deposit := &pb.DepositRequest{AccountId: "eu.shop", Id: answer.GetId(), Amount: 1, Metadata: metadata}
@@ -118,10 +119,10 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	require.True(t, c.getStatuses("us")[0].GetClosed())
 	c.runCommand("open us --accept-unreplayed")
 
-	_, err = us.Deposit(ctx, "eu.shop", 1, client.WithMetadata(metadata), client.WithID(answers[0].GetId()))
+	_, err = us.Deposit(ctx, "eu.shop", 1, client.WithMetadata(metadata), client.WithID(answers[depositCount-1].GetId()))
 	require.NoError(t, err, "the replay has recorded this deposit")
-	_, err = us.Deposit(ctx, "eu.shop", 7, client.WithID(first.GetId()))
-	require.ErrorIs(t, err, client.ErrRestored, "the first deposit is in a summary")
+	_, err = us.Deposit(ctx, "eu.shop", 7, client.WithID(last.GetId()))
+	require.ErrorIs(t, err, client.ErrRestored, "the last deposit is in a summary")
 	require.Equal(t, fmt.Sprint(7+depositCount), c.waitForEqualAudits().GetTotals()[0].GetBalanceSum())
 	c.waitUntil("eu has the whole history", func() bool { return !isBackfilling() })
 	statement, err := eu.GetStatement(ctx, &pb.GetStatementRequest{AccountId: "eu.shop"})
