@@ -1,5 +1,7 @@
 # Pacing the backfill
 
+The first design, a divisor, is replaced by [a window that the receiver grants](#a-window-that-the-receiver-grants).
+
 ## Problem
 
 After a heal on 245 one-core machines, local p99 was 5 to 15 s for ten seconds, long after the balances had agreed. The first
@@ -13,7 +15,7 @@ the sender had none: a leader of the region that was cut off serves four peers a
 | --- | --- |
 | A lower fixed rate | Not built. It slows the history on machines that have CPU to spare. |
 | Pause while commits are slow | Not built. A slow disk would leave the history incomplete forever. |
-| Divide the rate and the window while commits are slow (kept) | Below |
+| Divide the rate and the window while commits are slow (chosen first) | Below |
 
 A leader averages the time from an entry's first command until it is applied, over 100 ms. At 20 ms or more the divisor
 doubles, up to 12; otherwise it falls by one. The constants are first choices and were not varied.
@@ -35,3 +37,42 @@ after the heal, which shortens the history's time, more so for the throttled bui
 
 This is a trade: statements return later so that payments are not delayed by seconds. Payments were preferred. The commit
 before "Slow the backfill while a leader's commits are slow" has the fixed rate.
+
+## A window that the receiver grants
+
+There were then three throttles: a congestion window at the sender, the divisor at both ends, and 6 MiB/s per receiving node. The divisor
+took any slow commit for a saturated core. In the simulator, whose commits often take over 20 ms, that failed three seeds of the
+[lean leader](lean-leader.md#the-failing-seeds). A fourth limit was hidden: backfill joined only an entry under 64 KiB, so each commit carried about that much.
+
+| Option | Result |
+| --- | --- |
+| Throttle relative to the fastest commit (`6169a63`) | Seed 9863 still failed. |
+| A window over the committed cursor alone | Not built. The commit latency would be part of its round trip. |
+| Charge the budget with the measured time of applying | Not built. An entry mixes backfill with payments, and the history's time on a slow core would have no bound. |
+| A window over the proposed cursor, with both ends under the [background budget](background-work.md) (kept) | Below |
+
+- The receiver runs the same delay-based window, and grows it only by what it proposes. Its grant adds the bytes that are still committing.
+- It proposes in steps of the budget, each charged 6 ns per byte for each of up to three replicas on the node. `BenchmarkCatchUp` applies 367 MB in 1.8 s,
+  or 4.9 ns per byte (one run, on a shared machine). The rest is a guess for the log and the network. So the pace is an estimate times the budget's share. It falls
+  when ticks are over 10 ms apart, as on a saturated core, and when other background work runs.
+- The sender sends one batch per step, to its peers in turn. On one core that is at most 16 MB/s for all of them, and no longer a whole window per status.
+  Its pause while it receives a net change is gone.
+- Backfill may fill entries, so four of 128 KiB can be in flight. Payments leave with the next full one.
+- A status goes out at once when a range becomes the first missing one, and when half a window has been proposed.
+- A receiver of `72d9fb2` grants nothing, and gets 64 KiB. Running the delay-based window for it at the sender would keep two mechanisms for the hours
+  of an upgrade. A sender of `72d9fb2` still gets the queue delay, and keeps its own window.
+
+Simulated, with one-core tuning and one shard, `ap` isolated from 60,000 deposits/s. The rate is that of the best 500 ms. Simulated nodes have no CPU limit.
+
+| Case | `f89320a` | Now |
+| --- | --- | --- |
+| `ap` receives 10.8 MB; disk operations take up to 1 ms | 6.5 MB/s | 6.7 MB/s |
+| The same with 40 ms | 0.56 MB/s, complete after 22 s | 6.7 MB/s, complete within 5 s |
+| `ap` receives 29 MB and sends 27 MB to four peers, 1 ms and 40 ms | | 5.6 MB/s and 5.6 MB/s |
+| 930 kB over 64 KiB/s | 924 kB sent, lag under 4 s | The same |
+
+Ten minutes at 60,000/s leave about 580 MB for each of four nodes that hold a shard, or 100 s at 5.6 MB/s. **The effect on payments on real one-core
+machines was not measured**, nor the rate there; the table at the top is for the divisor.
+
+`TestRegionLostDuringBackfillIsRestored` then failed once in two runs, and passed six of six before the change. It needed the oldest deposit to be still
+missing when it cut the link, and the immediate subscription shortened that time. It now uses the newest deposit.

@@ -285,6 +285,6 @@ dependence on the backlog.
 ## Not done
 
 - Storing the sums, so that a replica which is elected right after its restart has them.
-- Making backfill free on saturated one-core leaders. It is only [throttled](backfill-pacing.md).
+- Making backfill free on saturated one-core leaders. It is only [paced](backfill-pacing.md).
 - Applying a net change's openings in steps.
 - Refusing entries only for the accounts that a net change touched. A net change omits accounts whose sums are zero, so it cannot tell.

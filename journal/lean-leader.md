@@ -43,8 +43,29 @@ cannot reach 0.98 on that set.
 | Seed | Failure | Cause |
 | --- | --- | --- |
 | 5398, 5929, 9863 | Histories agreed after 5.17, 6.13 and 5.34 s, with a limit of 5 s. Balances last differed at 2.0 to 2.4 s. | Commits over 20 ms throttle backfill to a twelfth. That code is on main too. With `6169a63`, also reverted, 5929 takes 3.2 s and 5398 takes 4.95 s, but 9863 still fails. |
-| 3589 | Histories agreed after 5.004 s. Balances last differed at 3.7 s. | Unknown: `us` applied its net changes late. |
+| 3589 | Histories agreed after 5.004 s. Balances last differed at 3.7 s. | `us` applied its net changes late; see below. |
 | 3726 | A hold was dated 68 s before it was sent. | After a pause, delayed messages replaced the agreed time. Fixed in `4e38cc5`. |
 
 Two tests changed in the experiment, and a model that did not write the changes read them. `TestIncompleteHistoryNeverLooksComplete` is as strict.
 `TestBlockDamagedOnAllReplicasDiscardsNothing` is milder: for 1 s it retries the documented error for a history that is being backfilled.
+
+## The failing seeds
+
+**Seed 3589.** A new leader in `us` subscribed to `sa`, chose the relay `ap` for 15 ms because `sa` had not confirmed the link yet, and returned to `sa`.
+The net change from `sa` arrived in those 15 ms, and was dropped silently. No status to `sa` fell into them, so `sa` waited for its 1 s timeout. It then resent the
+net change but not its tail, which cost another 0.5 s. A dropped batch is now reported as a gap, and a gap in a net change rewinds its tail too.
+
+The other three needed [the granted window](backfill-pacing.md#a-window-that-the-receiver-grants). Either change alters a seed's trace before its heal, so
+both were patched into `f89320a` behind switches that turn on at the heal. With both off, the failures recur exactly. Seconds until the histories agree:
+
+| Seed | Neither | The gap | The window |
+| --- | --- | --- | --- |
+| 5398 | 5.17 | 5.17 | 2.49 |
+| 5929 | 6.13 | 6.13 | 3.06 |
+| 9863 | 5.34 | 5.34 | 2.74 |
+| 3589 | 5.004 | 3.42 | 4.48 |
+
+With both, seed 3589 takes 3.25 s, and the others as long as with the window.
+
+**`TestBlockDamagedOnAllReplicasDiscardsNothing` is strict again.** Its net change stood for markers alone, yet deferred reads of the history. With the wait before its
+reads varied from 0 to 1.15 s, 2 of 24 runs failed on `f89320a` with the two changes. A backlog without postings that fits one window now travels plain, and none fails.

@@ -17,7 +17,7 @@ The first cause also hit plain records, net changes and credits.
 | A timeout from the measured round trip, with back-off | Not built. The first window after a heal has no measurement, and one spurious timeout still resends everything. |
 | A third connection for backfill | Not built. TCP would share the link equally, not give live traffic priority, and it adds sockets per pair of nodes. |
 | Resend only on a reported gap; a timeout sends two small probes (kept) | The transport keeps order, so a gap is proof of loss, and a queue makes none. |
-| A window per link from the one-way queue delay (kept) | Statuses travel on the live connection, which gives the base delay without synchronised clocks. |
+| A window per link from the one-way queue delay (kept) | Statuses travel on the live connection, which gives the base delay without synchronised clocks. The receiver [now runs it](backfill-pacing.md#a-window-that-the-receiver-grants). |
 
 Each batch carries the number of its pass, and a gap names it. Before, a gap was ignored for a third of a second after a rewind, which is
 too short when the old pass is still queued. That timer and the assumed minimum rate of net changes are gone.
