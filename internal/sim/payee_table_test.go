@@ -126,8 +126,10 @@ func TestNoPayeeEntryOutlivesALostOpening(t *testing.T) {
 	f.waitUntilRecovered()
 	for range 2000 {
 		for _, sent := range oldPages {
-			running := sent.to.process
-			running.enqueueInput(func() { running.host.Receive(sent.from.id, slices.Clone(sent.payload)) })
+			for _, id := range f.regions[0].placement[0] {
+				running := f.regions[0].nodes[id.Index()].process
+				running.enqueueInput(func() { running.host.Receive(sent.from.id, slices.Clone(sent.payload)) })
+			}
 		}
 		f.runFor(time.Millisecond)
 	}

@@ -1,6 +1,8 @@
 package payeetable
 
 import (
+	"time"
+
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/outbox"
@@ -14,6 +16,10 @@ const (
 	// accounts, each of which takes about hostedAccountSize bytes.
 	memoryDivisor     = 6
 	hostedAccountSize = 100
+
+	// For firstFillPeriod, a node inserts one page per tick outside the background budget. Under load, its share of the budget
+	// alone would take seven minutes for 30 million accounts, during which a leader looks up most payees.
+	firstFillPeriod = 150 * time.Second
 
 	// During an import, a node may copy importRateFactor times as many accounts as the other shards open, outside the background
 	// budget. Each tick spends 1/importSmoothingFactor of that allowance.
@@ -39,6 +45,8 @@ type Exchange struct {
 	accountCounts []int
 	// importAllowance is the number of accounts that may be copied outside the background budget.
 	importAllowance int
+	// firstFillEnd is 0 until the node first requests pages.
+	firstFillEnd time.Duration
 }
 
 // NewExchange returns an Exchange with an empty Table.
@@ -53,6 +61,9 @@ func NewExchange(context *turn.Context, messages *outbox.Outbox, findLedger Find
 	e.fetcher.replaceTable()
 	return e
 }
+
+// SetMemorySize sets the number of bytes that the node may use, which limits the table. The default is 4 GiB.
+func (e *Exchange) SetMemorySize(size int) { e.memorySize = size }
 
 // GetTable returns the Table, which is valid until the next Tick.
 func (e *Exchange) GetTable() *Table { return e.fetcher.table }
@@ -79,11 +90,16 @@ func (e *Exchange) Tick() {
 		return // The node cannot lead.
 	}
 	e.keepUpWithImport(openedCount * (e.turn.ShardCount - replicaCount) / replicaCount)
-	memorySize := e.memorySize
-	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*hostedAccountSize))
+	e.fetcher.sizeLimit = min(e.memorySize/memoryDivisor, max(0, e.memorySize/4*3-accountCount*hostedAccountSize))
 	// The last page exceeds sizeLimit by far less than this margin. Only the growth of the node's own accounts does more.
-	if e.GetTable().GetSize() > e.fetcher.sizeLimit+memorySize/16 {
+	if e.GetTable().GetSize() > e.fetcher.sizeLimit+e.memorySize/16 {
 		e.fetcher.replaceTable()
+	}
+	if e.firstFillEnd == 0 {
+		e.firstFillEnd = e.turn.Now + firstFillPeriod
+	}
+	if e.turn.Now < e.firstFillEnd {
+		e.fetcher.runStep()
 	}
 	if !e.fetcher.isFull() {
 		e.fetcher.sendRequests()
