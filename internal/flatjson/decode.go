@@ -26,7 +26,7 @@ func DecodeMessage(data []byte, message proto.Message, options protojson.Unmarsh
 		if field == nil {
 			field = fields.ByJSONName(name)
 		}
-		if d.requireTrue(field != nil && unsetMask&(1<<field.Index()) != 0 && field.ContainingOneof() == nil && !field.IsList()) {
+		if d.requireTrue(field != nil && unsetMask&(1<<field.Index()) != 0 && field.ContainingOneof() == nil) {
 			unsetMask &^= 1 << field.Index()
 			d.readValue(reflected, field)
 		}
@@ -99,6 +99,10 @@ func (d *decoder) readObject(readMember func(name string)) {
 
 func (d *decoder) readValue(message protoreflect.Message, field protoreflect.FieldDescriptor) {
 	switch kind := field.Kind(); {
+	case field.IsList():
+		d.requireTrue(d.skipToken("[") && d.skipToken("]"))
+	case kind == protoreflect.Fixed64Kind:
+		message.Set(field, protoreflect.ValueOfUint64(uint64(d.readInteger())))
 	case kind == protoreflect.StringKind:
 		message.Set(field, protoreflect.ValueOfString(d.readString()))
 	case kind == protoreflect.Int64Kind:

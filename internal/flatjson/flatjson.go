@@ -1,4 +1,4 @@
-// Package flatjson is a fast path in front of protojson, for messages that hold only int64s, booleans, enums, strings
+// Package flatjson is a fast path in front of protojson, for messages that hold only int64s, fixed64s, booleans, enums, strings
 // that need no escapes, maps of such strings, and empty lists. It declines all other input, invalid input included, and the caller
 // then uses protojson. So it defines no error and no syntax of its own. It is not for protobuf's well-known types.
 package flatjson

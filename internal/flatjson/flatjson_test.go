@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,13 +15,14 @@ import (
 )
 
 const (
-	writeBody   = `{"id":"us.k","status":"confirmed","reason":"","consistency_token":"AQEAAAAAAAAAABAAAAAA","cross_region":false}`
+	writeBody = `{"id":"us.k","status":"confirmed","reason":"","consistency_token":"AQEAAAAAAAAAABAAAAAA","cross_region":false,` +
+		`"timestamp":"1798761600000000000","lifted_freeze_ids":[]}`
 	accountBody = `{"id":"us.a","currency":"USD","balance":"1500","held":"0","available":"1500",` +
-		`"rights":{"af":"100","ap":"200","eu":"300","sa":"400","us":"500"},"frozen":false,"reference":"","metadata":{}}`
+		`"rights":{"af":"100","ap":"200","eu":"300","sa":"400","us":"500"},"frozen":false,"reference":"","metadata":{},"freezes":[]}`
 )
 
 var supportedTransfers = []string{
-	`{}`, `{"id":"us.k","to":"eu.b","amount":"9223372036854775807"}`, `{"amount":0,"metadata":{"b":"<&>","":"{"}}`,
+	`{}`, `{"payees":[ ]}`, `{"id":"us.k","to":"eu.b","amount":"9223372036854775807"}`, `{"amount":0,"metadata":{"b":"<&>","":"{"}}`,
 	"\t{ \"accountId\" : \"us.a\" ,\r\n\"local_only\": true }\n",
 }
 
@@ -28,6 +30,7 @@ var declinedTransfers = []string{
 	``, `{`, `{}{}`, `{"id":"a",}`, `{"id":"a","id":"a"}`, `{"local_only":true,"localOnly":true}`, `{"other":1}`, `{"id":null}`,
 	`{"id":"\n"}`, `{"id":"é"}`, `{"amount":01}`, `{"amount":1e3}`, `{"amount":"1.0"}`, `{"amount":"1 "}`, `{"amount":""}`, `{"amount":-1}`,
 	`{"amount":9223372036854775808}`, `{"local_only":truefalse}`, `{"local_only":}`, `{"metadata":{"a":"","a":""}}`, `{"payees":[{}]}`,
+	`{"payees":[}`,
 }
 
 func TestOnlyFlatMessagesAreSupported(t *testing.T) {
@@ -37,8 +40,9 @@ func TestOnlyFlatMessagesAreSupported(t *testing.T) {
 	}
 	for body, message := range map[string]proto.Message{writeBody: new(pb.WriteResponse), accountBody: new(pb.Account)} {
 		require.True(t, DecodeMessage([]byte(body), message, protojson.UnmarshalOptions{DiscardUnknown: true}), body)
-		_, isSupported := AppendMessage(nil, message)
+		encoded, isSupported := AppendMessage(nil, message)
 		require.True(t, isSupported, body)
+		require.Equal(t, strings.Replace(body, `"reason":""`, `"reason":"none"`, 1), string(encoded), "the body must have every field")
 	}
 }
 
