@@ -69,6 +69,9 @@ func newRootCommand() *cobra.Command {
 	set.IntVar(&f.options.ShardCount, "shards", 0, "shards with --workload (default 4)")
 	set.BoolVar(&f.options.IsSingleCore, "single-core", false, "with --workload, pace the nodes as on one-core machines")
 	set.BoolVar(&f.options.RouteToLeaders, "route-to-leaders", false, "send each operation to its shard's preferred leader, as the SDK does")
+	set.BoolVar(&f.options.ChargesCPU, "charge-cpu", false, "with --single-core, charge CPU time for each packet, sync and operation")
+	set.IntVar(&f.options.ClientCount, "clients", 0, "with --charge-cpu, SDK clients per region; 0 sends each operation as a unary call")
+	set.DurationVar(&f.options.WarmUp, "warm-up", 0, "start of the load that the metrics of --workload omit")
 	set.BoolVar(&f.printsLog, "log", false, "print the faults and the nodes' logs of one seed")
 	set.BoolVar(&f.options.SkipWitnessCheck, "skip-witness-check", false,
 		"start nodes without asking their witnesses, which the rollback fault should expose")
@@ -93,6 +96,12 @@ func (f *flags) completeOptions(output io.Writer) (err error) {
 		return fmt.Errorf("--shards is %d, expected 1 to %d", f.options.ShardCount, config.MaxShardCount)
 	case f.options.RouteToLeaders && f.options.ChangeMembership:
 		return errors.New("--route-to-leaders uses the initial placement, so it excludes --membership")
+	case f.options.ChargesCPU && (!f.options.IsSingleCore || len(f.options.Faults) > 0 || f.options.ChangeMembership):
+		return errors.New("--charge-cpu needs --single-core and --faults=, and excludes --membership")
+	case f.options.ClientCount < 0 || f.options.ClientCount > 0 && !f.options.ChargesCPU:
+		return fmt.Errorf("--clients is %d, expected 0, or a positive count with --charge-cpu", f.options.ClientCount)
+	case f.options.WarmUp < 0:
+		return fmt.Errorf("--warm-up is %v, expected at least 0s", f.options.WarmUp)
 	case f.printsLog && f.seedCount > 1:
 		return fmt.Errorf("--log needs one seed, but --seeds is %d", f.seedCount)
 	case f.printsLog:

@@ -23,7 +23,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"outbox turn",
 		"diskrepair raftgroup rights witness",
 		"background ledger",
-		"cut stream storage walltime",
+		"cut pace stream storage walltime",
 		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan rawio token version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {

@@ -8,6 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/coordinator"
 	"woodhaven.example/escrowdb/internal/outbox"
+	"woodhaven.example/escrowdb/internal/pace"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/router"
 	"woodhaven.example/escrowdb/internal/shard"
@@ -32,6 +33,7 @@ type Host struct {
 	membership membership
 	repair     repairState
 	activity   postingActivity
+	load       pace.LoadMeter
 	outbox     *outbox.Outbox
 	fragments  outbox.Assembler
 	router     *router.Router
@@ -184,6 +186,7 @@ func (h *Host) Tick() {
 		replica.GetGroup().Tick(h.Now)
 		replica.Tick()
 	}
+	h.updatePace()
 	h.offerScrubStep()
 	h.runBackgroundSlice()
 	h.tickRepair()
@@ -265,6 +268,7 @@ func (n groupNode) GetEnvelope(to config.NodeID, bulk bool) *wire.Envelope {
 	return n.outbox.GetEnvelope(to, bulk)
 }
 func (n groupNode) AppendRecord(group uint32, base bool, record []byte) {
+	n.load.AddBytes(len(record))
 	n.disk.append(group, base, record)
 }
 func (n groupNode) AfterSync(done func()) { n.disk.wal.AfterSync(done) }

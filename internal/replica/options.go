@@ -10,6 +10,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/outbox"
+	"woodhaven.example/escrowdb/internal/pace"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/turn"
 )
@@ -47,6 +48,8 @@ type Options struct {
 	Tuning    turn.Tuning
 	// SimulateApply, if set, returns the time to apply an entry of byteCount, for a Clock that does not advance meanwhile.
 	SimulateApply func(byteCount int) time.Duration
+	// Pacer, if set, is kept informed of the state by which it advises the node's clients.
+	Pacer *pace.Pacer
 	// OnCluster, if set, is called with each configuration that the Host switches to, which may come from a peer.
 	OnCluster func(cluster *config.Cluster)
 	// SkipWitnessCheck is the operator's word that the disk is current, for a node that can reach no witness.

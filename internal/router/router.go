@@ -41,10 +41,6 @@ type pendingCall struct {
 	done         responseHandler
 }
 
-func (c *pendingCall) isWrite() bool {
-	return c.request.Operation == wire.Operation_OPEN || c.request.PaymentId != "" && c.request.Operation != wire.Operation_GET_PAYMENT
-}
-
 // Router sends calls to the leaders of this region's shards, and repeats them until they are answered or expire.
 // A leader that steps down answers nothing; the notice of its successor makes every router resend.
 type Router struct {
@@ -87,12 +83,19 @@ func (r *Router) callShard(shard int, request *wire.Request, deadline time.Durat
 }
 
 func (r *Router) sendCall(call *pendingCall) {
-	call.resendTime = r.turn.Now + ResendInterval
-	if envelope := r.outbox.GetLeaderEnvelope(call.shard); envelope != nil {
-		envelope.Calls = append(envelope.Calls, &wire.Call{
-			Id: call.id, Shard: uint32(call.shard), TimeoutMs: r.turn.GetRemainingMilliseconds(call.deadline), Request: call.request,
-		})
+	isFirstAttempt, leader := call.resendTime == 0, r.turn.Leaders[call.shard]
+	if call.resendTime = r.turn.Now + ResendInterval; leader.Term == 0 {
+		return
 	}
+	var envelope *wire.Envelope
+	if isFirstAttempt && call.request.IsWrite() {
+		envelope = r.outbox.GetWriteEnvelope(leader.Node)
+	} else {
+		envelope = r.outbox.GetEnvelope(leader.Node, false)
+	}
+	envelope.Calls = append(envelope.Calls, &wire.Call{
+		Id: call.id, Shard: uint32(call.shard), TimeoutMs: r.turn.GetRemainingMilliseconds(call.deadline), Request: call.request,
+	})
 }
 
 func getCallSlot(id uint64) int { return int(id & (1<<slotBits - 1)) }
@@ -114,7 +117,7 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 	case reply.Response.Code == wire.Code_NOT_LEADER:
 		r.slots[slot].resendTime = r.turn.Now + 5*SweepInterval
 	default:
-		if call, response := &r.slots[slot], reply.Response; call.isWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
+		if call, response := &r.slots[slot], reply.Response; call.request.IsWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
 			r.admission.observeWrite(r.turn.Now - call.startTime)
 		}
 		if r.slots[slot].isFromClient {

@@ -11,60 +11,72 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-func TestPaceGrowsWithTheSquareRootOfBusyStreams(t *testing.T) {
-	const base = 3 * time.Millisecond
-	for streamCount, expected := range map[int]time.Duration{1: base, 4: 2 * base, 16: 4 * base, 100: MaxBatchInterval} {
-		pacer, streams := streamPacer{baseInterval: base}, make([]streamActivity, streamCount)
-		for uptime := time.Duration(0); uptime < time.Second; uptime += MaxBatchInterval {
-			pacer.observeBatch(new(streamActivity), uptime) // A stream with one batch is not busy.
-			for index := range streams {
-				if actual := pacer.observeBatch(&streams[index], uptime); uptime >= pacePeriod {
-					require.Equal(t, expected, actual, "%d streams at %v", streamCount, uptime)
-				}
-			}
-		}
-		require.Equal(t, base, pacer.observeBatch(&streams[0], time.Second+pacePeriod), "after an idle period")
-	}
-}
+const testPace = 3 * time.Millisecond
 
-// pacedStream records the batch interval of the last message of results.
+// pacedStream records the advice in the last message of results.
 type pacedStream struct {
 	singleBatchStream
-	pace time.Duration
+	advice pace.Advice
 }
 
 func (s *pacedStream) Send(message *pb.ResultBatch) error {
-	s.pace = time.Duration(message.BatchIntervalUs) * time.Microsecond
+	s.advice = pace.Advice{BatchInterval: time.Duration(message.BatchIntervalUs) * time.Microsecond}
 	return s.singleBatchStream.Send(message)
 }
 
-func TestPaceAppliesOnlyToStreamsThatAcceptIt(t *testing.T) {
-	const base = 3 * time.Millisecond
-	for acceptsPace, expected := range map[bool]time.Duration{true: base, false: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			backend := make(manualBackend, 1)
-			s := &service{
-				converter: NewConverter(newTestCluster(), 0), backend: backend, stopping: context.Background(), metrics: newRequestMetrics(),
-				pacer: streamPacer{baseInterval: base},
-			}
-			stream := &pacedStream{singleBatchStream: singleBatchStream{
-				ctx:   context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeWrite, acceptsPace: acceptsPace, batchInterval: expected / 3}),
-				batch: newTransferBatch(0, 3), resultCounts: make(chan int, 3),
-			}}
-			go func() { _ = s.Execute(stream) }()
-			submitted := <-backend
-			for index := range 3 {
-				start := time.Now()
-				submitted.done(index, &wire.Response{Timestamp: 1})
-				<-stream.resultCounts
-				require.Zero(t, time.Since(start), "results wait for no timer")
-				require.Equal(t, expected, stream.pace)
-			}
-		})
+// executePacedBatch sends 3 transfers and then 3 reads. It calls check after each step, which completes the operations at indexes.
+func executePacedBatch(t *testing.T, pacer *pace.Pacer, acceptsPace bool, steps [][]int, check func(step int, delay time.Duration, advice pace.Advice)) {
+	backend, batch := make(manualBackend, 1), newTransferBatch(0, 6)
+	for _, operation := range batch.Operations[3:] {
+		operation.Request = &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: "us.a"}}
 	}
+	s := &service{
+		converter: NewConverter(newTestCluster(), 0), backend: backend, stopping: context.Background(), metrics: newRequestMetrics(), pacer: pacer,
+	}
+	stream := &pacedStream{singleBatchStream: singleBatchStream{
+		ctx:   context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeWrite, acceptsPace: acceptsPace}),
+		batch: batch, resultCounts: make(chan int, len(batch.Operations)),
+	}}
+	go func() { _ = s.Execute(stream) }()
+	submitted := <-backend
+	for step, indexes := range steps {
+		start := time.Now()
+		for _, index := range indexes {
+			submitted.done(index, &wire.Response{Timestamp: 1, Accounts: []*wire.AccountState{{}}})
+			synctest.Wait()
+		}
+		require.Equal(t, len(indexes), <-stream.resultCounts, "step %d", step)
+		check(step, time.Since(start), stream.advice)
+	}
+}
+
+func newTestPacer(spareFollowers ...string) *pace.Pacer {
+	pacer := new(pace.Pacer)
+	pacer.SetNodeState(pace.NodeState{RoundInterval: testPace, IsLeader: true, SpareFollowers: spareFollowers})
+	return pacer
+}
+
+func TestReadsOnAPacedStreamJoinTheNextAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expectedDelays := []time.Duration{0, 0, pace.GetAnswerTimeout(testPace), 0, 0}
+		executePacedBatch(t, newTestPacer(), true, [][]int{{0}, {3, 1}, {4}, {2}, {5}}, func(step int, delay time.Duration, advice pace.Advice) {
+			require.Equal(t, expectedDelays[step], delay, "step %d", step)
+			require.Equal(t, pace.Advice{BatchInterval: testPace}, advice)
+		})
+	})
+}
+
+func TestPaceAppliesOnlyToStreamsThatAcceptIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		executePacedBatch(t, newTestPacer(), false, [][]int{{0}, {3}, {1}, {4}, {2}, {5}}, func(_ int, delay time.Duration, advice pace.Advice) {
+			require.Zero(t, delay)
+			require.Zero(t, advice)
+		})
+	})
 }
 
 func TestInvalidAcceptPaceIsRejected(t *testing.T) {

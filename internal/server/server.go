@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -41,8 +42,8 @@ type Options struct {
 	NodeTLS *tls.Config
 	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route.
 	ApplyCluster func(ctx context.Context, next *config.Cluster) error
-	// BatchInterval is what the node asks of one busy Execute stream; more streams get a longer one. 0 asks for none.
-	BatchInterval time.Duration
+	// Pacer advises the Execute streams that accept the node's pace. Nil asks for nothing.
+	Pacer *pace.Pacer
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -78,7 +79,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		node:         o.Node,
 		startTime:    time.Now(),
 		metrics:      newRequestMetrics(),
-		pacer:        streamPacer{baseInterval: o.BatchInterval},
+		pacer:        o.Pacer,
 		reportClient: newReportClient(o.NodeTLS),
 	}
 	service.cluster.Store(o.Cluster)

@@ -11,6 +11,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -32,7 +33,7 @@ type service struct {
 	node         config.NodeID
 	startTime    time.Time
 	metrics      *requestMetrics
-	pacer        streamPacer
+	pacer        *pace.Pacer
 	reportClient *http.Client
 
 	callCount, delayedRejectionCount atomic.Int64

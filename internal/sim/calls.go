@@ -39,14 +39,22 @@ func (s *simulation) sendRequest(target *node, request *wire.Request, timeout ti
 		return
 	}
 	p.calls = append(p.calls, pending)
-	p.enqueueInput(func() {
-		p.host.Submit(request, 0, func(_ int, response *wire.Response) {
-			if pending.handle == nil {
-				failRun("%s answered {%v} twice", target.name, request)
-			}
-			pending.finish(response)
-		})
+	send := p.submitRequest
+	if p.processor != nil && s.options.ClientCount > 0 {
+		send = p.sendOnStream
+	} else if p.processor != nil {
+		send = p.sendUnary
+	}
+	send(request, func(response *wire.Response) {
+		if pending.handle == nil {
+			failRun("%s answered {%v} twice", target.name, request)
+		}
+		pending.finish(response)
 	})
+}
+
+func (p *process) submitRequest(request *wire.Request, done responseHandler) {
+	p.enqueueInput(func() { p.host.Submit(request, 0, func(_ int, response *wire.Response) { done(response) }) })
 }
 
 func (c *call) finish(response *wire.Response) {

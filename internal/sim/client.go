@@ -29,13 +29,15 @@ type client struct {
 	suspendedUntil time.Duration
 	callCount      int
 	payments       []*payment
+	readLatencies  []time.Duration
 	feedReaders    []*feedReader
 }
 
 // payment is one write, openings included.
 type payment struct {
 	checker.Write
-	index checker.WriteIndex
+	index     checker.WriteIndex
+	startTime time.Duration
 	// token is that of the latest final answer.
 	token            string
 	isCrossRegion    bool
@@ -80,7 +82,7 @@ func (c *client) scheduleArrival(delay time.Duration, send func()) {
 }
 
 func (c *client) recordPayment(write checker.Write) *payment {
-	created := &payment{Write: write, index: c.s.checker.RecordWrite(write, c.s.now)}
+	created := &payment{Write: write, index: c.s.checker.RecordWrite(write, c.s.now), startTime: c.s.now}
 	if write.Kind != pb.PaymentKind_opening {
 		c.payments = append(c.payments, created)
 	}
@@ -138,6 +140,9 @@ func (c *client) readAccount(from reader, account checker.AccountIndex, accountI
 			c.s.checker.RecordPendingCreditsRead(account, from.addToken(attempt), state)
 		default:
 			c.s.counters["sim_reads"]++
+			if len(c.payments) > 0 && attempt.SentAt >= c.payments[0].startTime+c.s.options.WarmUp {
+				c.readLatencies = append(c.readLatencies, attempt.AnsweredAt-attempt.SentAt)
+			}
 			c.s.checker.RecordRead(account, from.addToken(attempt), state)
 		}
 	})
@@ -206,13 +211,18 @@ type Metrics struct {
 	LocalP99Millis    float64 `json:"local_p99_ms"`
 	P99Millis         float64 `json:"p99_ms"`
 	P999Millis        float64 `json:"p999_ms"`
+	ReadP99Millis     float64 `json:"read_p99_ms"`
 }
 
 // computeMetrics requires that the checker's Check has run.
 func (c *client) computeMetrics() Metrics {
 	var all, local []time.Duration
-	var onTimeCount, fundedCount, falseRefusalCount float64
+	var paymentCount, onTimeCount, fundedCount, falseRefusalCount float64
 	for _, sent := range c.payments {
+		if sent.startTime < c.payments[0].startTime+c.s.options.WarmUp {
+			continue
+		}
+		paymentCount++
 		latency, answered := c.s.checker.GetLatency(sent.index)
 		if answered {
 			all = append(all, latency)
@@ -233,11 +243,13 @@ func (c *client) computeMetrics() Metrics {
 	}
 	slices.Sort(all)
 	slices.Sort(local)
+	slices.Sort(c.readLatencies)
 	return Metrics{
-		PaymentCount: len(c.payments), OnTimeShare: onTimeCount / max(fundedCount, 1),
-		FalseRefusalShare: falseRefusalCount / float64(max(len(c.payments), 1)),
+		PaymentCount: int(paymentCount), OnTimeShare: onTimeCount / max(fundedCount, 1),
+		FalseRefusalShare: falseRefusalCount / max(paymentCount, 1),
 		LocalP50Millis:    getQuantileMillis(local, 0.5), LocalP99Millis: getQuantileMillis(local, 0.99),
 		P99Millis: getQuantileMillis(all, 0.99), P999Millis: getQuantileMillis(all, 0.999),
+		ReadP99Millis: getQuantileMillis(c.readLatencies, 0.99),
 	}
 }
 

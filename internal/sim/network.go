@@ -106,7 +106,9 @@ func (n *network) sampleForReplay(sent message) {
 func (n *network) deliverAfter(delay time.Duration, sent message) {
 	n.s.scheduleAfter(delay, func() {
 		if receiver := sent.to.process; receiver != nil {
-			receiver.enqueueInput(func() { receiver.host.Receive(sent.from.id, sent.payload) })
+			receiver.runAfterMessage(sent.payload, func() {
+				receiver.enqueueInput(func() { receiver.host.Receive(sent.from.id, sent.payload) })
+			})
 		}
 	})
 }

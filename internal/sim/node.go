@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/pace"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -45,6 +46,8 @@ type node struct {
 	index   int
 	disk    *memfs.FS
 	process *process
+	// processor is nil unless Options.ChargesCPU applies.
+	processor *processor
 
 	// cluster is the content of the configuration file.
 	cluster *config.Cluster
@@ -80,6 +83,9 @@ type process struct {
 	// taskCounts counts, by lane, the disk operations that have started.
 	taskCounts   [storage.LaneCount]uint64
 	wonTermCount uint64
+	pacer        pace.Pacer
+	// streams is indexed by client.
+	streams []*executeStream
 }
 
 type diskTask struct {
@@ -122,7 +128,7 @@ func (n *node) startProcess() {
 	host, err := replica.NewHost(replica.Options{
 		Cluster: n.cluster, OnCluster: n.storeCluster, Node: n.id, FS: n.disk, Scheduler: p, Network: p, Clock: p,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.logger.With("node", n.name),
-		Tuning: s.scenario.tuning, SkipWitnessCheck: s.options.SkipWitnessCheck,
+		Tuning: s.scenario.tuning, Pacer: &p.pacer, SkipWitnessCheck: s.options.SkipWitnessCheck,
 	})
 	if err != nil {
 		p.handleError(err)
@@ -278,7 +284,7 @@ func (p *process) Schedule(lane storage.Lane, work func() error, done func()) {
 
 func (p *process) scheduleDiskTask(lane storage.Lane) {
 	s := p.s
-	delay := s.scenario.diskDelay/2 + s.random.drawUniform(s.scenario.diskDelay/2)
+	delay := s.scenario.diskDelay/2 + s.random.drawUniform(s.scenario.diskDelay/2) + p.chargeDiskTask(lane)
 	p.taskCounts[lane]++
 	isComplete := false
 	var completeTask func()
@@ -316,7 +322,7 @@ func (p *process) Send(to config.NodeID, bulk bool, payload []byte) {
 	if receiver.process != nil {
 		receiver.process.nextCost += time.Duration(len(payload)) * p.s.scenario.byteCost
 	}
-	p.s.network.sendMessage(message{p.node, receiver, payload}, bulk)
+	p.runAfterMessage(payload, func() { p.s.network.sendMessage(message{p.node, receiver, payload}, bulk) })
 }
 
 // Elapsed implements replica.Clock.

@@ -27,6 +27,8 @@ type Options struct {
 	Faults []string
 	// Duration overrides the drawn length of the load.
 	Duration time.Duration
+	// WarmUp is the start of the load that Metrics omits.
+	WarmUp time.Duration
 	// Workload replaces the drawn traffic. The run then uses the default topology and production tuning, so that its
 	// latencies are comparable.
 	Workload *workload.Spec
@@ -39,6 +41,10 @@ type Options struct {
 	IsSingleCore bool
 	// RouteToLeaders sends each operation to its shard's preferred leader, as the SDK does, instead of a random node.
 	RouteToLeaders bool
+	// ChargesCPU gives each node one core during the load, with the costs of cpu.go. It excludes faults.
+	ChargesCPU bool
+	// ClientCount applies with ChargesCPU, and is the number of SDK clients per region. With 0, each operation is a unary call.
+	ClientCount int
 	// ChangeMembership adds, drains and removes nodes of two regions during the load.
 	ChangeMembership bool
 	// EnvelopeSize overrides that of turn.Tuning.
@@ -157,6 +163,7 @@ func (s *simulation) runPhases() {
 	healthySince := s.now
 	s.client.openAccounts(traffic.listOpenings())
 	s.client.isLoading = true
+	s.setProcessors(s.options.ChargesCPU)
 	traffic.startLoad()
 	s.operator.scheduleUpgrade()
 	var meter *usageMeter
@@ -169,6 +176,7 @@ func (s *simulation) runPhases() {
 	}
 	injector.healAll()
 	s.client.isLoading = false
+	s.setProcessors(false)
 	s.verifyCluster()
 	injector.verifyRepairs()
 	if injector.losesRegion && !s.options.ChangeMembership {

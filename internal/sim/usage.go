@@ -16,10 +16,14 @@ type Usage struct {
 	Bytes    float64 `json:"bytes"`
 	// Syncs counts the syncs of the write-ahead log.
 	Syncs float64 `json:"syncs"`
+	// CPUSeconds is 0 without Options.ChargesCPU. Unlike the others, it includes client requests.
+	CPUSeconds float64 `json:"cpu_seconds,omitempty"`
 }
 
 func (u Usage) addScaled(other Usage, factor float64) Usage {
-	return Usage{u.Messages + factor*other.Messages, u.Bytes + factor*other.Bytes, u.Syncs + factor*other.Syncs}
+	return Usage{
+		u.Messages + factor*other.Messages, u.Bytes + factor*other.Bytes, u.Syncs + factor*other.Syncs, u.CPUSeconds + factor*other.CPUSeconds,
+	}
 }
 
 // UsageReport describes the load of a run without faults. Nodes are ranked by their messages.
@@ -71,6 +75,7 @@ func (m *usageMeter) buildReport() *UsageReport {
 	for index, target := range s.nodes {
 		status, usage := target.getStatus(), m.usages[index]
 		usage.Syncs += float64(status.GetCounters()["syncs"])
+		usage.CPUSeconds = target.processor.getBusyShare(s.now) * (s.now - m.startTime).Seconds()
 		perPayment = perPayment.addScaled(usage, 1/float64(max(len(s.client.payments), 1)))
 		perSecond := Usage{}.addScaled(usage, 1/(s.now-m.startTime).Seconds())
 		all = append(all, perSecond)

@@ -46,6 +46,9 @@ type Context struct {
 	Background background.Budget
 	ApplyTimer ApplyTimer
 
+	// Load is from 0, for an idle node, to 1, for one that must save packets. It stays 0 without Tuning.LoadedRoundInterval.
+	Load float64
+
 	// FlushTime is when something that this turn held back becomes due, or 0.
 	FlushTime time.Duration
 	Counters  map[string]uint64
@@ -114,4 +117,9 @@ func (c *Context) IsDue(deadline time.Duration) bool {
 		c.FlushTime = deadline
 	}
 	return c.Now >= deadline
+}
+
+// GetRoundInterval returns the least time between two Raft rounds of a shard at the current Load.
+func (c *Context) GetRoundInterval() time.Duration {
+	return c.Tuning.RoundInterval + time.Duration(c.Load*float64(c.Tuning.LoadedRoundInterval-c.Tuning.RoundInterval))
 }

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// The CPU time of a one-core virtual machine with a tunnelled network (journal/small-machines.md, journal/client-pace.md).
+const (
+	packetCost = 150 * time.Microsecond
+	syncCost   = 400 * time.Microsecond
+	// These apply to each byte to or from a peer. entryByteCost is added for Raft entries, and stands for making and applying them.
+	messageByteCost, entryByteCost = 12 * time.Nanosecond, 60 * time.Nanosecond
+	// These apply to one operation at the node that the client sent it to, apart from its packets.
+	streamOperationCost = 5 * time.Microsecond
+	unaryOperationCost  = 100 * time.Microsecond
+	// maxSlowdown is the ratio of the slowest machine's costs to those above.
+	maxSlowdown = 1.4
+	// The machine's host freezes it for the rest of each quotaPeriod in which it has run for quota.
+	quotaPeriod, quota = 100 * time.Millisecond, 80 * time.Millisecond
+)
+
+// processor is the one core of a machine. It runs work in the order of arrival. A nil processor is infinitely fast.
+type processor struct {
+	slowdown float64
+	// startTime exempts the first half of the warm-up, in which caches are empty and rights are not placed.
+	startTime time.Duration
+	// busyUntil is when the accepted work ends, and totalTime its sum.
+	busyUntil, totalTime time.Duration
+	// periodTime is the work in the quota period that ends at periodEnd.
+	periodEnd, periodTime time.Duration
+}
+
+func drawProcessor(random source, startTime time.Duration) *processor {
+	return &processor{startTime: startTime, slowdown: 1 + random.Float64()*(maxSlowdown-1), periodEnd: random.drawUniform(quotaPeriod)}
+}
+
+// addWork returns the time from now until work of the given cost has ended.
+func (p *processor) addWork(now, cost time.Duration) time.Duration {
+	if p == nil || now < p.startTime {
+		return 0
+	}
+	start := max(now, p.busyUntil)
+	if p.periodTime >= quota {
+		start = max(start, p.periodEnd)
+	}
+	if start >= p.periodEnd {
+		p.periodEnd, p.periodTime = start+quotaPeriod-(start-p.periodEnd)%quotaPeriod, 0
+	}
+	cost = time.Duration(float64(cost) * p.slowdown)
+	p.busyUntil, p.periodTime, p.totalTime = start+cost, p.periodTime+cost, p.totalTime+cost
+	return p.busyUntil - now
+}
+
+func (p *processor) getBusyShare(now time.Duration) float64 {
+	if p == nil || now <= p.startTime {
+		return 0
+	}
+	return float64(p.totalTime) / float64(now-p.startTime)
+}
+
+// runAfterWork calls run once the node has done work of the given cost, which is at once without a processor.
+func (n *node) runAfterWork(cost time.Duration, run func()) {
+	if n.processor == nil {
+		run()
+	} else {
+		n.s.scheduleAfter(n.processor.addWork(n.s.now, cost), run)
+	}
+}
+
+// runAfterMessage is runAfterWork for sending or receiving payload.
+func (n *node) runAfterMessage(payload []byte, run func()) {
+	cost := packetCost + time.Duration(len(payload))*messageByteCost
+	if envelope := new(wire.Envelope); n.processor != nil && envelope.UnmarshalVTUnsafe(payload) == nil {
+		for _, message := range envelope.RaftMessages {
+			cost += time.Duration(message.SizeVT()) * entryByteCost
+		}
+	}
+	n.runAfterWork(cost, run)
+}
+
+// chargeDiskTask returns what the CPU adds to the duration of a disk operation.
+func (n *node) chargeDiskTask(lane storage.Lane) time.Duration {
+	if lane != storage.LaneWAL {
+		return 0
+	}
+	return max(0, n.processor.addWork(n.s.now, syncCost)-syncCost)
+}
+
+func (s *simulation) setProcessors(isCharged bool) {
+	for _, machine := range s.nodes {
+		if machine.processor = nil; isCharged {
+			machine.processor = drawProcessor(s.random, s.now+s.options.WarmUp/2)
+		}
+	}
+}

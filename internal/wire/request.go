@@ -1,0 +1,6 @@
+package wire
+
+// IsWrite reports whether the request opens an account or makes a payment.
+func (r *Request) IsWrite() bool {
+	return r.Operation == Operation_OPEN || r.PaymentId != "" && r.Operation != Operation_GET_PAYMENT
+}
