@@ -3,10 +3,13 @@
 package rawio
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 )
 
@@ -28,24 +31,6 @@ func transferBytes(number, descriptor uintptr, data []byte) (int, syscall.Errno)
 	}
 }
 
-// readWhenReady waits in the network poller until source has data, and returns io.EOF at its end.
-func readWhenReady(source syscall.RawConn, buffer []byte) (count int, err error) {
-	var errno syscall.Errno
-	err = source.Read(func(descriptor uintptr) bool {
-		count, errno = transferBytes(syscall.SYS_READ, descriptor, buffer)
-		return errno != syscall.EAGAIN
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, errno
-	case count == 0 && len(buffer) > 0:
-		return 0, io.EOF
-	}
-	return count, nil
-}
-
 // WriteNonblocking is syscall.Write for a non-blocking descriptor.
 func WriteNonblocking(descriptor int, data []byte) (int, error) {
 	count, errno := transferBytes(syscall.SYS_WRITE, uintptr(descriptor), data)
@@ -57,30 +42,68 @@ func WriteNonblocking(descriptor int, data []byte) (int, error) {
 
 type rawConnection struct {
 	net.Conn
-	raw syscall.RawConn
+	reader *reader
+
+	// readMutex guards the arguments and results of tryRead, which is bound once to save allocations in each Read.
+	readMutex sync.Mutex
+	tryRead   func(descriptor uintptr) bool
+	buffer    []byte
+	readCount int
+	readErrno syscall.Errno
 }
 
 // WrapConnection returns a connection that uses raw system calls, if IsEnabled and connection is a TCP connection.
+// The caller must set deadlines on the result, and close it.
 func WrapConnection(connection net.Conn) net.Conn {
-	if tcp, isTCP := connection.(*net.TCPConn); isTCP && IsEnabled() {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			return &rawConnection{connection, raw}
-		}
+	tcp, isTCP := connection.(*net.TCPConn)
+	if !isTCP || !IsEnabled() {
+		return connection
 	}
-	return connection
+	reader, err := newReader(tcp)
+	if err != nil {
+		return connection
+	}
+	c := &rawConnection{Conn: connection, reader: reader}
+	c.tryRead = func(descriptor uintptr) bool {
+		c.readCount, c.readErrno = transferBytes(syscall.SYS_READ, descriptor, c.buffer)
+		return c.readErrno != syscall.EAGAIN
+	}
+	return c
 }
 
 func (c *rawConnection) Read(buffer []byte) (int, error) {
-	count, err := readWhenReady(c.raw, buffer)
-	if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // Only a bare Errno lacks its operation.
-		err = c.wrapError("read", errno)
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	c.buffer = buffer
+	err := c.reader.read(c.tryRead)
+	c.buffer = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case c.readErrno != 0:
+		return 0, c.wrapError("read", c.readErrno)
+	case c.readCount == 0 && len(buffer) > 0:
+		return 0, io.EOF
 	}
-	return count, err
+	return c.readCount, nil
+}
+
+func (c *rawConnection) SetReadDeadline(deadline time.Time) error {
+	return c.reader.setDeadline(deadline)
+}
+
+func (c *rawConnection) SetDeadline(deadline time.Time) error {
+	return cmp.Or(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+func (c *rawConnection) Close() error {
+	c.reader.unregister()
+	return c.Conn.Close()
 }
 
 func (c *rawConnection) Write(data []byte) (writtenCount int, err error) {
 	var errno syscall.Errno
-	err = c.raw.Write(func(descriptor uintptr) bool {
+	err = c.reader.raw.Write(func(descriptor uintptr) bool {
 		for errno = 0; errno == 0 && writtenCount < len(data); {
 			var count int
 			count, errno = transferBytes(syscall.SYS_WRITE, descriptor, data[writtenCount:])

@@ -7,7 +7,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 )
 
@@ -25,7 +24,7 @@ func exitSyscall()
 // other goroutines run meanwhile on the caller's thread, and a stalled disk blocks only the caller.
 type thread struct {
 	requestPipe uintptr
-	resultPipe  syscall.RawConn
+	resultPipe  *reader
 	request     callRequest
 	result      callResult
 	isSent      bool
@@ -102,9 +101,8 @@ func startThread() (*thread, error) {
 		return nil, errors.Join(err, syscall.Close(requests[0]), syscall.Close(requests[1]))
 	}
 	resultFile := os.NewFile(uintptr(results[0]), "system call results")
-	resultPipe, err := resultFile.SyscallConn()
-	// SetReadDeadline fails unless the network poller has accepted the pipe.
-	if err = errors.Join(err, resultFile.SetReadDeadline(time.Time{})); err != nil {
+	resultPipe, err := newReader(resultFile)
+	if err != nil {
 		return nil, errors.Join(err, resultFile.Close(), syscall.Close(results[1]), syscall.Close(requests[0]), syscall.Close(requests[1]))
 	}
 	go serveCalls(uintptr(requests[0]), uintptr(results[1]))
@@ -141,7 +139,7 @@ func serveCalls(requestPipe, resultPipe uintptr) {
 // call cannot return early, since the kernel may still use the caller's memory.
 func (t *thread) call(request callRequest) callResult {
 	t.request, t.isSent = request, false
-	if err := t.resultPipe.Read(t.exchange); err != nil {
+	if err := t.resultPipe.read(t.exchange); err != nil {
 		panic("rawio: wait for a system call thread: " + err.Error())
 	}
 	return t.result

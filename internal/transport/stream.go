@@ -53,8 +53,9 @@ func newTCPStream(connection net.Conn) (*tcpStream, error) {
 	if rawio.IsEnabled() {
 		writeOnce = rawio.WriteNonblocking
 	}
+	connection = rawio.WrapConnection(connection)
 	return &tcpStream{
-		Conn: connection, raw: raw, reader: bufio.NewReaderSize(rawio.WrapConnection(connection), readBufferSize),
+		Conn: connection, raw: raw, reader: bufio.NewReaderSize(connection, readBufferSize),
 		backlog: make(chan []byte, maxBacklogLength), writeOnce: writeOnce,
 	}, nil
 }
