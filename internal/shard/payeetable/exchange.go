@@ -37,10 +37,9 @@ type FindLedgerFunc func(shard int) *ledger.Ledger
 // replica is a valid source, and an entry needs no invalidation. Only a restore of the region itself can, and that ends every
 // Host of the region and fences its messages. A restore of another region only appends to the streams that this one has.
 type Exchange struct {
-	turn       *turn.Context
-	source     source
-	fetcher    fetcher
-	memorySize int
+	turn    *turn.Context
+	source  source
+	fetcher fetcher
 	// accountCounts has, by shard, the number of accounts of the node's current replica at the last tick, or -1.
 	accountCounts []int
 	// importAllowance is the number of accounts that may be copied outside the background budget.
@@ -52,7 +51,7 @@ type Exchange struct {
 // NewExchange returns an Exchange with an empty Table.
 func NewExchange(context *turn.Context, messages *outbox.Outbox, findLedger FindLedgerFunc) *Exchange {
 	e := &Exchange{
-		turn: context, memorySize: 4 << 30, source: source{outbox: messages, findLedger: findLedger},
+		turn: context, source: source{outbox: messages, findLedger: findLedger},
 		fetcher: fetcher{turn: context, outbox: messages, findLedger: findLedger},
 	}
 	for range context.ShardCount {
@@ -61,9 +60,6 @@ func NewExchange(context *turn.Context, messages *outbox.Outbox, findLedger Find
 	e.fetcher.replaceTable()
 	return e
 }
-
-// SetMemorySize sets the number of bytes that the node may use, which limits the table. The default is 4 GiB.
-func (e *Exchange) SetMemorySize(size int) { e.memorySize = size }
 
 // GetTable returns the Table, which is valid until the next Tick.
 func (e *Exchange) GetTable() *Table { return e.fetcher.table }
@@ -90,9 +86,10 @@ func (e *Exchange) Tick() {
 		return // The node cannot lead.
 	}
 	e.keepUpWithImport(openedCount * (e.turn.ShardCount - replicaCount) / replicaCount)
-	e.fetcher.sizeLimit = min(e.memorySize/memoryDivisor, max(0, e.memorySize/4*3-accountCount*hostedAccountSize))
+	memorySize := e.turn.Tuning.MemorySize
+	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*hostedAccountSize))
 	// The last page exceeds sizeLimit by far less than this margin. Only the growth of the node's own accounts does more.
-	if e.GetTable().GetSize() > e.fetcher.sizeLimit+e.memorySize/16 {
+	if e.GetTable().GetSize() > e.fetcher.sizeLimit+memorySize/16 {
 		e.fetcher.replaceTable()
 	}
 	if e.firstFillEnd == 0 {

@@ -180,7 +180,7 @@ func (r *testRegion) configureNode() {
 		node.turn.ClusterVersion = version.Number(r.GetInteger("version"))
 	}
 	if r.Command.HasArg("memory") {
-		node.SetMemorySize(int(r.GetInteger("memory")))
+		node.turn.Tuning.MemorySize = int(r.GetInteger("memory"))
 	}
 }
 
