@@ -21,7 +21,7 @@ Opening cannot be undone. It is refused while payments of a summarized period re
 	}, func(ctx context.Context, s *adminSession, names []string) error {
 		err := s.OpenRegions(ctx, names, acceptUnreplayed)
 		if errors.Is(err, admin.ErrUnreplayed) {
-			return fmt.Errorf("%w; run `escrowdb replay` with the records of all clients, or pass --accept-unreplayed", err)
+			return fmt.Errorf("%w. %s. Run `escrowdb replay` with the records of all clients, or pass --accept-unreplayed", err, admin.UnreplayedRisk)
 		}
 		return err
 	})

@@ -10,6 +10,9 @@ import (
 // ErrUnreplayed means that a region has summarized payments that no replay has recorded.
 var ErrUnreplayed = errors.New("summarized payments remain unreplayed")
 
+// UnreplayedRisk is the consequence of opening a region despite ErrUnreplayed.
+const UnreplayedRisk = "Once the region is open, a retry of one of them pays twice, unless its ID is time-ordered"
+
 // OpenRegions lets the named regions accept writes after a restore. Unless acceptUnreplayed is set, it opens none if one
 // has unreplayed payments.
 func (o *Operator) OpenRegions(ctx context.Context, names []string, acceptUnreplayed bool) error {
@@ -24,7 +27,7 @@ func (o *Operator) OpenRegions(ctx context.Context, names []string, acceptUnrepl
 			continue
 		}
 		if err := o.checkReplayed(ctx, region); acceptUnreplayed && errors.Is(err, ErrUnreplayed) {
-			o.logger.Printf("Accepted: %v", err)
+			o.logger.Printf("Accepted: %v. %s.", err, UnreplayedRisk)
 		} else if err != nil {
 			return err
 		}
