@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -51,6 +52,35 @@ func (t *advanceTable) decodeDebts(debts []*wire.Debt) {
 	for _, debt := range debts {
 		t.setDebt(AccountKey(debt.Account), debt.Amount)
 	}
+}
+
+// addReconstructedDebit is called with each RolePartial posting of this region that takes its amount from the share.
+func (l *Ledger) addReconstructedDebit(debit *Posting) {
+	l.replay.Debits = append(l.replay.Debits, &wire.ReconstructedDebit{Account: uint32(debit.Account), Timestamp: debit.Timestamp, Amount: debit.Amount})
+}
+
+// sumReconstructedDebits returns what restores have taken from an account for writes that follow timestamp.
+func (l *Ledger) sumReconstructedDebits(key AccountKey, timestamp cut.Timestamp) (sum int64) {
+	for _, debit := range l.replay.GetDebits() {
+		if AccountKey(debit.Account) == key && debit.Timestamp > timestamp {
+			sum = money.AddSaturating(sum, debit.Amount)
+		}
+	}
+	return sum
+}
+
+// advanceReplay deposits what the local share lacks for amount, if reconstructed debits after timestamp have taken that much.
+// Their own funding may in turn depend on the replayed debit, so no order of replays could fund it.
+func (l *Ledger) advanceReplay(key AccountKey, amount int64, timestamp cut.Timestamp) (isAdvanced bool, _ error) {
+	shortfall := amount - l.GetShare(key, l.options.Region)
+	if shortfall <= 0 || shortfall > l.sumReconstructedDebits(key, timestamp)-l.advances.debts[key] {
+		return false, nil
+	}
+	l.clock++
+	return true, l.appendPosting(&Posting{
+		Kind: KindDeposit, Role: RoleAdvance, Timestamp: l.clock, Account: key, Amount: shortfall,
+		PaymentName: NewName(fmt.Appendf(nil, "restore-advance-%d", l.clock)),
+	})
 }
 
 // repayAdvances withdraws the debts of the changed accounts, as far as their local shares reach.

@@ -279,6 +279,8 @@ type Result struct {
 	// Refusal and Timestamp are set for Decided, and Refusal for RestRefused and NotReplayed.
 	Refusal   pb.Reason
 	Timestamp cut.Timestamp
+	// HoldDeadline is the GetAgreedDeadline of a decided write.
+	HoldDeadline cut.Timestamp
 	// PaidAmount is the part of an undecided write that a restore has kept.
 	PaidAmount int64
 	// Account is set for ShareTooSmall.

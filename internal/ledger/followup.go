@@ -110,9 +110,9 @@ func newFollowUpKey(followUp *Posting, origin int, sequence uint64) storage.Inde
 	}
 }
 
-// findLastFollowUp reads into last the newest follow-up with the account and subject of sibling, if there is one. It
-// doubles the sequence number until one is missing, and then bisects.
-func (l *Ledger) findLastFollowUp(sibling *Posting, origin int, last *Record) (bool, error) {
+// findLastFollowUp reads into last the newest follow-up with the account and subject of sibling and a sequence number above
+// base, if there is one. It doubles the distance from base until one is missing, and then bisects.
+func (l *Ledger) findLastFollowUp(sibling *Posting, origin int, base uint64, last *Record) (bool, error) {
 	var present, missing uint64
 	for missing != present+1 {
 		sequence := (present + missing) / 2
@@ -120,7 +120,7 @@ func (l *Ledger) findLastFollowUp(sibling *Posting, origin int, last *Record) (b
 			sequence = max(1, 2*present)
 		}
 		var record Record
-		found, err := l.findFollowUp(sibling, origin, sequence, &record)
+		found, err := l.findFollowUp(sibling, origin, base+sequence, &record)
 		switch {
 		case err != nil:
 			return false, err
@@ -153,7 +153,7 @@ func (l *Ledger) prepareRefund(write *Write, exists bool) (Result, error) {
 		return Result{Refusal: pb.Reason_payment_not_found}, nil
 	}
 	var last Record
-	found, err := l.findLastFollowUp(&write.Posting, l.options.Region, &last)
+	found, err := l.findLastFollowUp(&write.Posting, l.options.Region, 0, &last)
 	progress := Progress{Remaining: write.OriginalAmount}
 	if found {
 		progress = last.GetProgress()

@@ -211,7 +211,8 @@ func (l *Ledger) findNamedPayment(accountID []byte, origin int, name *Name, reco
 			record.PaymentName.isEqual(name) && string(recordAccountID) == string(accountID)
 	}
 	found, err := l.findRecord(key, record, matches)
-	if found != 0 && record.Role != 0 {
+	// A hold that a replay has reopened has a later part, whatever the role of its first.
+	if found != 0 && (record.Role != 0 || (record.Kind == KindHold && len(l.candidates) > 1)) {
 		err = l.mergeParts(key, record, matches)
 	}
 	return found != 0, err

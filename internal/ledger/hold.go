@@ -97,11 +97,8 @@ func (l *Ledger) loadLastChange(hold *Hold) error {
 	if hold.Last = hold.Record; hold.Role == RoleRecorded {
 		return nil // The restore has released it, whatever its surviving follow-ups say.
 	}
-	_, err := l.findLastFollowUp(&sibling, hold.origin, &hold.Last)
 	// After a restore, a part of a hold can be newer than its captures.
-	if hold.Role != 0 && hold.Last.GetProgress().Sequence <= hold.GetProgress().Sequence {
-		hold.Last = hold.Record
-	}
+	_, err := l.findLastFollowUp(&sibling, hold.origin, hold.GetProgress().Sequence, &hold.Last)
 	return err
 }
 
@@ -109,8 +106,7 @@ func (l *Ledger) loadLastChange(hold *Hold) error {
 func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 	result := l.checkWrite(write, write.Account, exists)
 	if result.Outcome == Decided && result.Refusal == pb.Reason_none {
-		// The hold takes the next timestamp.
-		open := OpenHold{Deadline: l.clock + 1 + write.getHoldTimeout(), Offset: l.origins[l.options.Region].length}
+		open := l.newOpenHold(write)
 		l.setProgress(&write.Posting, &Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
 		l.expiry.observeHold(open)
 	}

@@ -260,6 +260,9 @@ func (l *Ledger) updateRepairState(record *Record) {
 	if l.replay != nil && record.origin == l.options.Region && (record.IsSummary() || record.Kind == KindRecorded) {
 		l.updateSummarizedPeriods(&record.Posting)
 	}
+	if l.replay != nil && record.origin == l.options.Region && record.IsPartial() && record.Kind.namesPayees() {
+		l.addReconstructedDebit(&record.Posting)
+	}
 	l.advances.observePosting(&record.Posting, record.origin == l.options.Region)
 }
 

@@ -181,9 +181,7 @@ func (l *Ledger) prepareHoldCompletion(rest *Write) error {
 		return err
 	}
 	last := hold.Last.GetProgress()
-	progress := Progress{Sequence: last.Sequence, Remaining: rest.Amount, PayeeKey: last.PayeeKey, Hold: OpenHold{
-		Deadline: l.clock + 1 + rest.getHoldTimeout(), Offset: l.origins[l.options.Region].length,
-	}}
+	progress := Progress{Sequence: last.Sequence, Remaining: rest.Amount, PayeeKey: last.PayeeKey, Hold: l.newOpenHold(rest)}
 	if !hold.Last.keepsHoldOpen() {
 		rest.Amount, progress.Remaining, progress.Released = 0, 0, rest.Amount
 	} else if l.replay != nil {

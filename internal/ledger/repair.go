@@ -322,7 +322,7 @@ func (r *Rebuilder) prepareRefund(refund *Posting, credit *tailPosting, payees [
 			previous.Remaining = amount
 		}
 	})
-	if found, err = l.findLastFollowUp(refund, l.options.Region, &last); found {
+	if found, err = l.findLastFollowUp(refund, l.options.Region, 0, &last); found {
 		previous = last.GetProgress()
 	}
 	next := Progress{Sequence: previous.Sequence + 1, Remaining: max(0, previous.Remaining-refund.Amount)}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -18,6 +19,11 @@ type Answer struct {
 	Bound     TimestampBound
 	// LiftedFreezes, without timestamps, are those of an unfreeze.
 	LiftedFreezes []Freeze
+	// HoldDeadline is the Result.HoldDeadline of a hold.
+	HoldDeadline cut.Timestamp
+	// ReconcilesHold means that a hold and all later writes have been replayed, and that its captures have left HoldRemaining.
+	ReconcilesHold bool
+	HoldRemaining  int64
 }
 
 // TimestampBound relates Answer.Timestamp to that of the write's posting. The values are stored.
@@ -36,6 +42,11 @@ const (
 func (a *Answer) appendTo(entry []byte) []byte {
 	entry = binary.LittleEndian.AppendUint64(append(entry, commandReplay, byte(a.Bound)), a.Timestamp)
 	entry = codec.AppendBytes(entry, encodeFreezeList(a.LiftedFreezes))
+	if entry = binary.AppendUvarint(entry, a.HoldDeadline); a.ReconcilesHold {
+		entry = binary.AppendUvarint(append(entry, 1), uint64(a.HoldRemaining))
+	} else {
+		entry = append(entry, 0)
+	}
 	if a.Refusal == pb.Reason_none {
 		return append(entry, 0)
 	}
@@ -45,15 +56,18 @@ func (a *Answer) appendTo(entry []byte) []byte {
 func (l *Ledger) applyReplay(reader *codec.Reader) error {
 	write := Write{Answer: &Answer{
 		Bound: TimestampBound(reader.ReadUvarint(uint64(BoundLower))), Timestamp: reader.ReadUint64(),
-		LiftedFreezes: decodeFreezeList(reader.ReadBytes()),
+		LiftedFreezes: decodeFreezeList(reader.ReadBytes()), HoldDeadline: reader.ReadUvarint(math.MaxUint64),
 	}}
+	if write.Answer.ReconcilesHold = reader.ReadUint8() != 0; write.Answer.ReconcilesHold {
+		write.Answer.HoldRemaining = int64(reader.ReadUvarint(math.MaxInt64))
+	}
 	if reader.ReadUint8() != 0 {
 		write.Answer.Refusal = readReason(reader)
 	}
 	if l.readWrite(reader, &write); reader.Err() != nil {
 		return reader.Err()
 	}
-	outcome, err := l.replayWrite(&write)
+	outcome, err := l.replayWithAdvance(write)
 	if err != nil {
 		return err
 	}
@@ -69,6 +83,21 @@ func (l *Ledger) applyReplay(reader *codec.Reader) error {
 	return nil
 }
 
+// replayWithAdvance is replayWrite, and repeats it if advanceReplay can fund the write.
+func (l *Ledger) replayWithAdvance(write Write) (pb.ReplayOutcome, error) {
+	outcome, err := l.replayWrite(new(write))
+	last := len(l.results) - 1
+	if err != nil || l.results[last].Outcome != ShareTooSmall || write.Answer.ReconcilesHold {
+		return outcome, err
+	}
+	isAdvanced, err := l.advanceReplay(l.results[last].Account, write.Amount-l.results[last].PaidAmount, write.Answer.Timestamp)
+	if err != nil || !isAdvanced {
+		return outcome, err
+	}
+	l.results, write.Reserve = l.results[:last], 0
+	return l.replayWrite(&write)
+}
+
 // replayWrite adds one Result, and returns the outcome that applies if that is Decided or NotReplayed.
 func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	answer, exists := write.Answer, false
@@ -82,6 +111,8 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		return 0, err
 	case found && (first.IsRefused() != (answer.Refusal != pb.Reason_none) || (!isPartial && !first.HasSameBody(&write.Posting))):
 		return pb.ReplayOutcome_conflict, l.addResult(Result{Outcome: Conflict})
+	case found && !isPartial && answer.ReconcilesHold && first.Kind == KindHold && !first.IsRefused() && l.replay != nil:
+		return l.reconcileHold(write)
 	case found && !isPartial:
 		return pb.ReplayOutcome_skipped, l.addResult(first.getResult())
 	case l.replay == nil:

@@ -32,8 +32,11 @@ func (c *testCluster) replayWrite(write Write) pb.ReplayOutcome {
 		key := c.getKey(us, hold.GetPayees()[0].To)
 		write.Payees = []Payee{{Shard: target.options.Shard, Key: key, Currency: target.GetCurrency(key)}}
 	}
-	write.Refusal = pb.Reason_insufficient_funds // The leader proposes this once no region can lend.
 	result := c.applyWrites(us, write)[0]
+	if result.Outcome == ShareTooSmall {
+		write.Refusal = pb.Reason_insufficient_funds // The leader proposes this once no region can lend.
+		result = c.applyWrites(us, write)[0]
+	}
 	if result.Outcome == Conflict {
 		return pb.ReplayOutcome_conflict
 	}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
@@ -62,9 +61,7 @@ func (p *Posting) GetSummaryHeld() int64 { return p.getSummaryDetail().held }
 // voids such a hold, and a region may show it before that void arrives.
 func (l *Ledger) IsHoldStateUnknown(hold *Hold) bool {
 	last := hold.Last.GetProgress()
-	// Any other void releases something. Earlier releases stored an estimate, under the name of the repair.
-	isRestoreVoid := hold.Last.Kind == KindVoid && (last.Released == 0 || strings.HasPrefix(hold.Last.PaymentName.String(), "restore-"))
-	isClosedByRestore := isRestoreVoid || hold.Last.Role == RoleUnreserved
+	isClosedByRestore := hold.Last.isRestoreVoid() || hold.Last.Role == RoleUnreserved
 	return hold.Role == RoleRecorded || (hold.Timestamp <= l.GetSummaryTimestamp(hold.origin) && (last.Remaining > 0 || isClosedByRestore))
 }
 

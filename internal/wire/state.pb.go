@@ -640,8 +640,9 @@ func (x *LedgerState) GetVersion() uint32 {
 type ReplayState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time of the last restore.
-	RestoreTime   uint64              `protobuf:"fixed64,1,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
-	Periods       []*SummarizedPeriod `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
+	RestoreTime   uint64                `protobuf:"fixed64,1,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	Periods       []*SummarizedPeriod   `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
+	Debits        []*ReconstructedDebit `protobuf:"bytes,3,rep,name=debits,proto3" json:"debits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +691,74 @@ func (x *ReplayState) GetPeriods() []*SummarizedPeriod {
 	return nil
 }
 
+func (x *ReplayState) GetDebits() []*ReconstructedDebit {
+	if x != nil {
+		return x.Debits
+	}
+	return nil
+}
+
+// ReconstructedDebit is a debit or hold that a restore posted for a surviving credit, ahead of the lost writes before it.
+type ReconstructedDebit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReconstructedDebit) Reset() {
+	*x = ReconstructedDebit{}
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReconstructedDebit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReconstructedDebit) ProtoMessage() {}
+
+func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReconstructedDebit.ProtoReflect.Descriptor instead.
+func (*ReconstructedDebit) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReconstructedDebit) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ReconstructedDebit) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ReconstructedDebit) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // SummarizedPeriod is a range of timestamps whose writes are in effect without their records.
 type SummarizedPeriod struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -704,7 +773,7 @@ type SummarizedPeriod struct {
 
 func (x *SummarizedPeriod) Reset() {
 	*x = SummarizedPeriod{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +785,7 @@ func (x *SummarizedPeriod) String() string {
 func (*SummarizedPeriod) ProtoMessage() {}
 
 func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +798,7 @@ func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizedPeriod.ProtoReflect.Descriptor instead.
 func (*SummarizedPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SummarizedPeriod) GetAfter() uint64 {
@@ -764,7 +833,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +845,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +858,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Debt) GetAccount() uint32 {
@@ -819,7 +888,7 @@ type ExpiryClock struct {
 
 func (x *ExpiryClock) Reset() {
 	*x = ExpiryClock{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +900,7 @@ func (x *ExpiryClock) String() string {
 func (*ExpiryClock) ProtoMessage() {}
 
 func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +913,7 @@ func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
 func (*ExpiryClock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExpiryClock) GetTime() uint64 {
@@ -882,7 +951,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +963,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +976,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Postponement) GetStartOffset() uint64 {
@@ -964,7 +1033,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1045,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1058,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -1096,7 +1165,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1177,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1190,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -1160,7 +1229,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1241,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1254,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -1238,7 +1307,7 @@ type StagedNet struct {
 
 func (x *StagedNet) Reset() {
 	*x = StagedNet{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1319,7 @@ func (x *StagedNet) String() string {
 func (*StagedNet) ProtoMessage() {}
 
 func (x *StagedNet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1332,7 @@ func (x *StagedNet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNet.ProtoReflect.Descriptor instead.
 func (*StagedNet) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StagedNet) GetSource() uint32 {
@@ -1321,7 +1390,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1402,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1415,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -1388,7 +1457,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1469,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1482,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -1450,7 +1519,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1531,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1544,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -1509,7 +1578,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1590,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1603,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -1564,7 +1633,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1645,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1658,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -1628,7 +1697,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1709,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1722,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -1709,7 +1778,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1790,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1803,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -1818,7 +1887,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1899,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1912,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -1873,7 +1942,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1954,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1967,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -1932,7 +2001,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2013,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2026,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -1977,7 +2046,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2058,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2071,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -2079,10 +2148,15 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\fexpiry_clock\x18\f \x01(\v2\x1a.escrowdb.wire.ExpiryClockR\vexpiryClock\x12)\n" +
 	"\x05debts\x18\x0e \x03(\v2\x13.escrowdb.wire.DebtR\x05debts\x122\n" +
 	"\x06replay\x18\x14 \x01(\v2\x1a.escrowdb.wire.ReplayStateR\x06replay\x12\x18\n" +
-	"\aversion\x18\x15 \x01(\rR\aversion\"k\n" +
+	"\aversion\x18\x15 \x01(\rR\aversion\"\xa6\x01\n" +
 	"\vReplayState\x12!\n" +
 	"\frestore_time\x18\x01 \x01(\x06R\vrestoreTime\x129\n" +
-	"\aperiods\x18\x02 \x03(\v2\x1f.escrowdb.wire.SummarizedPeriodR\aperiods\"i\n" +
+	"\aperiods\x18\x02 \x03(\v2\x1f.escrowdb.wire.SummarizedPeriodR\aperiods\x129\n" +
+	"\x06debits\x18\x03 \x03(\v2!.escrowdb.wire.ReconstructedDebitR\x06debits\"d\n" +
+	"\x12ReconstructedDebit\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"i\n" +
 	"\x10SummarizedPeriod\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12)\n" +
@@ -2202,36 +2276,37 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_wire_state_proto_goTypes = []any{
-	(*Cursor)(nil),            // 0: escrowdb.wire.Cursor
-	(*Cut)(nil),               // 1: escrowdb.wire.Cut
-	(*RaftEntry)(nil),         // 2: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),      // 3: escrowdb.wire.RaftSnapshot
-	(*GroupRecord)(nil),       // 4: escrowdb.wire.GroupRecord
-	(*CoordinatorState)(nil),  // 5: escrowdb.wire.CoordinatorState
-	(*Membership)(nil),        // 6: escrowdb.wire.Membership
-	(*LedgerState)(nil),       // 7: escrowdb.wire.LedgerState
-	(*ReplayState)(nil),       // 8: escrowdb.wire.ReplayState
-	(*SummarizedPeriod)(nil),  // 9: escrowdb.wire.SummarizedPeriod
-	(*Debt)(nil),              // 10: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),       // 11: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),      // 12: escrowdb.wire.Postponement
-	(*OriginState)(nil),       // 13: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),       // 14: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),       // 15: escrowdb.wire.NettedRange
-	(*StagedNet)(nil),         // 16: escrowdb.wire.StagedNet
-	(*CreditStreamState)(nil), // 17: escrowdb.wire.CreditStreamState
-	(*Inflow)(nil),            // 18: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),       // 19: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),           // 20: escrowdb.wire.LogFile
-	(*AccountImage)(nil),      // 21: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),      // 22: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),        // 23: escrowdb.wire.NodeRecord
-	(*Quarantine)(nil),        // 24: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),     // 25: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),      // 26: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),     // 27: escrowdb.wire.WitnessRecord
+	(*Cursor)(nil),             // 0: escrowdb.wire.Cursor
+	(*Cut)(nil),                // 1: escrowdb.wire.Cut
+	(*RaftEntry)(nil),          // 2: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),       // 3: escrowdb.wire.RaftSnapshot
+	(*GroupRecord)(nil),        // 4: escrowdb.wire.GroupRecord
+	(*CoordinatorState)(nil),   // 5: escrowdb.wire.CoordinatorState
+	(*Membership)(nil),         // 6: escrowdb.wire.Membership
+	(*LedgerState)(nil),        // 7: escrowdb.wire.LedgerState
+	(*ReplayState)(nil),        // 8: escrowdb.wire.ReplayState
+	(*ReconstructedDebit)(nil), // 9: escrowdb.wire.ReconstructedDebit
+	(*SummarizedPeriod)(nil),   // 10: escrowdb.wire.SummarizedPeriod
+	(*Debt)(nil),               // 11: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),        // 12: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),       // 13: escrowdb.wire.Postponement
+	(*OriginState)(nil),        // 14: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),        // 15: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),        // 16: escrowdb.wire.NettedRange
+	(*StagedNet)(nil),          // 17: escrowdb.wire.StagedNet
+	(*CreditStreamState)(nil),  // 18: escrowdb.wire.CreditStreamState
+	(*Inflow)(nil),             // 19: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),        // 20: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),            // 21: escrowdb.wire.LogFile
+	(*AccountImage)(nil),       // 22: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),       // 23: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),         // 24: escrowdb.wire.NodeRecord
+	(*Quarantine)(nil),         // 25: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),      // 26: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),       // 27: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),      // 28: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
@@ -2240,39 +2315,40 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	1,  // 3: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	6,  // 4: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
 	1,  // 5: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	13, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	17, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	18, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	11, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	10, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	14, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	18, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	19, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	12, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	11, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
 	8,  // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
-	9,  // 12: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
-	12, // 13: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	12, // 14: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 15: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 16: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	15, // 17: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	16, // 18: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
-	14, // 19: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	0,  // 20: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 21: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 22: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 23: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
-	0,  // 24: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 25: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	20, // 26: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	21, // 27: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	20, // 28: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	22, // 29: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	25, // 30: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	24, // 31: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	27, // 32: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	22, // 33: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	10, // 12: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
+	9,  // 13: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
+	13, // 14: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	13, // 15: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 16: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 17: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	16, // 18: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	17, // 19: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
+	15, // 20: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	0,  // 21: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 22: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 23: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 24: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
+	0,  // 25: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 26: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	21, // 27: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	22, // 28: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	21, // 29: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	23, // 30: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	26, // 31: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	25, // 32: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	28, // 33: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	23, // 34: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -2286,7 +2362,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1392,8 +1392,10 @@ type WriteResponse struct {
 	Timestamp uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The freezes that a confirmed unfreeze lifted. A replay lifts only those.
 	LiftedFreezeIds []string `protobuf:"bytes,8,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// When a confirmed hold expires, in nanoseconds since 1970. A replay keeps it. It is absent if the region did not know the time.
+	HoldDeadline  *uint64 `protobuf:"fixed64,9,opt,name=hold_deadline,json=holdDeadline,proto3,oneof" json:"hold_deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -1480,6 +1482,13 @@ func (x *WriteResponse) GetLiftedFreezeIds() []string {
 		return x.LiftedFreezeIds
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetHoldDeadline() uint64 {
+	if x != nil && x.HoldDeadline != nil {
+		return *x.HoldDeadline
+	}
+	return 0
 }
 
 type GetAccountRequest struct {
@@ -3623,7 +3632,10 @@ type AnsweredWrite struct {
 	// Its tag is ignored.
 	Request *Operation `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// Needs status, and reason or timestamp. An answer of a release without timestamp needs consistency_token.
-	Answer        *WriteResponse `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	Answer *WriteResponse `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	// For a last replay of each hold that no write has closed, after all other writes: what its captures have left. The hold
+	// then expires if it is overdue, or reserves this amount again if only the restore has closed it.
+	HoldRemaining *int64 `protobuf:"varint,3,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3670,6 +3682,13 @@ func (x *AnsweredWrite) GetAnswer() *WriteResponse {
 		return x.Answer
 	}
 	return nil
+}
+
+func (x *AnsweredWrite) GetHoldRemaining() int64 {
+	if x != nil && x.HoldRemaining != nil {
+		return *x.HoldRemaining
+	}
+	return 0
 }
 
 type ReplayWritesRequest struct {
@@ -4949,7 +4968,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"_freeze_id\"D\n" +
 	"\x0eRegionProgress\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\tR\aapplied\x12\x18\n" +
-	"\apending\x18\x02 \x03(\tR\apending\"\xdb\x02\n" +
+	"\apending\x18\x02 \x03(\tR\apending\"\x97\x03\n" +
 	"\rWriteResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -4958,9 +4977,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\fcross_region\x18\x05 \x01(\bR\vcrossRegion\x12:\n" +
 	"\aregions\x18\x06 \x01(\v2\x1b.escrowdb.v1.RegionProgressH\x00R\aregions\x88\x01\x01\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\x12*\n" +
-	"\x11lifted_freeze_ids\x18\b \x03(\tR\x0fliftedFreezeIdsB\n" +
+	"\x11lifted_freeze_ids\x18\b \x03(\tR\x0fliftedFreezeIds\x12(\n" +
+	"\rhold_deadline\x18\t \x01(\x06H\x01R\fholdDeadline\x88\x01\x01B\n" +
 	"\n" +
-	"\b_regions\"\\\n" +
+	"\b_regionsB\x10\n" +
+	"\x0e_hold_deadline\"\\\n" +
 	"\x11GetAccountRequest\x12\x13\n" +
 	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x122\n" +
 	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\"\xd8\x03\n" +
@@ -5170,10 +5191,12 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\".\n" +
 	"\rConfiguration\x12\x1d\n" +
 	"\acontent\x18\x01 \x01(\tB\x03\xe0A\x02R\acontent\"\x1c\n" +
-	"\x1aApplyConfigurationResponse\"\x7f\n" +
+	"\x1aApplyConfigurationResponse\"\xbe\x01\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x127\n" +
-	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseB\x03\xe0A\x02R\x06answer\"N\n" +
+	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseB\x03\xe0A\x02R\x06answer\x12*\n" +
+	"\x0ehold_remaining\x18\x03 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01B\x11\n" +
+	"\x0f_hold_remaining\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"^\n" +
 	"\fReplayResult\x124\n" +
@@ -5602,6 +5625,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),

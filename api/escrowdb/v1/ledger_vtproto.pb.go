@@ -1047,6 +1047,12 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldDeadline != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.HoldDeadline))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.LiftedFreezeIds) > 0 {
 		for iNdEx := len(m.LiftedFreezeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LiftedFreezeIds[iNdEx])
@@ -3111,6 +3117,11 @@ func (m *AnsweredWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldRemaining != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.HoldRemaining))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Answer != nil {
 		size, err := m.Answer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4774,6 +4785,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HoldDeadline != nil {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5591,6 +5605,9 @@ func (m *AnsweredWrite) SizeVT() (n int) {
 	if m.Answer != nil {
 		l = m.Answer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HoldRemaining != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.HoldRemaining))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9881,6 +9898,17 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LiftedFreezeIds = append(m.LiftedFreezeIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldDeadline", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.HoldDeadline = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15586,6 +15614,26 @@ func (m *AnsweredWrite) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldRemaining", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldRemaining = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22275,6 +22323,17 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LiftedFreezeIds = append(m.LiftedFreezeIds, stringValue)
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldDeadline", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.HoldDeadline = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28264,6 +28323,26 @@ func (m *AnsweredWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldRemaining", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldRemaining = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"strings"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/cut"
+)
+
+// GetAgreedDeadline returns the deadline of a confirmed hold whose date cannot lag, and otherwise 0.
+func (p *Posting) GetAgreedDeadline() cut.Timestamp {
+	if p.Kind != KindHold || p.Role == RoleRecorded {
+		return 0
+	}
+	if progress := p.GetProgress(); progress.HasAgreedDate {
+		return progress.Hold.Deadline
+	}
+	return 0
+}
+
+// newOpenHold returns the OpenHold of write as the next posting. A replay keeps its confirmed deadline. If that has passed, it
+// gets its whole timeout, so that its captures and its void find it open, and reconcileHold expires it after them.
+func (l *Ledger) newOpenHold(write *Write) OpenHold {
+	open := OpenHold{Deadline: l.clock + 1 + write.getHoldTimeout(), Offset: l.origins[l.options.Region].length}
+	if write.Answer != nil && write.Answer.HoldDeadline > l.clock+1 {
+		open.Deadline = min(open.Deadline, write.Answer.HoldDeadline)
+	}
+	return open
+}
+
+// reconcileHold is replayWrite for an Answer with ReconcilesHold. It expires a hold that would have expired without the
+// restore, and reopens one that only the restore has closed.
+func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
+	var hold Hold
+	if _, err := l.FindHold(write.AccountID, l.options.Region, []byte(write.PaymentName.String()), &hold); err != nil {
+		return 0, err
+	}
+	answer, isOpen := write.Answer, hold.Last.GetProgress().Remaining > 0
+	hasExpired := answer.HoldDeadline != 0 && answer.HoldDeadline <= l.clock+1
+	if isOpen && answer.HoldDeadline == 0 && l.advances.debts[hold.Account] > 0 {
+		// A confirmed debit after the deadline still lacks its funding.
+		hasExpired = l.sumReconstructedDebits(hold.Account, answer.Timestamp+write.getHoldTimeout()) > 0
+	}
+	isVoidedByRestore, err := l.isVoidedByRestore(&hold)
+	switch {
+	case err != nil:
+		return 0, err
+	case isOpen && hasExpired:
+		if err := l.expireHold(&hold); err != nil {
+			return 0, err
+		}
+		return pb.ReplayOutcome_applied, l.addResult(hold.getResult())
+	case hasExpired || answer.HoldRemaining == 0 || !isVoidedByRestore:
+		return pb.ReplayOutcome_skipped, l.addResult(hold.getResult())
+	case l.MayHidePaymentsAfter(answer.Timestamp):
+		// An unreplayed payment may be a capture of the hold.
+		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
+	}
+	rest := *write
+	rest.Role, rest.WholeAmount, rest.Amount = RoleCompletion, write.Amount, min(write.Amount, answer.HoldRemaining)
+	result := l.checkWrite(&rest, rest.Account, true)
+	if result.Refusal != pb.Reason_none {
+		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: result.Refusal})
+	}
+	if result.Outcome != Decided {
+		result.PaidAmount = write.Amount - rest.Amount
+		return 0, l.postWrite(&rest, result)
+	}
+	// A summary leaves gaps in the sequence numbers of the earlier follow-ups. The stream offset is above all of those.
+	open := l.newOpenHold(write)
+	l.setProgress(&rest.Posting, &Progress{Sequence: open.Offset, Remaining: rest.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
+	l.expiry.observeHold(open)
+	return pb.ReplayOutcome_applied, l.postWrite(&rest, result)
+}
+
+// isVoidedByRestore reports whether a restore closed hold, and no later write has done so in its place.
+func (l *Ledger) isVoidedByRestore(hold *Hold) (bool, error) {
+	last := hold.Last
+	for last.Role == RoleUnreserved && last.keepsHoldOpen() {
+		sibling := last.Posting
+		if found, err := l.findFollowUp(&sibling, hold.origin, sibling.GetProgress().Sequence-1, &last); !found {
+			return false, err
+		}
+	}
+	return last.Role == RoleRecorded || last.isRestoreVoid(), nil
+}
+
+// isRestoreVoid relies on the fact that any other void releases something. Earlier releases stored an estimate, under the name
+// of the repair.
+func (p *Posting) isRestoreVoid() bool {
+	return p.Kind == KindVoid && (p.GetProgress().Released == 0 || strings.HasPrefix(p.PaymentName.String(), "restore-"))
+}
