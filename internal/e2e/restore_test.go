@@ -2,12 +2,7 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"maps"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -33,44 +28,24 @@ func (c *devCluster) requireFailure(t *testing.T, arguments ...string) string {
 }
 
 func TestRestoreReplayAndOpen(t *testing.T) {
-	directory, cluster := newReleaseCluster(t)
-	topologyPath, recordPath := filepath.Join(directory, "topology.json"), filepath.Join(directory, "record.jsonl")
-	require.NoError(t, errors.Join(os.Mkdir(cluster.directory, 0o700), os.WriteFile(topologyPath, []byte(releaseTopology), 0o600)))
-	cluster.startProcesses(t, "--topology", topologyPath, "--shards", "2")
-	var lines []string
-	sendAndRecord := func(operation string, request httpRequest) jsonObject {
-		body := maps.Clone(request.body)
-		if segments := strings.Split(request.path, "/"); len(segments) > 3 {
-			body["account_id"] = segments[3]
-		}
-		answer := cluster.sendHTTP(t, request).body
-		line, err := json.Marshal(jsonObject{"request": jsonObject{operation: body}, "answer": answer})
-		require.NoError(t, err)
-		lines = append(lines, string(line))
-		return answer
-	}
-	writeRecord := func(extraLines ...string) {
-		require.NoError(t, os.WriteFile(recordPath, []byte(strings.Join(append(extraLines, lines...), "\r\n")), 0o600))
-	}
+	cluster := startRecordingCluster(t)
 	payer, payee := cluster.openAccount(t, "us", 0), newID("us")
-	sendAndRecord("deposit", newPayment("us", payer, "deposits", 100))
+	cluster.sendAndRecord(t, "deposit", newPayment("us", payer, "deposits", 100))
 	cluster.waitForConvergence(t)
-	writeRecord()
+	recordPath := cluster.writeRecord(t)
 	require.Contains(t, cluster.requireFailure(t, "replay", recordPath), "no region has been restored")
 
 	cluster.applyRegionFault(t, "kill", "eu")
-	sendAndRecord("create_account", httpRequest{region: "us", path: "/v1/accounts", body: jsonObject{"id": payee, "currency": "USD"}})
-	sendAndRecord("deposit", newPayment("us", payer, "deposits", 900))
+	cluster.sendAndRecord(t, "create_account", httpRequest{region: "us", path: "/v1/accounts", body: jsonObject{"id": payee, "currency": "USD"}})
+	cluster.sendAndRecord(t, "deposit", newPayment("us", payer, "deposits", 900))
 	transfer, refusal := newTransfer("us", payer, payee, 700), newPayment("us", payee, "withdrawals", 701)
 	refusal.body["local_only"] = true
-	lostToken, _ := sendAndRecord("transfer", transfer)["consistency_token"].(string)
-	refusalReason, _ := sendAndRecord("withdraw", refusal)["reason"].(string)
-	sendAndRecord("withdraw", newPayment("us", payee, "withdrawals", 200))
-	slices.Reverse(lines)
+	lostToken, _ := cluster.sendAndRecord(t, "transfer", transfer)["consistency_token"].(string)
+	refusalReason, _ := cluster.sendAndRecord(t, "withdraw", refusal)["reason"].(string)
+	cluster.sendAndRecord(t, "withdraw", newPayment("us", payee, "withdrawals", 200))
+	slices.Reverse(cluster.lines)
 	cluster.applyRegionFault(t, "kill", "us")
-	for _, name := range []string{"us-1", "us-2", "us-3"} {
-		require.NoError(t, os.RemoveAll(filepath.Join(cluster.directory, name)))
-	}
+	cluster.removeDisks(t, "us-1", "us-2", "us-3")
 	cluster.applyRegionFault(t, "start", "eu")
 	cluster.requireSuccess(t, "restore", "us", "--accept-data-loss")
 
@@ -91,15 +66,15 @@ func TestRestoreReplayAndOpen(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, response.statusCode)
 	}
 
-	writeRecord("", "{")
+	cluster.writeRecord(t, "", "{")
 	require.Contains(t, cluster.requireFailure(t, "replay", recordPath), "record.jsonl:2: ")
 	cluster.requireBalances(t, map[string]int64{payer: 100})
-	writeRecord(`{"request": {"deposit": {"account_id": "` + payer + `", "id": "us.unanswered", "amount": 5}}, "answer": null}`)
+	cluster.writeRecord(t, `{"request": {"deposit": {"account_id": "` + payer + `", "id": "us.unanswered", "amount": 5}}, "answer": null}`)
 	output := cluster.requireFailure(t, "replay", recordPath)
 	for _, pattern := range []string{`applied +4\n`, `recorded +1\n`, `skipped +1\n`, `record.jsonl:1 .* us.unanswered +unanswered`} {
 		require.Regexp(t, pattern, output)
 	}
-	writeRecord()
+	cluster.writeRecord(t)
 	require.JSONEq(t, `{"counts": {"skipped": 6}, "problems": []}`, string(cluster.fetchAnswer(t, "replay "+recordPath)))
 	cluster.requireBalances(t, map[string]int64{payer: 300, payee: 500})
 

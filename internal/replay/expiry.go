@@ -15,18 +15,17 @@ import (
 
 // unclosedHolds has, by account and in the order of their deadlines, the holds whose expiry a restore may have lost.
 //
-// No record has the expiries, and a replayed hold gets its whole timeout again. So it can keep money that it had released,
-// and that a later write had spent. The deadline alone proves no expiry, since a hold whose timestamp lagged is postponed.
+// No record has the expiries, and a replayed hold stays open until it is reconciled. So it can keep money that it had released,
+// and that a later write had spent. Without a hold_deadline in its answer, only that proves the expiry, since a hold whose
+// timestamp lagged is postponed.
 type unclosedHolds map[string][]*Write
 
 // listUnclosedHolds returns the confirmed holds of writes that no void or final capture follows.
 func listUnclosedHolds(writes []*Write) unclosedHolds {
 	holds, isClosed := unclosedHolds{}, map[writeKey]bool{}
 	for _, write := range writes {
-		if request := write.message.Request; write.message.Answer.Status == pb.Status_confirmed && !request.GetCaptureHold().GetKeepOpen() {
-			if holdID := cmp.Or(request.GetCaptureHold().GetHoldId(), request.GetVoidHold().GetHoldId()); holdID != "" {
-				isClosed[writeKey{account: write.Account, id: holdID}] = true
-			}
+		if write.message.Answer.Status == pb.Status_confirmed && !write.message.Request.GetCaptureHold().GetKeepOpen() {
+			isClosed[write.getFollowedHold()] = true
 		}
 	}
 	for _, write := range writes {

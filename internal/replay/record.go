@@ -45,7 +45,8 @@ type Write struct {
 	// ID is Account for an opening.
 	ID string `json:"id"`
 
-	isOpening bool
+	operation wire.Operation
+	payees    []*pb.Payee
 	// region owns ID.
 	region    int
 	timestamp uint64
@@ -62,7 +63,7 @@ type writeKey struct {
 	isOpening   bool
 }
 
-func (w *Write) getKey() writeKey { return writeKey{w.Account, w.ID, w.isOpening} }
+func (w *Write) getKey() writeKey { return writeKey{w.Account, w.ID, w.operation == wire.Operation_OPEN} }
 
 // Parse returns the writes in the JSON lines of input, except those that the API rejected. Its error names each bad line.
 func Parse(cluster *config.Cluster, fileName string, input io.Reader) (writes []*Write, _ error) {
@@ -128,7 +129,7 @@ func parseLine(cluster *config.Cluster, line []byte) (*Write, error) {
 		return nil, err
 	}
 	write := &Write{
-		Account: request.Account, ID: cmp.Or(request.PaymentId, request.Account), isOpening: request.Operation == wire.Operation_OPEN,
+		Account: request.Account, ID: cmp.Or(request.PaymentId, request.Account), operation: request.Operation, payees: request.Payees,
 		timestamp: request.Replay.GetTimestamp(), message: message,
 	}
 	isDebit := answer.GetStatus() == pb.Status_confirmed && slices.Contains(debitOperations, request.Operation)

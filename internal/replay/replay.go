@@ -45,10 +45,10 @@ type Problem struct {
 }
 
 // Run replays the writes whose IDs the given regions own, in the order of their timestamps. A write may depend on one
-// that comes later, in another region or with an inexact timestamp, so it repeats the undecided ones while any succeeds.
+// that comes later, with an inexact timestamp, so it repeats the undecided ones while any succeeds. It then reconciles the holds.
 func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*Write, send SendFunc) (*Report, error) {
-	report, queues := &Report{Counts: map[string]int{}, Problems: []Problem{}}, make([][]*Write, len(cluster.Regions))
-	isListed := map[writeKey]bool{}
+	report, isListed := &Report{Counts: map[string]int{}, Problems: []Problem{}}, map[writeKey]bool{}
+	var answered []*Write
 	for _, write := range writes {
 		isListed[write.getKey()] = isListed[write.getKey()] || write.message.Answer != nil
 	}
@@ -57,45 +57,60 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 		case !slices.Contains(regions, write.region):
 			report.Counts[OtherRegion]++
 		case write.message.Answer != nil:
-			queues[write.region] = append(queues[write.region], write)
+			answered = append(answered, write)
 		case !isListed[write.getKey()]:
 			isListed[write.getKey()] = true
 			report.Problems = append(report.Problems, Problem{write, Unanswered, unansweredMessage})
 		}
 	}
-	for _, queue := range queues {
-		slices.SortStableFunc(queue, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	slices.SortStableFunc(answered, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	holds := listUnclosedHolds(answered)
+	problems, err := holds.sendWrites(ctx, cluster, answered, report.Counts, send)
+	if err != nil {
+		return nil, err
 	}
-	var undecided []Problem
-	holds := listUnclosedHolds(slices.Concat(queues...))
-	for hasProgress := true; hasProgress; {
-		hasProgress, undecided = false, nil
-		for region, queue := range queues {
-			results, err := holds.sendWithExpiries(ctx, region, queue, send)
-			if err != nil {
-				return nil, fmt.Errorf("replay in region %s: %w; it is safe to run the command again", cluster.Regions[region].Name, err)
-			}
-			queues[region] = nil
-			for index, result := range results {
-				switch problem := (Problem{queue[index], result.GetOutcome().String(), result.GetMessage()}); result.GetOutcome() {
-				case pb.ReplayOutcome_skipped, pb.ReplayOutcome_recorded, pb.ReplayOutcome_applied:
-					// A skipped write also counts as progress, since an attempt whose response was lost may have applied it.
-					hasProgress = true
-					report.Counts[problem.Outcome]++
-				case pb.ReplayOutcome_unfunded, pb.ReplayOutcome_ambiguous:
-					queues[region], undecided = append(queues[region], queue[index]), append(undecided, problem)
-				default:
-					report.Problems = append(report.Problems, problem)
-				}
-			}
-		}
+	report.Problems = append(report.Problems, problems...)
+	problems, err = holds.sendWrites(ctx, cluster, holds.listReconciliations(answered, report.Problems), map[string]int{}, send)
+	if err != nil {
+		return nil, err
 	}
-	report.Problems = append(report.Problems, undecided...)
+	report.Problems = append(report.Problems, problems...)
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line)) })
 	for _, problem := range report.Problems {
 		report.Counts[problem.Outcome]++
 	}
 	return report, nil
+}
+
+// sendWrites adds the writes that are in effect to counts, and returns the others.
+func (h unclosedHolds) sendWrites(
+	ctx context.Context, cluster *config.Cluster, writes []*Write, counts map[string]int, send SendFunc,
+) (problems []Problem, _ error) {
+	var undecided []Problem
+	for hasProgress := true; hasProgress; {
+		queues := splitByRegion(writes)
+		hasProgress, writes, undecided = false, nil, nil
+		for _, queue := range queues {
+			region := queue[0].region
+			results, err := h.sendWithExpiries(ctx, region, queue, send)
+			if err != nil {
+				return nil, fmt.Errorf("replay in region %s: %w; it is safe to run the command again", cluster.Regions[region].Name, err)
+			}
+			for index, result := range results {
+				switch problem := (Problem{queue[index], result.GetOutcome().String(), result.GetMessage()}); result.GetOutcome() {
+				case pb.ReplayOutcome_skipped, pb.ReplayOutcome_recorded, pb.ReplayOutcome_applied:
+					// A skipped write also counts as progress, since an attempt whose response was lost may have applied it.
+					hasProgress = true
+					counts[problem.Outcome]++
+				case pb.ReplayOutcome_unfunded, pb.ReplayOutcome_ambiguous:
+					writes, undecided = append(writes, queue[index]), append(undecided, problem)
+				default:
+					problems = append(problems, problem)
+				}
+			}
+		}
+	}
+	return append(problems, undecided...), nil
 }
 
 // sendBatches sends one batch at a time. The node replays a batch's writes concurrently, unless one depends on another.

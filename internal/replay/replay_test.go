@@ -199,3 +199,49 @@ func TestRunExpiresDueHoldsBeforeItPassesAnUnfundedWrite(t *testing.T) {
 	require.Equal(t, []string{"us.funded", "us.due", "us.blocked", "us.later"}, effects)
 	require.Equal(t, map[string]int{"applied": 8, "skipped": 1, "unfunded": 1}, report.Counts)
 }
+
+func TestRunReconcilesTheHoldsThatNoWriteClosed(t *testing.T) {
+	const agreedAnswer = `{"status":"confirmed","timestamp":"1","hold_deadline":"1000000001"}`
+	formatHold := func(id, answer string) string {
+		return fmt.Sprintf(`{"request":{"create_hold":{"account_id":"us.a","id":%q,"to":"us.z","amount":9,"timeout":"1s"}},"answer":%s}`, id, answer)
+	}
+	formatCapture := func(holdID string, keepOpen bool, answer string) string {
+		return fmt.Sprintf(`{"request":{"capture_hold":{"account_id":"us.a","hold_id":%q,"id":"%[1]s-c","amount":2,"keep_open":%t}},"answer":%s}`,
+			holdID, keepOpen, answer)
+	}
+	remainingAmounts := map[string]int64{}
+	_, err := Run(t.Context(), testCluster, []int{0}, parseLines(t,
+		formatHold("us.open", agreedAnswer), formatHold("us.open", agreedAnswer),
+		formatCapture("us.open", true, formatConfirmation(2)), formatCapture("us.open", true, formatConfirmation(2)),
+		formatHold("us.final", agreedAnswer), formatCapture("us.final", false, formatConfirmation(2)),
+		formatHold("us.unanswered", agreedAnswer), formatCapture("us.unanswered", true, "null"),
+		formatHold("us.expired", agreedAnswer), formatCapture("us.expired", true, `{"status":"refused","reason":"hold_expired","timestamp":2e9}`),
+		formatHold("us.lagging-due", formatConfirmation(1)), formatHold("us.lagging", formatConfirmation(2e9)),
+	), func(_ context.Context, _ int, writes []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
+		for _, write := range writes {
+			if holdID := write.Request.GetCreateHold().GetId(); write.HoldRemaining != nil {
+				require.NotContains(t, remainingAmounts, holdID)
+				remainingAmounts[holdID] = *write.HoldRemaining
+			}
+		}
+		return slices.Repeat([]*pb.ReplayResult{{Outcome: pb.ReplayOutcome_recorded}}, len(writes)), nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, map[string]int64{"us.open": 7, "us.unanswered": 0, "us.expired": 0, "us.lagging-due": 0, "us.lagging": 9}, remainingAmounts)
+}
+
+func TestSplitByRegionKeepsIndependentWritesTogether(t *testing.T) {
+	onOtherAccount := func(line string) string { return strings.Replace(line, `"us.a"`, `"us.b"`, 1) }
+	var queueIDs []string
+	for _, queue := range splitByRegion(parseLines(t,
+		formatLine("deposit", "us.1", 1, "null"), formatLine("deposit", "eu.2", 1, "null"), onOtherAccount(formatLine("withdraw", "us.3", 1, "null")),
+		formatLine("withdraw", "us.4", 1, "null"), formatLine("withdraw", "us.5", 1, "null"), formatLine("withdraw", "eu.6", 1, "null"),
+	)) {
+		var writeIDs []string
+		for _, write := range queue {
+			writeIDs = append(writeIDs, write.ID)
+		}
+		queueIDs = append(queueIDs, strings.Join(writeIDs, " "))
+	}
+	require.Equal(t, []string{"us.1 us.3", "eu.2", "us.4 us.5", "eu.6"}, queueIDs)
+}

@@ -18,23 +18,35 @@ import (
 // MaxReplayWrites is the limit on the writes of one ReplayWrites call.
 const MaxReplayWrites = 1000
 
-// replayOrder finds the earlier writes that a replay depends on: those that name one of its accounts, except that the
-// credits of an account commute. A write is identified by a channel that is closed when it has finished.
-type replayOrder struct {
+// ReplayOrder finds the earlier writes that a replay depends on: those that name one of its accounts, except that the
+// credits of an account commute. A write is identified by a Completion, which tells when it has finished.
+type ReplayOrder[Completion any] struct {
 	// lastWrites is, by account, its last write that is no credit, and credits lists its credits since then.
-	lastWrites map[string]chan struct{}
-	credits    map[string][]chan struct{}
+	lastWrites map[string]Completion
+	credits    map[string][]Completion
+	// captures lists those without a payee in their request, which may credit any account.
+	captures []Completion
 }
 
-func newReplayOrder() replayOrder {
-	return replayOrder{lastWrites: map[string]chan struct{}{}, credits: map[string][]chan struct{}{}}
+// NewReplayOrder returns an order without writes.
+func NewReplayOrder[Completion any]() *ReplayOrder[Completion] {
+	return &ReplayOrder[Completion]{lastWrites: map[string]Completion{}, credits: map[string][]Completion{}}
 }
 
-// addWrite returns the predecessors of request, of which some may be nil.
-func (o replayOrder) addWrite(request *wire.Request, finished chan struct{}) (predecessors []chan struct{}) {
+// AddWrite returns the predecessors of request, of which some may be the zero value.
+func (o *ReplayOrder[Completion]) AddWrite(request *wire.Request, finished Completion) (predecessors []Completion) {
 	predecessors = append(predecessors, o.lastWrites[request.Account])
 	for _, payee := range request.Payees {
 		predecessors = append(predecessors, o.lastWrites[payee.To])
+	}
+	switch request.Operation {
+	case wire.Operation_WITHDRAW, wire.Operation_TRANSFER, wire.Operation_HOLD, wire.Operation_REFUND:
+		predecessors = append(predecessors, o.captures...)
+	case wire.Operation_CAPTURE:
+		if len(request.Payees) == 0 {
+			o.captures = append(o.captures, finished)
+		}
+	default:
 	}
 	if request.Operation == wire.Operation_DEPOSIT {
 		o.credits[request.Account] = append(o.credits[request.Account], finished)
@@ -48,7 +60,7 @@ func (o replayOrder) addWrite(request *wire.Request, finished chan struct{}) (pr
 	return predecessors
 }
 
-// ReplayWrites starts each write once its predecessors in replayOrder have finished. A retryable error of any write fails
+// ReplayWrites starts each write once its predecessors in ReplayOrder have finished. A retryable error of any write fails
 // the call.
 func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequest) (*pb.ReplayWritesResponse, error) {
 	options := getCallOptions(ctx)
@@ -65,7 +77,7 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	results, order := make([]*pb.ReplayResult, len(message.Writes)), newReplayOrder()
+	results, order := make([]*pb.ReplayResult, len(message.Writes)), NewReplayOrder[chan struct{}]()
 	var group sync.WaitGroup
 	for index, write := range message.Writes {
 		request := new(wire.Request)
@@ -74,7 +86,7 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 			continue
 		}
 		finished := make(chan struct{})
-		predecessors := order.addWrite(request, finished)
+		predecessors := order.AddWrite(request, finished)
 		group.Go(func() {
 			defer close(finished)
 			for _, predecessor := range predecessors {
@@ -119,6 +131,10 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		return newFieldError("answer.status", answer.GetStatus(), "expected confirmed, or refused for a payment")
 	case !isKnownReason || isRefused == (answer.Reason == pb.Reason_none):
 		return newFieldError("answer.reason", answer.Reason, "expected a reason if and only if answer.status is refused")
+	case source.HoldRemaining != nil && (isRefused || target.Operation != wire.Operation_HOLD):
+		return newFieldError("hold_remaining", *source.HoldRemaining, "expected it only with a confirmed create_hold")
+	case source.GetHoldRemaining() < 0 || source.GetHoldRemaining() > target.Amount:
+		return newFieldError("hold_remaining", source.GetHoldRemaining(), "expected 0 to the hold's amount of %d", target.Amount)
 	}
 	for _, freezeID := range answer.LiftedFreezeIds {
 		if err := c.validateID("answer.lifted_freeze_ids", freezeID); err != nil {

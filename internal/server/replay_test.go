@@ -52,7 +52,7 @@ func TestReplayRoute(t *testing.T) {
 }
 
 func TestReplayOrderLetsOnlyCreditsOverlap(t *testing.T) {
-	order, indexes := newReplayOrder(), map[chan struct{}]int{}
+	order, indexes := NewReplayOrder[chan struct{}](), map[chan struct{}]int{}
 	for index, step := range []struct {
 		request  *wire.Request
 		expected []int
@@ -63,11 +63,14 @@ func TestReplayOrderLetsOnlyCreditsOverlap(t *testing.T) {
 		{&wire.Request{Operation: wire.Operation_WITHDRAW, Account: "us.shop"}, []int{0, 1, 2}},
 		{&wire.Request{Operation: wire.Operation_REFUND, Account: "us.shop", Payees: []*pb.Payee{{To: "us.a"}}}, []int{2, 3}},
 		{&wire.Request{Operation: wire.Operation_WITHDRAW, Account: "us.a"}, []int{2, 4}},
+		{&wire.Request{Operation: wire.Operation_CAPTURE, Account: "us.b"}, nil},
+		{&wire.Request{Operation: wire.Operation_CAPTURE, Account: "us.c"}, nil},
+		{&wire.Request{Operation: wire.Operation_HOLD, Account: "us.d"}, []int{6, 7}},
 	} {
 		finished := make(chan struct{})
 		indexes[finished] = index
 		var predecessors []int
-		for _, predecessor := range order.addWrite(step.request, finished) {
+		for _, predecessor := range order.AddWrite(step.request, finished) {
 			if predecessor != nil {
 				predecessors = append(predecessors, indexes[predecessor])
 			}
