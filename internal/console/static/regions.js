@@ -5,11 +5,13 @@ import {listNodes, listRegions} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
 /** @typedef {import('./samples.js').Replica & {node: string}} PlacedReplica */
-/** @typedef {'Ready' | 'Degraded' | 'No leader' | 'No majority' | 'No answer'} RegionState */
+/** @typedef {'Ready' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
 
 export const replicaCount = 3;
 /** @type {Record<RegionState, 'good' | 'warning' | 'bad'>} */
-export const stateSeverities = {'Ready': 'good', 'Degraded': 'warning', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad'};
+export const stateSeverities = {
+  'Ready': 'good', 'Degraded': 'warning', 'Closed after a restore': 'bad', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad',
+};
 const nonVotingRoles = ['learner', 'recovering'];
 /** An idle region's lag reaches 1 s, and connected regions converge within 5 s. */
 const maxLagSeconds = 5;
@@ -27,12 +29,16 @@ export function groupReplicas(report, region) {
 /** @type {(report: ClusterReport, region: string) => number} */
 export const countReadyNodes = (report, region) => listNodes(report, region).filter((node) => node.report?.status.ready).length;
 
+/** @type {(report: ClusterReport, region: string) => boolean} */
+export const isClosed = (report, region) => listNodes(report, region).some((node) => node.report?.status.closed);
+
 /**
  * A ready node knows a leader of every group, which proves a majority even if the console cannot reach the other nodes.
  * @type {(report: ClusterReport, region: string) => RegionState}
  */
 export function getRegionState(report, region) {
   const [nodes, readyCount] = [listNodes(report, region), countReadyNodes(report, region)];
+  if (readyCount > 0 && isClosed(report, region)) return 'Closed after a restore';
   if (readyCount > 0) return readyCount === nodes.length ? 'Ready' : 'Degraded';
   if (!nodes.some((node) => node.report)) return 'No answer';
   const groups = groupReplicas(report, region);

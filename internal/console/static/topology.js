@@ -1,7 +1,7 @@
 // @ts-check
 import {createShape, getElement, getRegionColor, updateChildren} from './dom.js';
 import {formatDuration} from './format.js';
-import {countReadyNodes, getRegionState} from './regions.js';
+import {countReadyNodes, getRegionState, isClosed} from './regions.js';
 import {listNodes, listRegions} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
@@ -40,9 +40,10 @@ function createLink(report, first, second, isLabeled) {
 function createRegion(report, {name, x, y}, index, radius) {
   const nodes = listNodes(report, name);
   const readyCount = countReadyNodes(report, name);
-  const caption = readyCount > 0 ? `${readyCount}/${nodes.length} up` : getRegionState(report, name);
+  const readyCaption = isClosed(report, name) ? 'Closed' : `${readyCount}/${nodes.length} up`;
+  const caption = readyCount > 0 ? readyCaption : getRegionState(report, name);
   const descriptions = nodes.map((node) => `${node.name}: ${node.error ?? (node.report?.status.ready ? 'ready' : 'not ready')}`);
-  return createShape('g', {color: readyCount > 0 ? getRegionColor(index) : 'var(--bad)', 'data-region': name},
+  return createShape('g', {color: readyCount > 0 && !isClosed(report, name) ? getRegionColor(index) : 'var(--bad)', 'data-region': name},
     createShape('title', {}, descriptions.join('\n')),
     createShape('circle', {cx: x, cy: y, r: radius}),
     createShape('text', {class: 'name', x, y: y - 8}, name),
