@@ -42,6 +42,8 @@ type node struct {
 	hasWork   signal
 	// paceMicroseconds is the batch interval that the node asked for in its last message.
 	paceMicroseconds atomic.Uint32
+	// redirect is nil unless the node has recently named another for its operations.
+	redirect atomic.Pointer[redirect]
 	// failure is why the node takes no operations, or nil. It changes under mutex.
 	failure                        atomic.Pointer[attemptError]
 	notConnected, silent, timedOut *attemptError

@@ -17,3 +17,23 @@ func TestBatchIntervalFollowsTheNodeWithinItsLimits(t *testing.T) {
 		require.Equal(t, expected, n.getBatchInterval())
 	}
 }
+
+func TestRedirectAppliesWhileItIsCurrentAndItsTargetWorks(t *testing.T) {
+	c, now := new(Client), time.Now()
+	leader, follower := &node{client: c, name: "us-1"}, &node{client: c, index: 1, name: "us-2"}
+	c.nodes.Store(&[]*node{leader, follower})
+	c.leaders.Store(&[]*node{leader})
+	leader.followRedirect("unknown", now)
+	require.Same(t, leader, c.selectNode("us.a", nil, 0))
+
+	leader.followRedirect("us-2", now)
+	leader.expireRedirect(now.Add(redirectDuration - 1))
+	require.Same(t, follower, c.selectNode("us.a", nil, 0))
+	require.Same(t, leader, c.selectNode("us.a", follower, 0), "after a failed attempt on the follower")
+	follower.failure.Store(new(attemptError))
+	require.Same(t, leader, c.selectNode("us.a", nil, 0), "while the follower is silent")
+
+	follower.failure.Store(nil)
+	leader.expireRedirect(now.Add(redirectDuration))
+	require.Same(t, leader, c.selectNode("us.a", nil, 0))
+}

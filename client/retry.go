@@ -151,6 +151,7 @@ func (c *Client) runMonitor() {
 				node.checkSilence()
 				if tickCount%2 == 0 {
 					node.expireOperations(time.Now())
+					node.expireRedirect(time.Now())
 				}
 			}
 		}

@@ -17,12 +17,12 @@ const (
 )
 
 // selectNode returns the responsive node for the next attempt of a call on accountID, or nil. It prefers the leader
-// of the account's shard, and returns previous, the node of the last attempt, only if there is no other.
+// of the account's shard or its redirect, and returns previous, the node of the last attempt, only if there is no other.
 func (c *Client) selectNode(accountID string, previous *node, rotation uint32) *node {
 	if leaders := c.leaders.Load(); leaders != nil && accountID != "" {
 		leader := (*leaders)[ids.GetShard(accountID, len(*leaders))]
 		if leader != nil && leader != previous && leader.isResponsive() {
-			return leader
+			return leader.applyRedirect(previous)
 		}
 	}
 	nodes := c.getNodes()

@@ -53,6 +53,9 @@ func (n *node) runStream() error {
 			return err
 		}
 		n.paceMicroseconds.Store(batch.GetBatchIntervalUs())
+		if name := batch.GetRedirect(); name != "" {
+			n.followRedirect(name, time.Now())
+		}
 		if version := batch.GetLeaderVersion(); version != leaderVersion {
 			leaderVersion = version
 			n.client.leaderSource.Store(n)

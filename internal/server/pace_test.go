@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +25,7 @@ type pacedStream struct {
 }
 
 func (s *pacedStream) Send(message *pb.ResultBatch) error {
-	s.advice = pace.Advice{BatchInterval: time.Duration(message.BatchIntervalUs) * time.Microsecond}
+	s.advice = pace.Advice{BatchInterval: time.Duration(message.BatchIntervalUs) * time.Microsecond, Redirect: message.Redirect}
 	return s.singleBatchStream.Send(message)
 }
 
@@ -75,6 +76,18 @@ func TestPaceAppliesOnlyToStreamsThatAcceptIt(t *testing.T) {
 		executePacedBatch(t, newTestPacer(), false, [][]int{{0}, {3}, {1}, {4}, {2}, {5}}, func(_ int, delay time.Duration, advice pace.Advice) {
 			require.Zero(t, delay)
 			require.Zero(t, advice)
+		})
+	})
+}
+
+func TestRedirectIsSentOncePerBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, busyStreams := newTestPacer("us-2"), make([]pace.Stream, 100)
+		for index := range 100 * len(busyStreams) {
+			pacer.ObserveBatch(&busyStreams[index/100], math.MaxInt64)
+		}
+		executePacedBatch(t, pacer, true, [][]int{{0}, {3, 4, 5, 1}, {2}}, func(step int, _ time.Duration, advice pace.Advice) {
+			require.Equal(t, []string{"us-2", "", ""}[step], advice.Redirect)
 		})
 	})
 }
