@@ -49,8 +49,86 @@ So it helps one client, and not many, whose batches have no common phase. A tran
 its batch's round. In the loopback runs with one client, the gain was within the noise: the read p50 was 9.8, 9.3 and 15.1 ms before,
 and 8.3, 8.6 and 15.6 ms after.
 
-## Not built
+## After the one-commit confirmation
 
-- **Answers without a timer.** A transfer to another shard is answered when its credit is acknowledged, not at a commit of its own
-  shard. Sending each answer at once would take one message per acknowledgement.
-- A common phase for several clients, sending excess clients to followers, and answering before a cut is applied.
+The sections above describe rounds of 3 ms and a confirmation that waited for its credit. With one commit and rounds of 6 ms, a prototype
+on 60 one-core machines had 0.985 of the payments on time with one client per region, 0.979 with four and 0.750 with sixteen. JSON at
+6,000/s had 0.64, and 0.85 with rounds of 3 ms. A leader turns late at very roughly 2,200 packets/s.
+
+### A CPU model
+
+`escrowsim --charge-cpu` gives each node one queue for 150 µs per packet, 400 µs per sync, 12 ns per byte, 60 ns more per byte of
+entries, and 5 µs per batched or 100 µs per unary operation. Machines are 1 to 1.4 times that slow, and freeze after 80 ms of work in 100 ms.
+A hop takes 0.5 to 1 ms. The streams run the production rules of `internal/pace`. It has no TCP acknowledgements, no garbage collection and no audits.
+
+All figures below are `on_time_share` of `peak` on 12 nodes and 4 shards per region: 1 s at 60,000/s with 100,000 accounts, or 2 s at
+6,000/s with 10,000. Placement caps it near 0.98. Each is one run of seed 1 unless two are given. The machines' speeds are drawn
+anew with each commit, which moved one result by about 0.01. Most runs had a stand-in for the payee table.
+
+| The prototype's design | Real machines | Model |
+| --- | --- | --- |
+| 1, 4 and 16 clients | 0.985, 0.979, 0.750 | 0.980, 0.980, 0.793 |
+| Local p99 of those, ms | 22 to 27, 30, 63 | 17, 25, 56 |
+| Unary calls, rounds of 6 and 3 ms | 0.64, 0.85 | 0.75, 0.92 |
+
+The costs were adjusted once to the machines' CPU shares. The model ranks these cases correctly, and is optimistic by 5 ms or more at p99.
+
+### Sixteen clients
+
+A client costs its node two packets per batch interval P. A leader has about 850 packets/s without clients. In the model, a write takes 8 ms
+in a leader (5 to 12), and 16 ms in a follower (10 to 23): it waits for the follower's next acknowledgement, and then for the next round.
+The client adds up to P, and two hops. So a direct client can afford P = 15 ms, and one at a follower 6 ms.
+
+| Option | Leader's packets/s, by that budget | Model |
+| --- | --- | --- |
+| All direct, P = 20 ms, each result sent at once (1.7 answers per batch) | 3,000 | 0.79 |
+| **Reads join the next answer** (1.03 answers per batch) | 2,450 | 0.91 |
+| The same with P = 17 ms; 15 ms | 2,750; 3,000 | 0.92; 0.84 |
+| 4 direct, the others at followers, all P = 12 ms | 1,600 | 0.61 |
+| The same, and **the leader replies at the commit**, not with the next append | 1,800 | 0.88 |
+| 8 direct at 14 ms, followers at 7 ms, replies with the next append | 2,050 | 0.85 |
+| **8 direct at 15 ms, followers at 6 ms**, replies at the commit | 2,200 | **0.949, 0.945** |
+| The same with 17 ms and 8 ms | 2,100 | 0.936 |
+| 6 direct at 12 ms; 10 direct at 15 ms | 2,150; 2,450 | 0.947, 0.931; 0.92 |
+| 8 direct at 14 ms with rounds of 5 ms; at 15 ms with 7 ms | 2,400; 2,100 | 0.88, 0.82; 0.936 |
+| Followers' calls start rounds early, like a client's batch | 2,200 | 0.957, 0.947; unary calls lose 0.01. Not kept. |
+| Followers forward every 3 ms in packets of their own, with 4, 6 or 8 direct | 2,300 to 2,650 | 0.91, 0.90, 0.90 |
+| A common phase: a follower's clients send when their answer arrives, and it forwards once. 4 direct; none | 2,100; 1,450 | 0.86 to 0.92; 0.79 |
+
+Four clients have 0.980 and 0.981, as before. Sixteen are at the target of 0.95 only in an optimistic model.
+
+- **Wrong guess: followers should take nearly all clients.** A commit often takes most of a round, so a reply that waits for an append
+  misses one, and the slower follower's calls miss one too.
+- The common phase failed because its cycle sets both the client's wait and the call's latency, so a slow machine counts twice.
+- A phase lock to the leader's rounds was not built. It could save the wait of 0 to 6 ms, less a margin for hops of 0.5 to 1.7 ms, but needs rounds
+  on a fixed grid, which batches may no longer start.
+- Redirects do not depend on the followers being proxies: in the model, a leader that was overloaded from the start had too few rounds to select any.
+
+Real sockets, to count segments: one region of six pinned nodes and two shards on loopback, `retail` at 12,000/s, 16 clients, one run each.
+The machine's load average was above 100, so latencies mean nothing. No run had a violation. gRPC has static windows, so it sends no
+pings and hardly any window updates.
+
+| Client segments per second | Batches | Answers | Bare acknowledgements |
+| --- | --- | --- | --- |
+| A leader, each result at once | 747 | 1,177 to 1,315 | 402 to 466 |
+| A leader, reads join the next answer (also what an older SDK gets) | 740 | 734 to 760 | 68 to 103 |
+| With redirects: a leader | 590 | 585 | 180 |
+| With redirects: each follower | 555 | 427 to 471 | 206 to 234 |
+
+### Unary calls
+
+At 6,000/s a node of the busiest region has about 75 calls per second for each leader, so spacing merges few of them. Proxies only move the leader's
+1,500 packets/s to its followers, at the price of two rounds. Half of the calls are reads, which can afford that. So only writes take the direct
+path, on an express lane whose token bucket bounds the leader's rate and is empty at full load.
+
+| Option | Model | Local p50 / p99, ms | Median leader's peer messages/s |
+| --- | --- | --- | --- |
+| Proxies, rounds of 6 ms | 0.75 | 23.5 / 44 | 672 |
+| Proxies, rounds of 3 ms | 0.92 | 18.9 / 35 | 1,092 |
+| No proxies (before the payee table and the adjusted costs, when the row above had 0.77) | 0.62 | 20.9 / 105 | 3,129 |
+| Express lane of 800/s, rounds from 5 ms; 4 ms; 3 ms | 0.975; 0.976; 0.979 | 12.7 / 28; 12.8 / 27; 12.4 / 25 | 1,401; 1,513; 1,659 |
+| **Express lane of 1,000/s, rounds from 3 ms** | **0.981, 0.982** | 12.8 / 19 | 1,667, 1,770 |
+| 800/s and 3 ms at 9,000 payments/s | 0.91 | 14.3 / 50 | 1,825 |
+
+Removing the outbox's spacing gained nothing (0.755 against 0.774, with the earlier costs). The read p99 stays near 95 ms. An idle cluster has rounds of 3 ms and
+no proxies, as it had before.
