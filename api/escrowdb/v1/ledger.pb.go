@@ -4783,6 +4783,8 @@ type ResultBatch struct {
 	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// With the header `Accept-Pace: true`: the minimum time that the node asks for between batches, or 0 for none.
 	BatchIntervalUs uint32 `protobuf:"varint,2,opt,name=batch_interval_us,json=batchIntervalUs,proto3" json:"batch_interval_us,omitempty"`
+	// With that header: the name of a node that should get this stream's operations for the next second, or empty.
+	Redirect string `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	// Changes within a stream when the node learns of a new shard leader. A client that routes to leaders then calls GetStatus on it.
 	LeaderVersion uint32 `protobuf:"varint,9,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4831,6 +4833,13 @@ func (x *ResultBatch) GetBatchIntervalUs() uint32 {
 		return x.BatchIntervalUs
 	}
 	return 0
+}
+
+func (x *ResultBatch) GetRedirect() string {
+	if x != nil {
+		return x.Redirect
+	}
+	return ""
 }
 
 func (x *ResultBatch) GetLeaderVersion() uint32 {
@@ -5290,10 +5299,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\apayment\x18\x04 \x01(\v2\x14.escrowdb.v1.PaymentH\x00R\apayment\x123\n" +
 	"\x05error\x18\x05 \x01(\v2\x1b.escrowdb.v1.OperationErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\x8f\x01\n" +
+	"\bresponse\"\xab\x01\n" +
 	"\vResultBatch\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.escrowdb.v1.ResultR\aresults\x12*\n" +
-	"\x11batch_interval_us\x18\x02 \x01(\rR\x0fbatchIntervalUs\x12%\n" +
+	"\x11batch_interval_us\x18\x02 \x01(\rR\x0fbatchIntervalUs\x12\x1a\n" +
+	"\bredirect\x18\x03 \x01(\tR\bredirect\x12%\n" +
 	"\x0eleader_version\x18\t \x01(\rR\rleaderVersion*<\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
