@@ -178,3 +178,6 @@ func (a *Audit) getResult() *wire.ShardAudit {
 	}
 	return result
 }
+
+// CountPayments returns the payment_count of an audit of the live state.
+func (l *Ledger) CountPayments() uint64 { return l.totals.paymentCount }

@@ -21,7 +21,8 @@ const (
 	maxAuditInterval = 20 * time.Minute
 )
 
-// auditor checks conservation continuously. Of a region's nodes, the one that leads the coordinator audits.
+// auditor checks conservation continuously. Of a region's nodes, the one that leads the coordinator audits. It audits
+// the shards' leaders, whose balances decide payments.
 type auditor struct {
 	completedCount, incompleteCount atomic.Uint64
 	// alarm is non-nil if the last complete audit failed.
@@ -48,7 +49,7 @@ func (a *auditor) auditContinuously(ctx context.Context, backend server.Backend,
 // callBackend returns nil if ctx ends first.
 func callBackend(ctx context.Context, backend server.Backend, operation wire.Operation) *wire.Response {
 	responses := make(chan *wire.Response, 1)
-	backend.Submit([]*wire.Request{{Operation: operation, TimeoutMs: uint32(server.MaxTimeout.Milliseconds())}},
+	backend.Submit([]*wire.Request{{Operation: operation, RequireLeader: true, TimeoutMs: uint32(server.MaxTimeout.Milliseconds())}},
 		func(_ int, response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:

@@ -3,15 +3,15 @@ package replica
 import "time"
 
 const (
-	// A node that has applied no posting for idleDelay gives background work idleBackgroundShare of its time.
+	// A node that has applied no payment or opening for idleDelay gives background work idleBackgroundShare of its time.
 	idleDelay           = 250 * time.Millisecond
 	idleBackgroundShare = 0.4
 )
 
-// postingActivity is the number of postings in the node's shards, and when it last changed.
+// postingActivity is the number of payments and accounts in the node's shards, and when it last changed.
 type postingActivity struct {
-	arrivalCount uint64
-	changeTime   time.Duration
+	writeCount uint64
+	changeTime time.Duration
 }
 
 // runBackgroundSlice runs the steps that were offered during this tick.
@@ -21,15 +21,15 @@ func (h *Host) runBackgroundSlice() {
 		return
 	}
 	h.directory.Tick()
-	var arrivalCount uint64
+	var writeCount uint64
 	for _, hosted := range h.shards {
 		if hosted != nil {
-			arrivalCount += hosted.GetArrivalCount()
+			writeCount += hosted.CountPayments() + uint64(hosted.CountAccounts())
 		}
 	}
 	share := h.Tuning.BackgroundShare
-	if arrivalCount != h.activity.arrivalCount {
-		h.activity = postingActivity{arrivalCount, h.Now}
+	if writeCount != h.activity.writeCount {
+		h.activity = postingActivity{writeCount, h.Now}
 	} else if h.Now-h.activity.changeTime >= idleDelay {
 		share = max(share, idleBackgroundShare)
 	}

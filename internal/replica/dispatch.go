@@ -22,6 +22,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 		h.observeLeader(from, notice)
 	}
 	h.router.ReceiveReplies(envelope.Replies)
+	h.router.PostponeResends(envelope.RunningCallIds)
 	for _, batch := range envelope.CreditBatches {
 		if leader := h.findShardLeader(batch.ToShard); leader != nil && int(batch.FromShard) < h.ShardCount {
 			leader.ReceiveCredits(batch)
@@ -56,8 +57,8 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 		if index%ledger.PrefetchBatchSize == 0 {
 			h.directory.PrefetchPayees(envelope.Calls[index:])
 		}
-		if leader := h.findShardLeader(received.Shard); leader != nil {
-			leader.ServeCall(call.Caller{Node: from}, received)
+		if int(received.Shard) < h.ShardCount && h.shards[received.Shard] != nil {
+			h.shards[received.Shard].ServeCall(call.Caller{Node: from}, received)
 		} else {
 			h.outbox.SendReply(from, received.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
 		}

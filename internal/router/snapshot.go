@@ -17,7 +17,7 @@ import (
 //
 //  1. Each shard involved reports its position, linearizably.
 //  2. One of them waits for a cut that covers all those positions and the client's token.
-//  3. Each shard waits for that cut, and answers with its state there.
+//  3. Each shard waits for that cut, and answers with its state there. An audit is offered to a follower first.
 type snapshotRead struct {
 	router   *Router
 	request  *wire.Request
@@ -68,7 +68,14 @@ func (r *snapshotRead) readAtCut(positions []*wire.Response, chosen *wire.Positi
 			CutNumber: chosen.GetCutNumber(), Cut: chosen.GetCut(), ArrivalCount: positions[index].Position.GetArrivalCount(),
 		}}
 	}
-	r.router.CallAll(r.shards, requests, r.deadline, merge, r.done)
+	send := r.router.callShard
+	if operation == wire.Operation_AUDIT_AT_CUT && !r.request.RequireLeader {
+		send = r.router.callFollower
+	}
+	collect := newCollector(len(requests), merge, r.done)
+	for index, shard := range r.shards {
+		send(shard, requests[index], r.deadline, index, collect)
+	}
 }
 
 func (r *snapshotRead) mergeAccounts(responses []*wire.Response) {

@@ -38,11 +38,19 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 func (r *Router) CallAll(shards []int, requests []*wire.Request, deadline time.Duration,
 	succeed func(responses []*wire.Response), fail func(response *wire.Response),
 ) {
-	responses, remaining := make([]*wire.Response, len(shards)), len(shards)
+	collect := newCollector(len(shards), succeed, fail)
+	for index, shard := range shards {
+		r.callShard(shard, requests[index], deadline, index, collect)
+	}
+}
+
+// newCollector returns the handler of CallAll for count requests.
+func newCollector(count int, succeed func(responses []*wire.Response), fail func(response *wire.Response)) responseHandler {
+	responses, remaining := make([]*wire.Response, count), count
 	if remaining == 0 {
 		succeed(nil)
 	}
-	collect := func(index int, response *wire.Response) {
+	return func(index int, response *wire.Response) {
 		responses[index] = response
 		if remaining--; remaining >= 0 && response.Code != wire.Code_OK {
 			remaining = 0
@@ -50,9 +58,6 @@ func (r *Router) CallAll(shards []int, requests []*wire.Request, deadline time.D
 		} else if remaining == 0 {
 			succeed(responses)
 		}
-	}
-	for index, shard := range shards {
-		r.callShard(shard, requests[index], deadline, index, collect)
 	}
 }
 

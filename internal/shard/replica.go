@@ -33,12 +33,14 @@ type Replica struct {
 	comparison comparison
 	deferred   deferredWrites
 	sums       *replication.ReadySums
+	audits     *followerAudits
 }
 
 // NewReplica returns a replica that has not started.
 func NewReplica(services Services, state *ledger.Ledger) *Replica {
 	return &Replica{
 		Ledger: state, services: services, turn: services.Turn, shard: state.GetShard(), sums: replication.NewReadySums(services.Turn, state),
+		audits: newFollowerAudits(services, state),
 	}
 }
 
@@ -115,6 +117,7 @@ func (s *Replica) Tick() {
 			return s.HasFileStep()
 		})
 	}
+	s.audits.handleTick()
 	s.turn.RecordFailure(s.sums.Tick())
 	s.group.SetStallExpected(s.sums.IsBusyWithNets())
 	s.group.SetExtraHandbackDelay(s.sums.GetRebuildTime())
@@ -133,6 +136,7 @@ func (s *Replica) Flush() {
 // RestoreState implements raftgroup.StateMachine.
 func (s *Replica) RestoreState(state []byte) error {
 	s.sums.Reset()
+	s.audits.auditor.DropAudits()
 	err := s.Ledger.RestoreState(state)
 	s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
 	return err

@@ -31,10 +31,12 @@ type Envelope struct {
 	// Accompanies wall_time in some envelopes.
 	Clock *ClockExchange `protobuf:"bytes,26,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The sender is healthy enough to take over leadership.
-	CanLead              bool             `protobuf:"varint,3,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
-	RaftMessages         []*RaftMessage   `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Calls                []*Call          `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
-	Replies              []*Reply         `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
+	CanLead      bool           `protobuf:"varint,3,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	RaftMessages []*RaftMessage `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Calls        []*Call        `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
+	Replies      []*Reply       `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
+	// The receiver's calls that the sender is still serving, which need not be repeated yet.
+	RunningCallIds       []uint64         `protobuf:"fixed64,70,rep,packed,name=running_call_ids,json=runningCallIds,proto3" json:"running_call_ids,omitempty"`
 	LeaderNotices        []*LeaderNotice  `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
 	CreditBatches        []*CreditBatch   `protobuf:"bytes,8,rep,name=credit_batches,json=creditBatches,proto3" json:"credit_batches,omitempty"`
 	CreditAcks           []*CreditAck     `protobuf:"bytes,9,rep,name=credit_acks,json=creditAcks,proto3" json:"credit_acks,omitempty"`
@@ -146,6 +148,13 @@ func (x *Envelope) GetCalls() []*Call {
 func (x *Envelope) GetReplies() []*Reply {
 	if x != nil {
 		return x.Replies
+	}
+	return nil
+}
+
+func (x *Envelope) GetRunningCallIds() []uint64 {
+	if x != nil {
+		return x.RunningCallIds
 	}
 	return nil
 }
@@ -2543,7 +2552,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x9b\x0f\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xc5\x0f\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -2551,7 +2560,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bcan_lead\x18\x03 \x01(\bR\acanLead\x12?\n" +
 	"\rraft_messages\x18\x04 \x03(\v2\x1a.escrowdb.wire.RaftMessageR\fraftMessages\x12)\n" +
 	"\x05calls\x18\x05 \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
-	"\areplies\x18\x06 \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12B\n" +
+	"\areplies\x18\x06 \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12(\n" +
+	"\x10running_call_ids\x18F \x03(\x06R\x0erunningCallIds\x12B\n" +
 	"\x0eleader_notices\x18\a \x03(\v2\x1b.escrowdb.wire.LeaderNoticeR\rleaderNotices\x12A\n" +
 	"\x0ecredit_batches\x18\b \x03(\v2\x1a.escrowdb.wire.CreditBatchR\rcreditBatches\x129\n" +
 	"\vcredit_acks\x18\t \x03(\v2\x18.escrowdb.wire.CreditAckR\n" +

@@ -77,7 +77,7 @@ const (
 	Operation_WAIT_FOR_CUT Operation = 34
 	// accounts, position; returns accounts.
 	Operation_READ_AT_CUT Operation = 35
-	// position; returns shard_audit.
+	// position; returns shard_audit. Any replica serves it.
 	Operation_AUDIT_AT_CUT Operation = 36
 	// page_start, page_size; returns feed.
 	Operation_READ_ARRIVALS Operation = 40
@@ -271,8 +271,10 @@ type Request struct {
 	NewestFirst bool            `protobuf:"varint,27,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	Hint        *Hint           `protobuf:"bytes,30,opt,name=hint,proto3" json:"hint,omitempty"`
 	// The read skips the credit barrier.
-	AllowPendingCredits bool                  `protobuf:"varint,33,opt,name=allow_pending_credits,json=allowPendingCredits,proto3" json:"allow_pending_credits,omitempty"`
-	Stream              *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
+	AllowPendingCredits bool `protobuf:"varint,33,opt,name=allow_pending_credits,json=allowPendingCredits,proto3" json:"allow_pending_credits,omitempty"`
+	// For AUDIT: check the leaders' balances, not the followers'.
+	RequireLeader bool                  `protobuf:"varint,34,opt,name=require_leader,json=requireLeader,proto3" json:"require_leader,omitempty"`
+	Stream        *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Set if a write is a replay.
 	Replay        *Replay `protobuf:"bytes,45,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -438,6 +440,13 @@ func (x *Request) GetHint() *Hint {
 func (x *Request) GetAllowPendingCredits() bool {
 	if x != nil {
 		return x.AllowPendingCredits
+	}
+	return false
+}
+
+func (x *Request) GetRequireLeader() bool {
+	if x != nil {
+		return x.RequireLeader
 	}
 	return false
 }
@@ -1528,7 +1537,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa3\x06\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xca\x06\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1553,7 +1562,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06frozen\x18\x1a \x01(\bR\x06frozen\x12!\n" +
 	"\fnewest_first\x18\x1b \x01(\bR\vnewestFirst\x12'\n" +
 	"\x04hint\x18\x1e \x01(\v2\x13.escrowdb.wire.HintR\x04hint\x122\n" +
-	"\x15allow_pending_credits\x18! \x01(\bR\x13allowPendingCredits\x126\n" +
+	"\x15allow_pending_credits\x18! \x01(\bR\x13allowPendingCredits\x12%\n" +
+	"\x0erequire_leader\x18\" \x01(\bR\rrequireLeader\x126\n" +
 	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\x12-\n" +
 	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\"\xa5\x01\n" +
 	"\x06Replay\x12+\n" +

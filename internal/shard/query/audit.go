@@ -5,39 +5,107 @@ import (
 
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const maxRunningAudits = 16
+const maxAuditCount = 16
+
+// Auditor serves AUDIT_AT_CUT. The state at a cut is the same on all replicas, so it needs no leadership.
+type Auditor struct {
+	turn   *turn.Context
+	ledger *ledger.Ledger
+	reply  call.ReplyFunc
+
+	// waiting holds the operations whose position the ledger has not reached.
+	waiting []*call.Operation
+	running []runningAudit
+}
 
 type runningAudit struct {
 	longRead
 	audit *ledger.Audit
 }
 
-// StartAudit sums the accounts at the operation's cut, which must be applied.
-func (r *Reader) StartAudit(operation *call.Operation) {
-	isRepeat := func(running runningAudit) bool { return running.operation.CallID == operation.CallID }
+// NewAuditor returns an Auditor of state.
+func NewAuditor(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc) *Auditor {
+	return &Auditor{turn: context, ledger: state, reply: reply}
+}
+
+// StartAudit sums the accounts at the operation's cut, once that is applied.
+func (a *Auditor) StartAudit(operation *call.Operation) {
+	isRepeat := func(other *call.Operation) bool { return other.CallID == operation.CallID }
 	switch {
-	case slices.ContainsFunc(r.audits, isRepeat):
-	case len(r.audits) >= maxRunningAudits:
-		r.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d is running %d audits", r.shard, maxRunningAudits)
+	case slices.ContainsFunc(a.waiting, isRepeat):
+	case slices.ContainsFunc(a.running, func(running runningAudit) bool { return isRepeat(running.operation) }):
+	case len(a.waiting)+len(a.running) >= maxAuditCount:
+		a.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d is running %d audits", a.ledger.GetShard(), maxAuditCount)
 	default:
-		r.audits = append(r.audits, runningAudit{longRead{operation, r.turn.Now}, r.ledger.StartAudit(getSnapshot(operation))})
+		a.waiting = append(a.waiting, operation)
 	}
 }
 
-func (r *Reader) continueAudits() {
-	running := r.audits[0]
-	if !r.requireSnapshot(running.operation) {
-		r.audits = slices.Delete(r.audits, 0, 1)
+// DropAudits ends all audits without a reply, so that their callers repeat them. Call it when the ledger's state is replaced.
+func (a *Auditor) DropAudits() { a.waiting, a.running = nil, nil }
+
+// Tick offers the steps of audits to the background budget, and runs those that cannot wait for it.
+func (a *Auditor) Tick() {
+	if !a.ledger.IsCurrent() {
+		a.DropAudits()
+	}
+	a.waiting = slices.DeleteFunc(a.waiting, func(operation *call.Operation) bool {
+		return operation.IsExpired(a.turn.Now) || a.startIfApplied(operation)
+	})
+	for count := 0; count < maxUnpacedSteps && a.isBehind(); count++ {
+		a.runStep()
+	}
+	if len(a.running) > 0 {
+		a.turn.Background.OfferStep(func() bool {
+			a.runStep()
+			return len(a.running) > 0
+		})
+	}
+}
+
+// ListRunning returns the operations whose audit has started.
+func (a *Auditor) ListRunning() (operations []*call.Operation) {
+	for _, running := range a.running {
+		operations = append(operations, running.operation)
+	}
+	return operations
+}
+
+// startIfApplied requires the position's arrivals too, since a backfill adds some between two cuts.
+func (a *Auditor) startIfApplied(operation *call.Operation) bool {
+	if a.ledger.GetCut().Number < operation.Position.GetCutNumber() || a.ledger.GetArrivalCount() < operation.Position.GetArrivalCount() {
+		return false
+	}
+	a.running = append(a.running, runningAudit{longRead{operation, a.turn.Now}, a.ledger.StartAudit(getSnapshot(operation))})
+	return true
+}
+
+// isBehind counts the audits before each one as its work too, since they run one at a time.
+func (a *Auditor) isBehind() bool {
+	for index, running := range a.running {
+		if running.getUsedTimeoutShare(a.turn.Now) > auditTimeoutShare*a.running[0].audit.GetProgress()/float64(index+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *Auditor) runStep() {
+	running := a.running[0]
+	if failure := checkSnapshot(a.turn, a.ledger, running.operation); failure != nil {
+		a.reply(running.operation, failure)
+		a.running = slices.Delete(a.running, 0, 1)
 		return
 	}
 	result, err := running.audit.RunStep(ledger.AuditStepSize)
-	if r.turn.RecordFailure(err); result != nil {
-		r.reply(running.operation, &wire.Response{ShardAudit: result})
+	if a.turn.RecordFailure(err); result != nil {
+		a.reply(running.operation, &wire.Response{ShardAudit: result})
 	}
-	if result != nil || err != nil || running.operation.IsExpired(r.turn.Now) {
-		r.audits = slices.Delete(r.audits, 0, 1)
+	if result != nil || err != nil || running.operation.IsExpired(a.turn.Now) {
+		a.running = slices.Delete(a.running, 0, 1)
 	}
 }

@@ -28,11 +28,9 @@ func (l longRead) getUsedTimeoutShare(now time.Duration) float64 {
 
 // Tick offers the steps of statements and audits to the background budget, and runs those that cannot wait for it.
 func (r *Reader) Tick() {
+	r.auditor.Tick()
 	for count := 0; count < maxUnpacedSteps && r.isStatementBehind(); count++ {
 		r.continueStatements()
-	}
-	for count := 0; count < maxUnpacedSteps && r.isAuditBehind(); count++ {
-		r.continueAudits()
 	}
 	if len(r.statements) > 0 {
 		r.turn.Background.OfferStep(func() bool {
@@ -40,24 +38,8 @@ func (r *Reader) Tick() {
 			return len(r.statements) > 0
 		})
 	}
-	if len(r.audits) > 0 {
-		r.turn.Background.OfferStep(func() bool {
-			r.continueAudits()
-			return len(r.audits) > 0
-		})
-	}
 }
 
 func (r *Reader) isStatementBehind() bool {
 	return slices.ContainsFunc(r.statements, func(s runningStatement) bool { return s.getUsedTimeoutShare(r.turn.Now) > statementTimeoutShare })
-}
-
-// isAuditBehind counts the audits before each one as its work too, since they run one at a time.
-func (r *Reader) isAuditBehind() bool {
-	for index, running := range r.audits {
-		if running.getUsedTimeoutShare(r.turn.Now) > auditTimeoutShare*r.audits[0].audit.GetProgress()/float64(index+1) {
-			return true
-		}
-	}
-	return false
 }

@@ -29,16 +29,16 @@ func TestAuditsBypassTheBudgetOnlyToMeetTheirDeadlines(t *testing.T) {
 	require.NoError(t, f.Ledger.Apply(entry))
 	runAudits := func(auditCount int, share float64) time.Duration {
 		startTime, replyCount := f.Turn.Now, 0
-		reader := NewReader(f.Turn, f.Ledger, func(_ *call.Operation, response *wire.Response) {
+		auditor := NewAuditor(f.Turn, f.Ledger, func(_ *call.Operation, response *wire.Response) {
 			require.EqualValues(t, accountCount, response.ShardAudit.GetAccountCount())
 			replyCount++
 		})
 		position := &wire.Position{Cut: []uint64{math.MaxUint64}, ArrivalCount: accountCount}
 		for callID := range uint64(auditCount) {
-			reader.StartAudit(&call.Operation{Request: &wire.Request{Position: position}, CallID: callID, Deadline: startTime + timeout})
+			auditor.StartAudit(&call.Operation{Request: &wire.Request{Position: position}, CallID: callID, Deadline: startTime + timeout})
 		}
 		for ; replyCount < auditCount && f.Turn.Now < startTime+timeout; f.Turn.Now += turn.TickInterval {
-			reader.Tick()
+			auditor.Tick()
 			f.Turn.Background.RunSlice(f.Turn.Now, share)
 		}
 		return f.Turn.Now - startTime
@@ -48,4 +48,15 @@ func TestAuditsBypassTheBudgetOnlyToMeetTheirDeadlines(t *testing.T) {
 	for _, auditCount := range []int{1, 4} {
 		require.InDelta(t, 14, runAudits(auditCount, 0).Seconds(), 1, "%d audits without a budget", auditCount)
 	}
+}
+
+func TestAuditStartsOnlyOnceItsPositionIsApplied(t *testing.T) {
+	f := shardtest.NewFixture(t, 1, 1)
+	auditor := NewAuditor(f.Turn, f.Ledger, nil)
+	for callID, position := range []*wire.Position{{CutNumber: 1}, {ArrivalCount: 1}, {}} {
+		auditor.StartAudit(&call.Operation{Request: &wire.Request{Position: position}, CallID: uint64(callID), Deadline: f.Turn.Now + time.Minute})
+	}
+	auditor.Tick()
+	require.Len(t, auditor.ListRunning(), 1)
+	require.EqualValues(t, 2, auditor.ListRunning()[0].CallID)
 }

@@ -2,6 +2,8 @@
 package query
 
 import (
+	"fmt"
+
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/shard/call"
@@ -16,15 +18,18 @@ type Reader struct {
 	ledger *ledger.Ledger
 	reply  call.ReplyFunc
 
-	audits     []runningAudit
+	auditor    *Auditor
 	statements []runningStatement
 	summaries  ledger.SummaryCache
 }
 
 // NewReader returns a Reader of state.
 func NewReader(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc) *Reader {
-	return &Reader{turn: context, shard: state.GetShard(), ledger: state, reply: reply}
+	return &Reader{turn: context, shard: state.GetShard(), ledger: state, reply: reply, auditor: NewAuditor(context, state, reply)}
 }
+
+// StartAudit serves AUDIT_AT_CUT.
+func (r *Reader) StartAudit(operation *call.Operation) { r.auditor.StartAudit(operation) }
 
 // ReplyWithAccount answers GET_ACCOUNT.
 func (r *Reader) ReplyWithAccount(operation *call.Operation, account *ledger.Account) {
@@ -46,7 +51,8 @@ func getSnapshot(o *call.Operation) ledger.Snapshot {
 
 // ReplyWithSnapshot answers with the accounts at the operation's cut, which must be applied.
 func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
-	if !r.requireSnapshot(operation) {
+	if failure := checkSnapshot(r.turn, r.ledger, operation); failure != nil {
+		r.reply(operation, failure)
 		return
 	}
 	snapshot, response, freezeCount := getSnapshot(operation), new(wire.Response), 0
@@ -116,14 +122,11 @@ func (r *Reader) RequireHistory(operation *call.Operation) bool {
 	return !isIncomplete
 }
 
-// requireSnapshot reports whether the shard can derive the operation's snapshot. If not, it fails the operation with a
-// retryable error.
-func (r *Reader) requireSnapshot(operation *call.Operation) bool {
-	snapshot := getSnapshot(operation)
-	canRewind := r.ledger.CanRewind(&snapshot)
-	if !canRewind {
-		r.turn.Counters["snapshots_overtaken"]++
-		r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d applied a net change during the snapshot", r.shard)
+// checkSnapshot returns a retryable failure if state cannot derive the operation's snapshot, or else nil.
+func checkSnapshot(context *turn.Context, state *ledger.Ledger, operation *call.Operation) *wire.Response {
+	if state.CanRewind(new(getSnapshot(operation))) {
+		return nil
 	}
-	return canRewind
+	context.Counters["snapshots_overtaken"]++
+	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("shard %d applied a net change during the snapshot", state.GetShard()))
 }
