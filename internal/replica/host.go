@@ -33,6 +33,7 @@ type Host struct {
 	membership membership
 	repair     repairState
 	activity   postingActivity
+	header     turnHeader
 	load       pace.LoadMeter
 	outbox     *outbox.Outbox
 	fragments  outbox.Assembler
@@ -213,6 +214,7 @@ func (h *Host) Flush() error {
 	for worked := h.startup.running; h.recoverFromDamage(); worked = false {
 		if local := h.outbox.TakeLocal(); local != nil {
 			h.dispatchEnvelope(h.Node, local)
+			h.outbox.ReleaseLocal(local)
 		}
 		for _, replica := range h.replicas {
 			if h.startup.running && h.Err == nil {
@@ -222,6 +224,7 @@ func (h *Host) Flush() error {
 		}
 		if !worked && !h.outbox.HasLocal() && h.Err == nil {
 			h.disk.flush(h.Now)
+			h.updateHeader()
 			h.outbox.Flush(h.fillHeader)
 			h.endGroupTurns()
 			break
@@ -320,14 +323,29 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 	}
 }
 
+// turnHeader holds the fields that all envelopes of a turn share.
+type turnHeader struct {
+	canLead bool
+	// diskPosition is replaced, not modified, since an envelope may outlast its turn.
+	diskPosition *wire.DiskPosition
+}
+
+func (h *Host) updateHeader() {
+	h.header.canLead = h.canLead()
+	// The other fields of the position are fixed once the node runs.
+	if position := h.header.diskPosition; position == nil || position.Sequence != h.disk.wal.GetSequence() {
+		h.header.diskPosition = h.getDiskPosition()
+	}
+}
+
 // fillHeader sets the fields of an outgoing envelope that describe this node.
 func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) {
 	if !bulk {
 		h.WallTime.FillEnvelope(to, envelope, h.Now)
 	}
-	envelope.CanLead = h.canLead()
+	envelope.CanLead = h.header.canLead
 	if !h.startup.check.IsAwaitingAnswer(to) {
-		envelope.Disk = h.getDiskPosition()
+		envelope.Disk = h.header.diskPosition
 	}
 	h.stampVersions(envelope)
 }

@@ -93,9 +93,10 @@ func (r *Router) sendCall(call *pendingCall) {
 	} else {
 		envelope = r.outbox.GetEnvelope(leader.Node, false)
 	}
-	envelope.Calls = append(envelope.Calls, &wire.Call{
-		Id: call.id, Shard: uint32(call.shard), TimeoutMs: r.turn.GetRemainingMilliseconds(call.deadline), Request: call.request,
-	})
+	message := r.outbox.NewCall()
+	message.Id, message.Shard, message.Request = call.id, uint32(call.shard), call.request
+	message.TimeoutMs = r.turn.GetRemainingMilliseconds(call.deadline)
+	envelope.Calls = append(envelope.Calls, message)
 }
 
 func getCallSlot(id uint64) int { return int(id & (1<<slotBits - 1)) }
