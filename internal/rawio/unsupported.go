@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 )
 
 const isSupported = false
@@ -21,6 +22,9 @@ func WrapListener(listener net.Listener) net.Listener { return listener }
 func WriteNonblocking(descriptor int, data []byte) (int, error) {
 	return syscall.Write(descriptor, data)
 }
+
+// NewTimer returns a Timer that fires after delay.
+func NewTimer(delay time.Duration) (Timer, <-chan time.Time) { return newRuntimeTimer(delay) }
 
 // WrapOutput returns output.
 func WrapOutput(output io.Writer) io.Writer { return output }
