@@ -36,9 +36,6 @@ type backend struct {
 	unavailableReason atomic.Pointer[string]
 	leaderVersion     atomic.Uint32
 
-	expiryTimer     atomic.Pointer[time.Timer]
-	expiryOfferTime time.Time
-
 	mutex sync.Mutex
 	// accepted holds the submissions that expireRequests has not yet seen.
 	accepted []*submission
@@ -152,25 +149,16 @@ func (s *submission) expireRequests(now time.Time, margin time.Duration) bool {
 	return s.unansweredCount.Load() == 0
 }
 
-// offerExpiryScan makes expireRequests run early, while the process is awake for a tick. Only the event loop calls it.
-func (b *backend) offerExpiryScan(now time.Time) {
-	if timer := b.expiryTimer.Load(); timer != nil && now.Sub(b.expiryOfferTime) >= expiryInterval/2 {
-		b.expiryOfferTime = now
-		timer.Reset(0)
-	}
-}
-
 // expireRequests enforces timeouts until ctx ends. A periodic scan is cheaper than a timer per request.
 func (b *backend) expireRequests(ctx context.Context) {
-	timer := time.NewTimer(expiryInterval)
-	defer timer.Stop()
-	b.expiryTimer.Store(timer)
+	ticker := time.NewTicker(expiryInterval)
+	defer ticker.Stop()
 	var pending []*submission
-	for ; ; timer.Reset(expiryInterval) {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-timer.C:
+		case <-ticker.C:
 		}
 		b.mutex.Lock()
 		pending = append(pending, b.accepted...)

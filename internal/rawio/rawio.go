@@ -15,29 +15,12 @@ import (
 	"runtime"
 	"slices"
 	"syscall"
-	"time"
 )
 
 // IsEnabled reports whether GOMAXPROCS is 1 on a supported system, and ESCROWDB_RAW_IO is not 0.
 func IsEnabled() bool {
 	return isSupported && runtime.GOMAXPROCS(0) == 1 && os.Getenv("ESCROWDB_RAW_IO") != "0"
 }
-
-// Timer is a one-shot timer for one goroutine. It may also fire for an earlier setting.
-type Timer interface {
-	Reset(delay time.Duration)
-	Close()
-}
-
-type runtimeTimer struct{ timer *time.Timer }
-
-func newRuntimeTimer(delay time.Duration) (Timer, <-chan time.Time) {
-	timer := time.NewTimer(delay)
-	return runtimeTimer{timer}, timer.C
-}
-
-func (t runtimeTimer) Reset(delay time.Duration) { t.timer.Reset(delay) }
-func (t runtimeTimer) Close()                    { t.timer.Stop() }
 
 // FileInfo describes a file.
 type FileInfo struct {

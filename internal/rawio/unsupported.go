@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"time"
 )
 
 const isSupported = false
@@ -22,9 +21,6 @@ func WrapListener(listener net.Listener) net.Listener { return listener }
 func WriteNonblocking(descriptor int, data []byte) (int, error) {
 	return syscall.Write(descriptor, data)
 }
-
-// NewTimer returns a Timer that fires after delay.
-func NewTimer(delay time.Duration) (Timer, <-chan time.Time) { return newRuntimeTimer(delay) }
 
 // WrapOutput returns output.
 func WrapOutput(output io.Writer) io.Writer { return output }
