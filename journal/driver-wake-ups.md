@@ -60,10 +60,73 @@ system's journal, and an io_uring write can outlive a killed process.
 | Follower | 11.8, 12.7, 12.0, 11.8, 12.2 | 7.0, 7.4, 8.0, 7.9, 7.7 |
 | CPU µs per payment, last three pairs | 113, 115, 117 | 103, 109, 119 |
 
-It is **off** unless `ESCROWDB_RAW_IO=1`. By the runtime's source, an idle monitor thread polls every 10 ms and needs two polls to take the processor from a
-blocked thread. A slow history write or checkpoint could then stop the node for 20 ms. Whether the gain outweighs that needs a run on one-core machines.
+It was off at first. By the runtime's source, an idle monitor thread polls every 10 ms and needs two polls to take the processor from a
+blocked thread, so a slow history write or checkpoint could stop the node for 20 ms. On 60 one-core machines it then raised `on_time_share`
+from 0.970 to 0.98, and lowered the local p99 from 37 to about 24 ms.
+
+## Raw system calls as the default
+
+Every file operation of `OSFS`, the polls of the configuration file and the data directory, and the log output now run on a pool of such threads.
+A read first tries the page cache with `RWF_NOWAIT`. Handing off the processor with `entersyscallblock` was not built: by the runtime's source,
+each return would wake the monitor thread and move the scheduler to another thread.
+
+Still able to keep the processor: a page fault on a mapped index run, `mmap` and `munmap`, a read on a file system without `RWF_NOWAIT`,
+and the rare writes of the configuration file, a quarantine or a profile.
+
+The rest of this entry was measured on a shared machine with a load average of 50 to 120, so counts are more reliable than times. Two regions of six
+pinned nodes, two shards, `peak` at 14,000/s. One leader, at 145 to 155 rounds a second:
+
+| Per second | Voluntary context switches |
+| --- | --- |
+| `ESCROWDB_RAW_IO=0` | 2,830; 4,330 |
+| Default | 1,540; 1,550; 1,380; 1,430 |
+
+A round now has about 10 switches (4.5 of the scheduler's thread, 4.4 of the raw threads, mostly inside the synced write, and 1.1 of the monitor thread),
+27 system calls, and 3.5 packets each way. Three of those packets are the floor: two followers and a client. Bare acknowledgements are 4 to 13%
+of the packets, and each peer gets one write per turn. 3 reads per round return `EAGAIN`; they wake nothing, and the runtime's edge-triggered poller needs them.
+
+### Timers: rejected
+
+A runtime timer becomes an `epoll` timeout in whole milliseconds, so it often wakes the process twice. The guess was that a `timerfd` would save wake-ups.
+
+| Variant | Switches per second | System calls per second | Timer's mean lateness |
+| --- | --- | --- | --- |
+| Runtime timer | 1,550 | 4,200 | 0.57 ms |
+| `timerfd` | 1,770 | 5,600 | 0.24 ms |
+| `timerfd`; a tick waits 2.5 ms for another turn; the timeout scan shares a tick | 1,640 | 5,100 | 0.14 ms |
+| Runtime timer, under a higher load of the machine | 1,380; 1,430 | 3,900; 3,600 | 0.9 to 1.0 ms |
+| The same; a tick runs up to 2.5 ms early in another turn; the scan shares a tick | 1,370; 1,310 | 3,800; 3,900 | 0.9 to 1.0 ms |
+
+The first three rows are one run each. Runs in which the measured node lost its leadership are left out. Shared ticks gain at most 5% of the switches, and distort the
+tick interval by which replicas compare their speed. The commit "Experiment: a timerfd for the loop, and ticks that share a turn" has the code.
+
+## Status requests and headers
+
+A status is completed on its own goroutine, so `/proc` is not read on the event loop and needs no cache. `canLead` is computed once per turn, and
+the disk position once per sync. Neither was measured by itself. The status has the stage times `turn`, `timer_lateness`, `queue`, `sync` and `commit`.
+
+## Garbage collection
+
+A leader with 10 million accounts in two regions (680 MB live, plus the ballast) and `peak` at 9,000/s allocates 16 to 19 MB/s, and collects every 7 s.
+Execution traces of 22 s, with three collections each:
+
+| Per collection | Before | Polling during the sweep (two traces) |
+| --- | --- | --- |
+| Mark: CPU; longest slice | 7 to 12 ms; 4.0 ms | 9 to 14 ms; 4.4 ms |
+| Assists | about 0.1 ms | 0.1 to 0.7 ms |
+| Sweep: CPU | 7 to 13 ms | 9 to 17 ms |
+| Longest time without input (p99 of the whole trace: 5.4 to 6.2 ms) | 8.8, 10.2, 12.3 ms | 6.3, 6.1, 5.6; 6.2, 6.8, 5.3 ms |
+
+**Wrong guess: marking and assists are the delay.** It was the sweeper. It yields every ten spans, but stays runnable, and the scheduler polls the
+network only when nothing is. So no socket and no finished sync was seen until the sweep ended or the monitor thread polled, and the sweep grows with the heap.
+Now a finalizer starts a goroutine that polls a second `epoll` set every 250 µs while anything is runnable. HTTP connections are not in that set.
+
+The traces showed no scavenging, and a steady leader had one page fault in 2 s, so neither that nor huge pages were pursued. The pacing stays: more headroom would
+make collections rarer and sweeps longer, and 10% of 2.5 GB plus the ballast's 77 MiB is what a 4 GiB machine can spare beside its page cache.
+
+Reusing the `Call` and `Reply` of a leader's own clients removes up to 18% of its allocated objects and 7% of the bytes. The rest is flat: requests 15% of the bytes,
+responses 10%, encoded envelopes 8%. So collections are about as frequent as before.
 
 ## Not tried
 
-Bare TCP acknowledgements were 8 to 14% of the leader's segments to and from its peers in these runs. A leader could also skip its own sync while
-both followers answer promptly. Allocations per round and garbage collection were not examined.
+A leader could skip its own sync while both followers answer promptly. A keepalive could carry the acknowledgement of the peer's keepalive.

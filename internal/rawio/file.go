@@ -98,7 +98,8 @@ func (f *File) readCached(buffer []byte, offset int64) int {
 	count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, f.descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
 	if errno == 0 {
 		return int(count)
-	} else if errno == syscall.EAGAIN {
+	}
+	if errno == syscall.EAGAIN {
 		return 0
 	}
 	// The file system lacks RWF_NOWAIT, as tmpfs does. A thread would slow every cached read of the event loop.
