@@ -124,7 +124,9 @@ Now a finalizer starts a goroutine that polls a second `epoll` set every 250 µs
 The traces showed no scavenging, and a steady leader had one page fault in 2 s, so neither that nor huge pages were pursued. The pacing stays: more headroom would
 make collections rarer and sweeps longer, and 10% of 2.5 GB plus the ballast's 77 MiB is what a 4 GiB machine can spare beside its page cache.
 
-Reusing the `Call` and `Reply` of a leader's own clients removes up to 18% of its allocated objects and 7% of the bytes. The rest is flat: requests 15% of the bytes,
+The traces also had a few gaps of 17 to 21 ms far from any collection, two of them inside a turn. They may be the shared machine's; the cause was not isolated.
+
+The `Call` and `Reply` of a leader's own clients were 18% of its allocated objects and 7% of the bytes, and are now reused. The rest is flat: requests 15% of the bytes,
 responses 10%, encoded envelopes 8%. So collections are about as frequent as before.
 
 ## Not tried
