@@ -75,18 +75,22 @@ const continuationBits = 0x8080808080808080
 
 // ReadUvarint reads a varint of at most limit.
 func (r *Reader) ReadUvarint(limit uint64) uint64 {
-	var value uint64
+	var value, ends uint64
 	var size int
-	if data := r.data[r.offset:]; len(data) >= 8 && ^binary.LittleEndian.Uint64(data)&continuationBits != 0 {
+	if len(r.data) >= 8 {
+		// Near the end of the input, the word starts before the varint.
+		start := min(r.offset, len(r.data)-8)
+		word, shift := binary.LittleEndian.Uint64(r.data[start:]), uint(r.offset-start)*8
+		value, ends = word>>shift, ^word&continuationBits>>shift
+	}
+	if ends != 0 {
 		// The size of a varint is unpredictable, so one of up to 8 bytes is decoded without a branch on it.
-		value = binary.LittleEndian.Uint64(data)
-		ends := ^value & continuationBits
 		size, value = bits.TrailingZeros64(ends)/8+1, value&(ends^(ends-1))
 		value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
 		value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
 		value = value&0x000000000fffffff | value&0x0fffffff00000000>>4
 	} else {
-		value, size = binary.Uvarint(data)
+		value, size = binary.Uvarint(r.data[r.offset:])
 	}
 	if size <= 0 || value > limit {
 		r.Fail()
