@@ -6,6 +6,7 @@ import (
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/prefetch"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -181,8 +182,12 @@ func (l *Ledger) applyCovered(ends []int) error {
 	return nil
 }
 
-// stagedChunkSize is small, because a cut often needs only the start of its last chunk.
-const stagedChunkSize = 8 << 10
+const (
+	// stagedChunkSize is small, because a cut often needs only the start of its last chunk.
+	stagedChunkSize = 8 << 10
+	// prefetchDistance is how far the prefetches run ahead of a walk over records, in bytes.
+	prefetchDistance = 1 << 10
+)
 
 // collectCovered adds to l.covered the postings of origin that are above the applied cut and at or below limit. They
 // all precede the origin's first marker at or past limit, but may be mixed with later postings. net is the net
@@ -195,13 +200,18 @@ func (l *Ledger) collectCovered(origin int, limit cut.Timestamp, net *stagedNet)
 			offset, log.stagedOffset = net.RangeEnd.Offset, net.RangeEnd.Offset
 		}
 		l.span = log.getSpan(offset)
-		chunk, err := stream.ReadRecords(&l.span, offset, stagedChunkSize)
+		chunk, err := stream.ReadChunk(&l.span, offset, stagedChunkSize)
 		if err != nil {
 			return err
 		}
 		l.stagedChunks = append(l.stagedChunks, chunk)
-		for start := 0; start < len(chunk); {
+		prefetch.LoadBytes(chunk[:min(len(chunk), prefetchDistance)])
+		for start := 0; ; {
 			payload, size := stream.SplitRecord(chunk[start:])
+			if size == 0 {
+				break
+			}
+			prefetch.LoadValue(&chunk[min(start+prefetchDistance, len(chunk)-1)])
 			timestamp := GetTimestamp(payload)
 			if isMarker(payload) && timestamp >= limit {
 				return nil

@@ -10,8 +10,9 @@ const (
 	logBlockPayloadSize = blockSize - trailerSize
 	// maxChunkSize is the size of a background write and of the largest read-ahead.
 	maxChunkSize = 64 * logBlockPayloadSize
-	// recentLogBytes is how much of a log's end stays in memory after it has been written.
-	recentLogBytes = 512 << 10
+	// recentLogBytes is how much of a log's end stays in memory after it has been written. It covers the postings that
+	// wait for a cut on a saturated shard.
+	recentLogBytes = 1536 << 10
 )
 
 // LogState identifies a durable prefix of a Log. The caller stores it in its checkpoint.

@@ -2,9 +2,9 @@ package stream
 
 import (
 	"fmt"
-	"runtime"
 
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/prefetch"
 )
 
 // Source is the committed records of a stream.
@@ -35,34 +35,30 @@ func ReadCursor(source Source, offset uint64) (Cursor, error) {
 
 // ReadRecords returns the whole records from offset that fit in sizeLimit bytes, and at least one.
 func ReadRecords(source Source, offset uint64, sizeLimit int) ([]byte, error) {
-	remaining := source.GetEnd().Offset - offset
-	data, err := source.Read(offset, int(min(remaining, uint64(sizeLimit))))
-	if err != nil || uint64(len(data)) == remaining {
+	data, err := ReadChunk(source, offset, sizeLimit)
+	if err != nil || offset+uint64(len(data)) == source.GetEnd().Offset {
 		return data, err
 	}
-	prefetch(data)
+	prefetch.LoadBytes(data)
 	end := 0
 	for _, size := SplitRecord(data); size > 0; _, size = SplitRecord(data[end:]) {
 		end += size
 	}
-	if end > 0 {
-		return data[:end], nil
+	return data[:end], nil
+}
+
+// ReadChunk is ReadRecords, but the result may end in a part of a further record.
+func ReadChunk(source Source, offset uint64, sizeLimit int) ([]byte, error) {
+	remaining := source.GetEnd().Offset - offset
+	data, err := source.Read(offset, int(min(remaining, uint64(sizeLimit))))
+	if _, size := SplitRecord(data); err != nil || size > 0 || remaining == 0 {
+		return data, err
 	}
 	size := GetRecordSize(data)
 	if size == 0 || uint64(size) > remaining {
 		return nil, fmt.Errorf("stream record at offset %d: %w", offset, codec.ErrMalformed)
 	}
 	return source.Read(offset, size)
-}
-
-// prefetch loads data into the cache with independent reads. A walk over its records would wait for each miss in turn.
-func prefetch(data []byte) {
-	const cacheLineSize = 64
-	var touched byte
-	for index := 0; index < len(data); index += cacheLineSize {
-		touched |= data[index]
-	}
-	runtime.KeepAlive(touched)
 }
 
 // Backlog is a Source in memory that drops acknowledged records. Its zero value is an empty stream.
