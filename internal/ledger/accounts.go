@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"math"
-	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -165,14 +164,11 @@ func (t *accountTable) rebuildKeys() {
 	var buffer [PrefetchBatchSize]uint32
 	for owner, count := range t.counts {
 		for first := 0; first < count; first += len(buffer) {
-			hashes, touched := buffer[:min(len(buffer), count-first)], uint64(0)
+			hashes := buffer[:min(len(buffer), count-first)]
 			for index := range hashes {
 				hashes[index] = hashAccountID(t.getID(t.getRow(newAccountKey(owner, first+index))))
+				t.keys.prefetchHomeSlot(hashes[index])
 			}
-			for _, hash := range hashes {
-				touched |= t.keys.loadHomeSlot(hash)
-			}
-			runtime.KeepAlive(touched)
 			for index, hash := range hashes {
 				t.keys.insert(hash, newAccountKey(owner, first+index))
 			}

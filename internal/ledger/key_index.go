@@ -1,6 +1,10 @@
 package ledger
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"woodhaven.example/escrowdb/internal/prefetch"
+)
 
 const (
 	keyPartitionBits = 8
@@ -56,13 +60,12 @@ func (x *keyIndex) find(hash uint32, matches func(key AccountKey) bool) (Account
 	return 0, false
 }
 
-// loadHomeSlot returns the slot at which find starts.
-func (x *keyIndex) loadHomeSlot(hash uint32) uint64 {
+// prefetchHomeSlot prefetches the slot at which find starts.
+func (x *keyIndex) prefetchHomeSlot(hash uint32) {
 	tag := getKeyTag(hash)
 	if partition := x.getPartition(tag); partition.count > 0 {
-		return partition.slots[partition.getHomeIndex(tag)]
+		prefetch.LoadValue(&partition.slots[partition.getHomeIndex(tag)])
 	}
-	return 0
 }
 
 // resetSlots empties x, and sizes it to be two thirds full with keyCount keys.

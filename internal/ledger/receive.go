@@ -46,8 +46,8 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 				return err
 			}
 			payloads[count], records = payload, records[size:]
+			l.prefetchRow(l.recordBatch[count].Account)
 		}
-		l.prefetchAccounts(l.recordBatch[:count])
 		for index, payload := range payloads[:count] {
 			l.clock = max(l.clock, l.recordBatch[index].Timestamp)
 			if err := l.postEncoded(&l.recordBatch[index], payload); err != nil {
@@ -174,9 +174,12 @@ func (l *Ledger) applyCovered(ends []int) error {
 				return err
 			}
 			batch[index].origin, batch[index].offset = earliest, staged.offset
+			l.prefetchRow(batch[index].Account)
 		}
-		if err := l.visitPrefetched(batch, l.applyRecord); err != nil {
-			return err
+		for index := range batch {
+			if err := l.applyRecord(&batch[index]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -6,7 +6,7 @@ import "unsafe"
 // LineSize is the size of a cache line.
 const LineSize = 64
 
-// LoadValue prefetches the cache line in which value starts.
+// LoadValue prefetches the cache line in which value starts. value may be nil.
 func LoadValue[T any](value *T) { loadLine(unsafe.Pointer(value)) }
 
 // LoadBytes prefetches data.

@@ -1,6 +1,6 @@
 package storage
 
-import "runtime"
+import "woodhaven.example/escrowdb/internal/prefetch"
 
 // Prefetch loads the memtable slots that Find and Insert will read for hashes, so that their cache misses overlap.
 func (x *Index) Prefetch(hashes []uint64) {
@@ -14,9 +14,7 @@ func (m *memtable) prefetchSlots(hashes []uint64) {
 	if len(m.slots) == 0 {
 		return
 	}
-	var touched uint32
 	for _, hash := range hashes {
-		touched |= m.slots[m.getHomeSlot(hash)]
+		prefetch.LoadValue(&m.slots[m.getHomeSlot(hash)])
 	}
-	runtime.KeepAlive(touched)
 }
