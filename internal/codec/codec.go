@@ -71,7 +71,15 @@ func (r *Reader) ReadUint64() uint64 {
 	return binary.LittleEndian.Uint64(r.data[r.offset-8:])
 }
 
-const continuationBits = 0x8080808080808080
+// ContinuationBits are set in each byte of a varint but its last.
+const ContinuationBits = 0x8080808080808080
+
+// PackVarintBits returns the value of the varint in word, whose bytes after the varint must be 0.
+func PackVarintBits(word uint64) uint64 {
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+}
 
 // ReadUvarint reads a varint of at most limit.
 func (r *Reader) ReadUvarint(limit uint64) uint64 {
@@ -81,14 +89,11 @@ func (r *Reader) ReadUvarint(limit uint64) uint64 {
 		// Near the end of the input, the word starts before the varint.
 		start := min(r.offset, len(r.data)-8)
 		word, shift := binary.LittleEndian.Uint64(r.data[start:]), uint(r.offset-start)*8
-		value, ends = word>>shift, ^word&continuationBits>>shift
+		value, ends = word>>shift, ^word&ContinuationBits>>shift
 	}
 	if ends != 0 {
 		// The size of a varint is unpredictable, so one of up to 8 bytes is decoded without a branch on it.
-		size, value = bits.TrailingZeros64(ends)/8+1, value&(ends^(ends-1))
-		value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
-		value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
-		value = value&0x000000000fffffff | value&0x0fffffff00000000>>4
+		size, value = bits.TrailingZeros64(ends)/8+1, PackVarintBits(value&(ends^(ends-1)))
 	} else {
 		value, size = binary.Uvarint(r.data[r.offset:])
 	}

@@ -21,7 +21,7 @@ func ValidateRecords(records []byte, regionCount int) error {
 		if isPadding(payload) {
 			return nil
 		}
-		return posting.Decode(payload)
+		return posting.decodeOftenPlain(payload)
 	})
 }
 
@@ -42,7 +42,7 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 		count := 0
 		for ; count < applyBatchSize && len(records) > 0; count++ {
 			payload, size := stream.SplitRecord(records)
-			if err := l.recordBatch[count].Decode(payload); err != nil {
+			if err := l.recordBatch[count].decodeOftenPlain(payload); err != nil {
 				return err
 			}
 			payloads[count], records = payload, records[size:]
@@ -170,10 +170,12 @@ func (l *Ledger) applyCovered(ends []int) error {
 			}
 			staged := &l.covered[heads[earliest]]
 			heads[earliest]++
-			if err := batch[index].decodeStreamRecord(l.stagedChunks[staged.chunk][staged.start:]); err != nil {
+			records := l.stagedChunks[staged.chunk][staged.start:]
+			payload, size := stream.SplitRecord(records)
+			if err := batch[index].decodeOftenPlain(payload); err != nil {
 				return err
 			}
-			batch[index].origin, batch[index].offset = earliest, staged.offset
+			batch[index].origin, batch[index].offset, batch[index].streamHash = earliest, staged.offset, stream.GetHash(records[:size])
 			l.prefetchRow(batch[index].Account)
 		}
 		for index := range batch {
