@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"math"
+	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -164,11 +165,14 @@ func (t *accountTable) rebuildKeys() {
 	var buffer [PrefetchBatchSize]uint32
 	for owner, count := range t.counts {
 		for first := 0; first < count; first += len(buffer) {
-			hashes := buffer[:min(len(buffer), count-first)]
+			hashes, touched := buffer[:min(len(buffer), count-first)], uint64(0)
 			for index := range hashes {
 				hashes[index] = hashAccountID(t.getID(t.getRow(newAccountKey(owner, first+index))))
-				t.keys.prefetchHomeSlot(hashes[index])
 			}
+			for _, hash := range hashes {
+				touched |= t.keys.loadHomeSlot(hash)
+			}
+			runtime.KeepAlive(touched)
 			for index, hash := range hashes {
 				t.keys.insert(hash, newAccountKey(owner, first+index))
 			}

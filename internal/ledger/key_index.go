@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"math/rand/v2"
-
-	"woodhaven.example/escrowdb/internal/prefetch"
-)
+import "math/rand/v2"
 
 const (
 	keyPartitionBits = 8
@@ -60,12 +56,13 @@ func (x *keyIndex) find(hash uint32, matches func(key AccountKey) bool) (Account
 	return 0, false
 }
 
-// prefetchHomeSlot prefetches the slot at which find starts.
-func (x *keyIndex) prefetchHomeSlot(hash uint32) {
+// loadHomeSlot returns the slot at which find starts.
+func (x *keyIndex) loadHomeSlot(hash uint32) uint64 {
 	tag := getKeyTag(hash)
 	if partition := x.getPartition(tag); partition.count > 0 {
-		prefetch.LoadValue(&partition.slots[partition.getHomeIndex(tag)])
+		return partition.slots[partition.getHomeIndex(tag)]
 	}
+	return 0
 }
 
 // resetSlots empties x, and sizes it to be two thirds full with keyCount keys.

@@ -203,6 +203,9 @@ func readEscapedKind(reader *codec.Reader) Kind {
 
 // Decode replaces p with the posting in payload.
 func (p *Posting) Decode(payload []byte) error {
+	if p.decodePlain(payload) {
+		return nil
+	}
 	reader := codec.NewReader(payload)
 	p.readFields(&reader, true)
 	if reader.HasMore() {

@@ -15,14 +15,6 @@ const (
 	plainFirstByte    = byte(nameRecent) << nameEncodingShift
 )
 
-// decodeOftenPlain is Decode, but faster for a plain posting.
-func (p *Posting) decodeOftenPlain(payload []byte) error {
-	if p.decodePlain(payload) {
-		return nil
-	}
-	return p.Decode(payload)
-}
-
 // decodePlain is Decode for a plain posting. It returns false, and leaves p unchanged, for any other payload.
 func (p *Posting) decodePlain(payload []byte) bool {
 	if len(payload) < plainDetailOffset {

@@ -1,32 +1,27 @@
 package ledger
 
-import "woodhaven.example/escrowdb/internal/prefetch"
+import "runtime"
 
-// A cache miss costs more than the rest of a posting. The functions here prefetch what the next few commands will need,
-// so that the misses overlap. They change no state (journal/single-machine-performance.md).
+// A cache miss costs more than the rest of a posting. The functions here load what the next few commands will need in
+// loops of independent reads, whose misses overlap. They change no state (journal/single-machine-performance.md).
 
 // PrefetchBatchSize is the number of accounts that are fetched from memory together.
 const PrefetchBatchSize = 32
 
-// prefetchRow prefetches the row of key, if that is an account.
-func (l *Ledger) prefetchRow(key AccountKey) {
-	if l.accounts.contains(key) {
-		prefetch.LoadValue(&l.accounts.getRow(key)[0])
+// prefetchAccounts loads the rows of records.
+func (l *Ledger) prefetchAccounts(records []Record) {
+	var touched uint64
+	for index := range records {
+		if key := records[index].Account; l.accounts.contains(key) {
+			touched |= l.accounts.getRow(key)[0]
+		}
 	}
-}
-
-// PrefetchRows prefetches the rows of accounts.
-func (l *Ledger) PrefetchRows(keys []AccountKey) {
-	for _, key := range keys {
-		l.prefetchRow(key)
-	}
+	runtime.KeepAlive(touched)
 }
 
 // visitPrefetched loads the accounts of records, and then calls visit with each until one fails.
 func (l *Ledger) visitPrefetched(records []Record, visit func(record *Record) error) error {
-	for index := range records {
-		l.prefetchRow(records[index].Account)
-	}
+	l.prefetchAccounts(records)
 	for index := range records {
 		if err := visit(&records[index]); err != nil {
 			return err
@@ -52,26 +47,31 @@ type prefetchedLookup struct {
 func (p *Prefetcher) Add(l *Ledger, accountID []byte) {
 	if p.count < len(p.lookups) {
 		p.lookups[p.count] = prefetchedLookup{table: &l.accounts, hash: hashAccountID(accountID)}
-		l.accounts.keys.prefetchHomeSlot(p.lookups[p.count].hash)
 		p.count++
 	}
 }
 
-// Load prefetches the rows, then the IDs of the gathered accounts, and empties p.
+// Load loads the slots, then the rows, then the IDs of the gathered accounts, and empties p.
 func (p *Prefetcher) Load() {
-	lookups := p.lookups[:p.count]
+	lookups, touched := p.lookups[:p.count], uint64(0)
+	for _, lookup := range lookups {
+		touched |= lookup.table.keys.loadHomeSlot(lookup.hash)
+	}
 	for index := range lookups {
 		lookup := &lookups[index]
-		if lookup.key, lookup.found = lookup.table.keys.find(lookup.hash, func(AccountKey) bool { return true }); lookup.found {
-			prefetch.LoadValue(&lookup.table.getRow(lookup.key)[0])
+		lookup.key, lookup.found = lookup.table.keys.find(lookup.hash, func(AccountKey) bool { return true })
+	}
+	for _, lookup := range lookups {
+		if lookup.found {
+			touched |= lookup.table.getRow(lookup.key)[0]
 		}
 	}
 	for _, lookup := range lookups {
 		if lookup.found {
-			position := lookup.table.getRow(lookup.key)[2] & idPositionMask
-			prefetch.LoadValue(&lookup.table.idChunks[position/idChunkSize][position%idChunkSize])
+			touched |= uint64(len(lookup.table.getID(lookup.table.getRow(lookup.key))))
 		}
 	}
+	runtime.KeepAlive(touched)
 	p.count = 0
 }
 
@@ -85,4 +85,13 @@ func (l *Ledger) prefetchWrites(writes []Write) {
 	}
 	l.index.Prefetch(indexHashes[:len(writes)])
 	prefetcher.Load()
+}
+
+// PrefetchRows loads the rows of existing accounts.
+func (l *Ledger) PrefetchRows(keys []AccountKey) {
+	var touched uint64
+	for _, key := range keys {
+		touched |= l.accounts.getRow(key)[0]
+	}
+	runtime.KeepAlive(touched)
 }

@@ -6,7 +6,6 @@ import (
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
-	"woodhaven.example/escrowdb/internal/prefetch"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -21,7 +20,7 @@ func ValidateRecords(records []byte, regionCount int) error {
 		if isPadding(payload) {
 			return nil
 		}
-		return posting.decodeOftenPlain(payload)
+		return posting.Decode(payload)
 	})
 }
 
@@ -42,12 +41,12 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 		count := 0
 		for ; count < applyBatchSize && len(records) > 0; count++ {
 			payload, size := stream.SplitRecord(records)
-			if err := l.recordBatch[count].decodeOftenPlain(payload); err != nil {
+			if err := l.recordBatch[count].Decode(payload); err != nil {
 				return err
 			}
 			payloads[count], records = payload, records[size:]
-			l.prefetchRow(l.recordBatch[count].Account)
 		}
+		l.prefetchAccounts(l.recordBatch[:count])
 		for index, payload := range payloads[:count] {
 			l.clock = max(l.clock, l.recordBatch[index].Timestamp)
 			if err := l.postEncoded(&l.recordBatch[index], payload); err != nil {
@@ -170,29 +169,20 @@ func (l *Ledger) applyCovered(ends []int) error {
 			}
 			staged := &l.covered[heads[earliest]]
 			heads[earliest]++
-			records := l.stagedChunks[staged.chunk][staged.start:]
-			payload, size := stream.SplitRecord(records)
-			if err := batch[index].decodeOftenPlain(payload); err != nil {
+			if err := batch[index].decodeStreamRecord(l.stagedChunks[staged.chunk][staged.start:]); err != nil {
 				return err
 			}
-			batch[index].origin, batch[index].offset, batch[index].streamHash = earliest, staged.offset, stream.GetHash(records[:size])
-			l.prefetchRow(batch[index].Account)
+			batch[index].origin, batch[index].offset = earliest, staged.offset
 		}
-		for index := range batch {
-			if err := l.applyRecord(&batch[index]); err != nil {
-				return err
-			}
+		if err := l.visitPrefetched(batch, l.applyRecord); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-const (
-	// stagedChunkSize is small, because a cut often needs only the start of its last chunk.
-	stagedChunkSize = 8 << 10
-	// prefetchDistance is how far the prefetches run ahead of a walk over records, in bytes.
-	prefetchDistance = 1 << 10
-)
+// stagedChunkSize is small, because a cut often needs only the start of its last chunk.
+const stagedChunkSize = 8 << 10
 
 // collectCovered adds to l.covered the postings of origin that are above the applied cut and at or below limit. They
 // all precede the origin's first marker at or past limit, but may be mixed with later postings. net is the net
@@ -210,13 +200,11 @@ func (l *Ledger) collectCovered(origin int, limit cut.Timestamp, net *stagedNet)
 			return err
 		}
 		l.stagedChunks = append(l.stagedChunks, chunk)
-		prefetch.LoadBytes(chunk[:min(len(chunk), prefetchDistance)])
 		for start := 0; ; {
 			payload, size := stream.SplitRecord(chunk[start:])
 			if size == 0 {
 				break
 			}
-			prefetch.LoadValue(&chunk[min(start+prefetchDistance, len(chunk)-1)])
 			timestamp := GetTimestamp(payload)
 			if isMarker(payload) && timestamp >= limit {
 				return nil

@@ -1,10 +1,10 @@
 package rights
 
 import (
+	"runtime"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
-	"woodhaven.example/escrowdb/internal/prefetch"
 )
 
 const (
@@ -27,12 +27,12 @@ func hashAccount(account ledger.AccountKey, bitCount int) uint32 {
 }
 
 // busyTable finds the busy accounts and holds their demand, in bounded memory. A debit of any other account costs
-// one slot of the sketch, and a credit one bit of chainBits.
+// one slot of the sketch, and a credit one bit of hasChain.
 type busyTable struct {
 	sketch [1 << sketchBits]sketchSlot
-	// chains lists the busy accounts by hash. chainBits has a bit for each chain that is not empty, and fits in the L1 cache.
-	chains    [1 << sketchBits]*busyAccount
-	chainBits [1 << sketchBits / 64]uint64
+	// chains lists the busy accounts by hash. hasChain has a bit for each chain that is not empty, and fits in the L1 cache.
+	chains   [1 << sketchBits]*busyAccount
+	hasChain [1 << sketchBits / 64]uint64
 	// expiries holds every busy account.
 	expiries delayQueue
 }
@@ -59,14 +59,9 @@ type busyAccount struct {
 	debitCount int
 }
 
-func (t *busyTable) hasChain(account ledger.AccountKey) bool {
-	index := hashAccount(account, sketchBits)
-	return t.chainBits[index/64]>>(index%64)&1 != 0
-}
-
 func (t *busyTable) getChain(account ledger.AccountKey) *busyAccount {
-	if t.hasChain(account) {
-		return t.chains[hashAccount(account, sketchBits)]
+	if index := hashAccount(account, sketchBits); t.hasChain[index/64]>>(index%64)&1 != 0 {
+		return t.chains[index]
 	}
 	return nil
 }
@@ -101,7 +96,7 @@ func (t *busyTable) add(account ledger.AccountKey, options *Options) *busyAccoun
 	index := hashAccount(account, sketchBits)
 	busy := &busyAccount{account: account, next: t.chains[index], demand: make([]rateEstimator, options.RegionCount)}
 	t.sketch[index].score, t.chains[index] = 0, busy
-	t.chainBits[index/64] |= 1 << (index % 64)
+	t.hasChain[index/64] |= 1 << (index % 64)
 	for region := range busy.demand {
 		busy.demand[region].progress = options.Shard.GetProgress(region)
 	}
@@ -127,13 +122,23 @@ func (t *busyTable) remove(busy *busyAccount) {
 		link = &(*link).next
 	}
 	if *link = busy.next; t.chains[index] == nil {
-		t.chainBits[index/64] &^= 1 << (index % 64)
+		t.hasChain[index/64] &^= 1 << (index % 64)
 	}
 }
 
-func (t *busyTable) prefetchDemand(activity *ledger.Activity) {
-	if busy := t.getChain(activity.Account); busy != nil && activity.Change < 0 {
-		prefetch.LoadValue(&busy.amount)
-		prefetch.LoadValue(&busy.demand[activity.Origin].pending)
+// preloadEntries is demandPolicy.preloadSlots for the busy accounts among at most ledger.PrefetchBatchSize activities.
+func (t *busyTable) preloadEntries(activities []ledger.Activity) {
+	var heads [ledger.PrefetchBatchSize]*busyAccount
+	var touched int
+	for index := range activities {
+		heads[index] = t.getChain(activities[index].Account)
 	}
+	for index, busy := range heads[:len(activities)] {
+		if busy != nil && activities[index].Change < 0 {
+			touched |= int(busy.demand[activities[index].Origin].progress)
+		} else if busy != nil {
+			touched |= int(busy.account)
+		}
+	}
+	runtime.KeepAlive(touched)
 }

@@ -2,11 +2,12 @@ package rights
 
 import (
 	"math"
+	"runtime"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/money"
-	"woodhaven.example/escrowdb/internal/prefetch"
 )
 
 const (
@@ -131,36 +132,26 @@ func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
 }
 
 func (p *demandPolicy) processActivities() {
-	// Each stage needs the memory that the previous one has prefetched, and follows it by stageDistance activities.
-	const stageDistance = 8
-	count := len(p.activities)
-	for index := range count + 3*stageDistance {
-		if index < count {
-			p.prefetchSlots(&p.activities[index])
-		}
-		if index -= stageDistance; index >= 0 && index < count {
-			prefetch.LoadValue(p.busy.getChain(p.activities[index].Account))
-		}
-		if index -= stageDistance; index >= 0 && index < count {
-			p.busy.prefetchDemand(&p.activities[index])
-		}
-		if index -= stageDistance; index >= 0 {
-			p.processActivity(&p.activities[index])
+	for batch := range slices.Chunk(p.activities, ledger.PrefetchBatchSize) {
+		p.preloadSlots(batch)
+		p.busy.preloadEntries(batch)
+		for index := range batch {
+			p.processActivity(&batch[index])
 		}
 	}
 	p.activities = p.activities[:0]
 }
 
-// prefetchSlots prefetches the slots that processActivity will read.
-func (p *demandPolicy) prefetchSlots(activity *ledger.Activity) {
-	account := activity.Account
-	if p.busy.hasChain(account) {
-		prefetch.LoadValue(&p.busy.chains[hashAccount(account, sketchBits)])
+// preloadSlots loads the slots that debits will read, in independent reads whose cache misses overlap.
+func (p *demandPolicy) preloadSlots(activities []ledger.Activity) {
+	var touched int
+	for index := range activities {
+		if account := activities[index].Account; activities[index].Change < 0 {
+			touched |= int(p.busy.sketch[hashAccount(account, sketchBits)].score) | *p.ordinaryReviews.getChain(account) |
+				int(p.travel.visits[hashAccount(account, visitSampleBits)].region)
+		}
 	}
-	if activity.Change < 0 {
-		prefetch.LoadValue(&p.busy.sketch[hashAccount(account, sketchBits)])
-		prefetch.LoadValue(p.ordinaryReviews.getChain(account))
-	}
+	runtime.KeepAlive(touched)
 }
 
 func (p *demandPolicy) processActivity(activity *ledger.Activity) {

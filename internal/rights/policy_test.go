@@ -170,7 +170,7 @@ func TestStateIsBounded(t *testing.T) {
 	m.advanceTo(2 * time.Minute)
 	require.Zero(t, policy.busy.expiries.countEntries())
 	require.Zero(t, policy.busy.chains)
-	require.Zero(t, policy.busy.chainBits)
+	require.Zero(t, policy.busy.hasChain)
 	require.Empty(t, policy.hints.byAccount)
 }
 

@@ -2,9 +2,8 @@ package storage
 
 import (
 	"math/bits"
+	"runtime"
 	"slices"
-
-	"woodhaven.example/escrowdb/internal/prefetch"
 )
 
 type indexEntry struct {
@@ -57,7 +56,7 @@ type memtable struct {
 }
 
 // maxEntriesWithoutSlot bounds the work that inserts leave to a lookup.
-const maxEntriesWithoutSlot = 64
+const maxEntriesWithoutSlot = 256
 
 // reserveEntries makes room for entryCount entries.
 func (m *memtable) reserveEntries(entryCount int) {
@@ -73,6 +72,11 @@ func (m *memtable) getHomeSlot(hash uint64) uint32 {
 }
 
 func (m *memtable) fillSlots() {
+	var touched uint32
+	for _, entry := range m.entries[m.slotCount:] {
+		touched |= m.slots[m.getHomeSlot(entry.hash)]
+	}
+	runtime.KeepAlive(touched) // The loads above are independent, so they act as a prefetch.
 	for ; m.slotCount < len(m.entries); m.slotCount++ {
 		m.fillSlot(m.entries[m.slotCount].hash, m.slotCount)
 	}
@@ -84,7 +88,6 @@ func (m *memtable) insert(key IndexKey, value uint64) {
 	}
 	m.entries = append(m.entries, indexEntry{key.Hash, value})
 	m.orders.add(key.Order)
-	prefetch.LoadValue(&m.slots[m.getHomeSlot(key.Hash)])
 	if len(m.entries)-m.slotCount >= maxEntriesWithoutSlot {
 		m.fillSlots()
 	}
@@ -123,9 +126,6 @@ type memtableReader struct {
 	wrapped  []indexEntry
 }
 
-// gatherDistance is the number of entries by which the prefetches of readBatch run ahead.
-const gatherDistance = 32
-
 func (r *memtableReader) readBatch() ([]indexEntry, error) {
 	slots, batch := r.table.slots, r.batch[:0]
 	mask, slotIndex := uint32(len(slots)-1), r.nextSlot
@@ -135,7 +135,6 @@ func (r *memtableReader) readBatch() ([]indexEntry, error) {
 		batch = append(batch, indexEntry{value: uint64(number)})[:len(batch)+int(min(number, 1))]
 	}
 	for index := range batch {
-		prefetch.LoadValue(&r.table.entries[batch[min(index+gatherDistance, len(batch)-1)].value-1])
 		batch[index] = r.table.entries[batch[index].value-1]
 	}
 	if r.nextSlot == 0 {

@@ -1,6 +1,6 @@
 package storage
 
-import "woodhaven.example/escrowdb/internal/prefetch"
+import "runtime"
 
 // Prefetch loads the memtable slots that Find and Insert will read for hashes, so that their cache misses overlap.
 func (x *Index) Prefetch(hashes []uint64) {
@@ -14,7 +14,9 @@ func (m *memtable) prefetchSlots(hashes []uint64) {
 	if len(m.slots) == 0 {
 		return
 	}
+	var touched uint32
 	for _, hash := range hashes {
-		prefetch.LoadValue(&m.slots[m.getHomeSlot(hash)])
+		touched |= m.slots[m.getHomeSlot(hash)]
 	}
+	runtime.KeepAlive(touched)
 }

@@ -2,9 +2,9 @@ package stream
 
 import (
 	"fmt"
+	"runtime"
 
 	"woodhaven.example/escrowdb/internal/codec"
-	"woodhaven.example/escrowdb/internal/prefetch"
 )
 
 // Source is the committed records of a stream.
@@ -39,7 +39,6 @@ func ReadRecords(source Source, offset uint64, sizeLimit int) ([]byte, error) {
 	if err != nil || offset+uint64(len(data)) == source.GetEnd().Offset {
 		return data, err
 	}
-	prefetch.LoadBytes(data)
 	end := 0
 	for _, size := SplitRecord(data); size > 0; _, size = SplitRecord(data[end:]) {
 		end += size
@@ -52,6 +51,9 @@ func ReadChunk(source Source, offset uint64, sizeLimit int) ([]byte, error) {
 	remaining := source.GetEnd().Offset - offset
 	data, err := source.Read(offset, int(min(remaining, uint64(sizeLimit))))
 	if _, size := SplitRecord(data); err != nil || size > 0 || remaining == 0 {
+		if uint64(len(data)) < remaining {
+			prefetch(data)
+		}
 		return data, err
 	}
 	size := GetRecordSize(data)
@@ -59,6 +61,16 @@ func ReadChunk(source Source, offset uint64, sizeLimit int) ([]byte, error) {
 		return nil, fmt.Errorf("stream record at offset %d: %w", offset, codec.ErrMalformed)
 	}
 	return source.Read(offset, size)
+}
+
+// prefetch loads data into the cache with independent reads. A walk over its records would wait for each miss in turn.
+func prefetch(data []byte) {
+	const cacheLineSize = 64
+	var touched byte
+	for index := 0; index < len(data); index += cacheLineSize {
+		touched |= data[index]
+	}
+	runtime.KeepAlive(touched)
 }
 
 // Backlog is a Source in memory that drops acknowledged records. Its zero value is an empty stream.

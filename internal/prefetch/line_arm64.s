@@ -1,7 +1,0 @@
-#include "textflag.h"
-
-// func loadLine(address unsafe.Pointer)
-TEXT ·loadLine(SB), NOSPLIT, $0-8
-	MOVD address+0(FP), R0
-	PRFM (R0), PLDL1KEEP
-	RET
