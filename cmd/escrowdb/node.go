@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -47,6 +48,9 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 			}
 			options.ConfigPath, options.CredentialsDirectory = configPath, credentials.GetDirectory(configPath)
 			options.ProfileDirectory = os.Getenv("ESCROWDB_PPROF_DIRECTORY")
+			if options.ProfileAddress == "" {
+				runtime.MemProfileRate = 0 // The samples' stack traces take 1% of a saturated node's CPU.
+			}
 			return node.Run(command.Context(), options)
 		},
 	}
