@@ -13,7 +13,9 @@ import (
 const (
 	leaderRefreshInterval    = 2 * time.Second
 	minLeaderRefreshInterval = 200 * time.Millisecond
-	leaderRefreshTimeout     = time.Second
+	// electionRefreshInterval replaces minLeaderRefreshInterval once a node has reported an election.
+	electionRefreshInterval = 20 * time.Millisecond
+	leaderRefreshTimeout    = time.Second
 )
 
 // selectNode returns the responsive node for the next attempt of a call on accountID, or nil. It prefers the leader
@@ -66,7 +68,11 @@ func (c *Client) trackLeaders() {
 		if !c.refreshLeaders(source, nodesByName) {
 			c.staleLeaders.notify()
 		}
-		waitFor(c.lifetime, minLeaderRefreshInterval)
+		for range minLeaderRefreshInterval / electionRefreshInterval {
+			if !waitFor(c.lifetime, electionRefreshInterval) || c.leaderSource.Load() != nil {
+				break
+			}
+		}
 	}
 }
 

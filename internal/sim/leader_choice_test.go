@@ -40,14 +40,17 @@ func (r *scriptedRun) runRoutedLoad(duration time.Duration) {
 	}
 }
 
-func (r *scriptedRun) getLeader(shard int) *node {
-	return r.regions[regionUS].nodes[r.regions[regionUS].placement[shard][0].Index()]
+// movedShard is the shard of us whose leader the tests move.
+const movedShard = 1
+
+func (r *scriptedRun) getMovedShardLeader() *node {
+	return r.regions[regionUS].nodes[r.regions[regionUS].placement[movedShard][0].Index()]
 }
 
-// isLocalTo reports whether the given shard of us decided sample alone.
-func (r *scriptedRun) isLocalTo(shard int, sample *paymentSample) bool {
+// isLocalToMovedShard reports whether movedShard decided sample alone.
+func (r *scriptedRun) isLocalToMovedShard(sample *paymentSample) bool {
 	return sample.region == regionUS && !sample.isCrossRegion &&
-		ids.GetShard(r.traffic.getAccountID(sample.Account), r.cluster.ShardCount) == shard
+		ids.GetShard(r.traffic.getAccountID(sample.Account), r.cluster.ShardCount) == movedShard
 }
 
 // throttledMachine is frozen for the rest of each period in which its packets have used the quota.
@@ -91,17 +94,17 @@ func TestSlowLeaderMovesOnceAndItsShardRecovers(t *testing.T) {
 	run.runRoutedLoad(6 * time.Second)
 	require.Equal(t, handoverCount, run.sumCounter("leadership_handovers"), "a healthy cluster does not move")
 
-	slowed, slowTime := run.getLeader(1), run.now-run.loadStart
+	slowed, slowTime := run.getMovedShardLeader(), run.now-run.loadStart
 	machines[slowed].setSlowdown(2)
 	run.runRoutedLoad(16 * time.Second)
 	require.Equal(t, handoverCount+1, run.sumCounter("leadership_handovers"))
 	require.EqualValues(t, 1, slowed.process.host.GetCounter("speed_handovers"))
-	require.NotSame(t, slowed, run.getLeader(1))
+	require.NotSame(t, slowed, run.getMovedShardLeader())
 
 	run.finishRun()
 	getShare := func(start, end time.Duration) float64 {
 		share := run.getOnTimeShare(func(sample *paymentSample) bool {
-			return run.isLocalTo(1, sample) && sample.sentAt >= slowTime+start && sample.sentAt < slowTime+end
+			return run.isLocalToMovedShard(sample) && sample.sentAt >= slowTime+start && sample.sentAt < slowTime+end
 		})
 		t.Logf("on time from %v to %v after the slowdown: %.3f", start, end, share)
 		return share
@@ -115,19 +118,19 @@ func TestPlannedHandoverDelaysFewPayments(t *testing.T) {
 	run := startSingleCoreLoad(t)
 	run.runRoutedLoad(time.Second)
 	run.samples = nil
-	previous := run.getLeader(1)
+	previous := run.getMovedShardLeader()
 	previous.process.host.BeginShutdown()
 	run.runRoutedLoad(time.Second)
-	require.NotSame(t, previous, run.getLeader(1))
+	require.NotSame(t, previous, run.getMovedShardLeader())
 	run.finishRun()
 
 	var longestLatency time.Duration
 	for index := range run.samples {
-		if sample := &run.samples[index]; run.isLocalTo(1, sample) {
+		if sample := &run.samples[index]; run.isLocalToMovedShard(sample) {
 			longestLatency = max(longestLatency, sample.latency)
 		}
 	}
 	t.Logf("longest local latency: %v", longestLatency)
 	require.Less(t, longestLatency, 50*time.Millisecond)
-	require.Greater(t, run.getOnTimeShare(func(sample *paymentSample) bool { return run.isLocalTo(1, sample) }), 0.99)
+	require.Greater(t, run.getOnTimeShare(func(sample *paymentSample) bool { return run.isLocalToMovedShard(sample) }), 0.99)
 }
