@@ -80,7 +80,7 @@ func NewHost(options Options) (*Host, error) {
 	}
 	h.Now, h.outbox, h.directory = options.Clock.Elapsed(), outbox.New(h.Context, options.Network), shard.NewDirectory(h.Context, h.shards)
 	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
-	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed, Simulate: options.SimulateApply}
+	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed}
 	h.supportedVersions = version.GetSupported()
 	h.router, h.repair = router.New(h.Context, h.outbox), h.newRepairState()
 	var records map[uint32][][]byte

@@ -46,8 +46,6 @@ type Options struct {
 	Random    *rand.Rand
 	Logger    *slog.Logger
 	Tuning    turn.Tuning
-	// SimulateApply, if set, returns the time to apply an entry of byteCount, for a Clock that does not advance meanwhile.
-	SimulateApply func(byteCount int) time.Duration
 	// Pacer, if set, is kept informed of the state by which it advises the node's clients.
 	Pacer *pace.Pacer
 	// OnCluster, if set, is called with each configuration that the Host switches to, which may come from a peer.

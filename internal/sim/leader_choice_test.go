@@ -18,7 +18,7 @@ func startSingleCoreLoad(t *testing.T) *scriptedRun {
 	require.NoError(t, err)
 	run := startScriptedRun(t, Options{
 		Seed: 1, Workload: spec, AccountCount: 10_000, Rate: 3000, NodeCount: 6, ShardCount: 2, IsSingleCore: true, RouteToLeaders: true,
-	}, func(*scenario) {})
+	}, func(s *scenario) { s.tuning.RoundInterval = s.tuning.LoadedRoundInterval }) // The light traffic stands for a full load.
 	run.network.observe = nil
 	run.runFor(3 * time.Second) // The preferred leaders take over.
 	run.loadStart = run.now
