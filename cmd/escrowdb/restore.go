@@ -160,7 +160,8 @@ func (r *restoreCommand) printReport(report *admin.RestoreReport) {
 		r.Logger.Printf("  Completed from their other half: %d credits, %d debits", counts[ledger.RepairCredit], counts[ledger.RepairDebit])
 		r.Logger.Printf("  Settled once the lost writes are replayed: %d openings, %d holds, %d advances",
 			counts[ledger.RepairOpening], counts[ledger.RepairHold], counts[ledger.RepairAdvance])
-		r.Logger.Printf("  To reconcile: %d voided holds, %d released amounts", counts[ledger.RepairVoid], counts[ledger.RepairRelease])
+		r.Logger.Printf("  Reserved again once their holds are replayed: %d voided holds, %d released amounts",
+			counts[ledger.RepairVoid], counts[ledger.RepairRelease])
 		for _, period := range region.SummarizedPeriods {
 			r.Logger.Printf("  Shard %d has only summaries of the writes from %s to %s. Replay them, so that their IDs are known again.",
 				period.Shard, period.After.Format(time.RFC3339Nano), period.Until.Format(time.RFC3339Nano))

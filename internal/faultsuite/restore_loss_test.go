@@ -116,8 +116,10 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	output, err := exec.CommandContext(ctx, executable, "open", "us", "--data-dir", c.directory).CombinedOutput()
 	require.Error(t, err, "%s", output)
 	require.Contains(t, string(output), "summarized payments remain unreplayed in region us: 1 on ")
+	const risk = "a retry of one of them pays twice, unless its ID is time-ordered"
+	require.Contains(t, string(output), risk)
 	require.True(t, c.getStatuses("us")[0].GetClosed())
-	c.runCommand("open us --accept-unreplayed")
+	require.Regexp(t, "(?s)"+risk+".*Region us is open", c.runCommand("open us --accept-unreplayed"))
 
 	_, err = us.Deposit(ctx, "eu.shop", 1, client.WithMetadata(metadata), client.WithID(answers[depositCount-1].GetId()))
 	require.NoError(t, err, "the replay has recorded this deposit")

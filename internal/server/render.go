@@ -83,6 +83,9 @@ func fillWriteResponse(request *wire.Request, response *wire.Response, result *p
 	if request.Operation == wire.Operation_OPEN {
 		result.Id = request.Account
 	}
+	if response.HoldDeadline != 0 {
+		result.HoldDeadline = new(response.HoldDeadline)
+	}
 	if response.Reason != pb.Reason_none {
 		result.Status = pb.Status_refused
 	}

@@ -142,6 +142,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		}
 	}
 	target.Replay = &wire.Replay{Reason: answer.Reason, Timestamp: answer.Timestamp, LiftedFreezeIds: answer.LiftedFreezeIds}
+	target.Replay.HoldDeadline, target.Replay.HoldRemaining = answer.GetHoldDeadline(), source.HoldRemaining
 	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
 		timestamps, err := c.MergeToken(nil, "answer.consistency_token", answer.ConsistencyToken)
 		if err != nil {

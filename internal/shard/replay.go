@@ -36,7 +36,8 @@ func (l *Leader) buildAnswer(replay *wire.Replay) *ledger.Answer {
 	if replay == nil {
 		return nil
 	}
-	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp}
+	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline}
+	answer.ReconcilesHold, answer.HoldRemaining = replay.HoldRemaining != nil, replay.GetHoldRemaining()
 	periods := l.turn.Cluster.Regions[l.turn.Region].Restore.LostPeriods
 	if replay.IsUpperBound {
 		answer.Bound = ledger.BoundUpper
@@ -60,6 +61,8 @@ func newReplayFailure(operation *call.Operation, result *ledger.Result) *wire.Re
 		cause = "its region does not have it, and has had no restore at cluster version 4 or later"
 	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Operation == wire.Operation_UNFREEZE:
 		cause = "its answer has no timestamp, and so does not list the freezes that it lifted; send a new unfreeze"
+	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Replay.HoldRemaining != nil:
+		cause = "the hold stays released, since an unreplayed payment of a summarized period may be one of its captures"
 	case result.Replay == pb.ReplayOutcome_ambiguous:
 		cause = "its answer does not tell whether a summary includes it; check the account's entries"
 	}

@@ -473,6 +473,8 @@ type Replay struct {
 	// The timestamp is from a consistency token, which may include later writes.
 	IsUpperBound    bool     `protobuf:"varint,3,opt,name=is_upper_bound,json=isUpperBound,proto3" json:"is_upper_bound,omitempty"`
 	LiftedFreezeIds []string `protobuf:"bytes,4,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
+	HoldDeadline    uint64   `protobuf:"fixed64,5,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
+	HoldRemaining   *int64   `protobuf:"varint,6,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -533,6 +535,20 @@ func (x *Replay) GetLiftedFreezeIds() []string {
 		return x.LiftedFreezeIds
 	}
 	return nil
+}
+
+func (x *Replay) GetHoldDeadline() uint64 {
+	if x != nil {
+		return x.HoldDeadline
+	}
+	return 0
+}
+
+func (x *Replay) GetHoldRemaining() int64 {
+	if x != nil && x.HoldRemaining != nil {
+		return *x.HoldRemaining
+	}
+	return 0
 }
 
 // Hint announces an account's debits in a region.
@@ -943,8 +959,10 @@ type Response struct {
 	LiftedFreezeIds []string         `protobuf:"bytes,46,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
 	// The write's timestamp, if timestamp was raised for the consistency token.
 	WriteTimestamp uint64 `protobuf:"fixed64,47,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The deadline of a confirmed hold, unless its date may lag.
+	HoldDeadline  uint64 `protobuf:"fixed64,48,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1134,6 +1152,13 @@ func (x *Response) GetLiftedFreezeIds() []string {
 func (x *Response) GetWriteTimestamp() uint64 {
 	if x != nil {
 		return x.WriteTimestamp
+	}
+	return 0
+}
+
+func (x *Response) GetHoldDeadline() uint64 {
+	if x != nil {
+		return x.HoldDeadline
 	}
 	return 0
 }
@@ -1565,12 +1590,15 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x15allow_pending_credits\x18! \x01(\bR\x13allowPendingCredits\x12%\n" +
 	"\x0erequire_leader\x18\" \x01(\bR\rrequireLeader\x126\n" +
 	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\x12-\n" +
-	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\"\xa5\x01\n" +
+	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\"\x89\x02\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
 	"\x0eis_upper_bound\x18\x03 \x01(\bR\fisUpperBound\x12*\n" +
-	"\x11lifted_freeze_ids\x18\x04 \x03(\tR\x0fliftedFreezeIds\"{\n" +
+	"\x11lifted_freeze_ids\x18\x04 \x03(\tR\x0fliftedFreezeIds\x12#\n" +
+	"\rhold_deadline\x18\x05 \x01(\x06R\fholdDeadline\x12*\n" +
+	"\x0ehold_remaining\x18\x06 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01B\x11\n" +
+	"\x0f_hold_remaining\"{\n" +
 	"\x04Hint\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
@@ -1601,7 +1629,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xaa\b\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xcf\b\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -1627,7 +1655,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06stream\x18( \x01(\v2\x1f.escrowdb.v1.ReadStreamResponseR\x06stream\x12A\n" +
 	"\x0ereplay_outcome\x18- \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\rreplayOutcome\x12*\n" +
 	"\x11lifted_freeze_ids\x18. \x03(\tR\x0fliftedFreezeIds\x12'\n" +
-	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\"\x85\x02\n" +
+	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\x12#\n" +
+	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\"\x85\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -1801,6 +1830,7 @@ func file_internal_wire_request_proto_init() {
 	if File_internal_wire_request_proto != nil {
 		return
 	}
+	file_internal_wire_request_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

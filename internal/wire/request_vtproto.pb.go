@@ -286,6 +286,17 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldRemaining != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.HoldRemaining))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HoldDeadline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HoldDeadline))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.LiftedFreezeIds) > 0 {
 		for iNdEx := len(m.LiftedFreezeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LiftedFreezeIds[iNdEx])
@@ -689,6 +700,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldDeadline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HoldDeadline))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.WriteTimestamp != 0 {
 		i -= 8
@@ -1377,6 +1396,12 @@ func (m *Replay) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HoldDeadline != 0 {
+		n += 9
+	}
+	if m.HoldRemaining != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.HoldRemaining))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1607,6 +1632,9 @@ func (m *Response) SizeVT() (n int) {
 		}
 	}
 	if m.WriteTimestamp != 0 {
+		n += 10
+	}
+	if m.HoldDeadline != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -2549,6 +2577,36 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LiftedFreezeIds = append(m.LiftedFreezeIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldDeadline", wireType)
+			}
+			m.HoldDeadline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HoldDeadline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldRemaining", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldRemaining = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4125,6 +4183,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WriteTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 48:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldDeadline", wireType)
+			}
+			m.HoldDeadline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HoldDeadline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -5920,6 +5988,36 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LiftedFreezeIds = append(m.LiftedFreezeIds, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldDeadline", wireType)
+			}
+			m.HoldDeadline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HoldDeadline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldRemaining", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldRemaining = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7505,6 +7603,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WriteTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 48:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldDeadline", wireType)
+			}
+			m.HoldDeadline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HoldDeadline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
