@@ -85,7 +85,7 @@ twice. So did the rest of a partial write, which no payment count shows; that st
 60 simulated restores with 18 summarized periods, and plain IDs for half of the payments, replayed 6,204 writes: 3,408 skipped, 1,212 recorded
 and 1,584 applied. Every balance was that of a run without a loss, and 1,682 further refunds met their exact limit.
 
-A replayed hold gets its whole timeout again. Its original deadline is unknown if the region's timestamps lagged, and late is the
+At first, a replayed hold [always](restore-holds.md) got its whole timeout again. Its original deadline is unknown if the region's timestamps lagged, and late is the
 safe side.
 
 ## Expiries that are lost

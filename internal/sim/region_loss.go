@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/backup"
 	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/token"
@@ -29,12 +30,19 @@ type regionLoss struct {
 	report *backup.RegionReport
 	// balances is the expected balance, by account ID.
 	balances map[string]int64
+	tight    tightWorkload
+	// lossTime is when the region's nodes stopped. restartTime is 0, or when they restarted in isolation, so that their
+	// timestamps may lag.
+	lossTime, restartTime time.Duration
+	// pendingCreditID is the last write, if every shard was salvaged at the instant of its confirmation.
+	pendingCreditID string
 }
 
 func (s *simulation) loseAndRestoreRegion() {
 	l := &regionLoss{
 		restoreWorkload: restoreWorkload{s: s, region: s.random.IntN(len(s.regions)), budgets: map[string]int64{}}, balances: map[string]int64{},
 	}
+	l.tight.loss = l
 	s.logger.Info("region loss", "region", l.region)
 	salvaged, remove := s.openArchive()
 	defer remove()
@@ -44,19 +52,29 @@ func (s *simulation) loseAndRestoreRegion() {
 	s.counters["sim_restore_summarized_periods"] += uint64(len(l.report.SummarizedPeriods))
 	for _, repair := range l.report.Repairs {
 		s.counters["sim_restore_repair_"+string(repair.Kind)]++
+		if repair.Kind == ledger.RepairCredit && repair.PaymentID == l.pendingCreditID {
+			s.counters["sim_restore_pending_credits_lost"]++
+		}
 	}
 	l.waitForEqualAudits()
 	s.waitUntilRecovered()
 	// A region may count a peer as unreachable for a second after it returns.
 	s.runFor(time.Second)
 	l.checkLostToken()
-	l.replayWrites()
+	l.replayRecord()
 	s.openRegion(l.region)
+	l.checkCaptures()
+	l.checkSecondReplay()
 	l.checkRetries()
 	l.checkRefundLimits()
+	expiryDeadline := l.lossTime + expiringHoldTimeout + maxTimeError
+	if l.restartTime != 0 {
+		// The restore postpones each hold whose timestamp may lag by the age of the oldest.
+		expiryDeadline += s.now - l.restartTime
+	}
 	l.waitForEqualAudits()
-	for _, accountID := range l.accountIDs {
-		l.checkAccount(s.random.IntN(len(s.regions)), accountID)
+	for _, accountID := range slices.Concat(l.accountIDs, l.tight.accountIDs) {
+		l.checkAccount(s.random.IntN(len(s.regions)), accountID, expiryDeadline)
 	}
 	s.checkFeedsAfterRestore(l.region)
 }
@@ -80,16 +98,31 @@ func (l *regionLoss) writeUntilLoss(salvaged *backup.Archive) {
 		salvageRounds[shard] = drawElement(random, lossRoundCount-1, random.IntN(lossRoundCount)-1)
 	}
 	l.runRound([]*replayedWrite{l.newOpening(l.region), l.newOpening((l.region + 1) % len(s.regions))})
+	l.tight.openAccounts()
+	l.tight.runBorrowingDebit()
+	if random.drawChance(0.2) {
+		salvageRounds = slices.Repeat([]int{lossRoundCount - 1}, len(salvageRounds))
+	}
 	for round := range lossRoundCount {
 		if round == isolationRound {
+			l.tight.runBorrowingDebit()
 			l.changeIsolation(1)
+			if random.drawChance(0.25) {
+				l.restartRegion()
+			}
 		}
 		l.runRound(l.drawRound())
+		if l.tight.runSteps(tightStepCount); round == lossRoundCount-1 {
+			l.tight.runLastTransfer()
+		}
 		for shard, salvageRound := range salvageRounds {
 			if salvageRound == round && !isLostInCatchUp {
 				l.salvageShard(salvaged, shard)
 			}
 		}
+	}
+	if !isLostInCatchUp && slices.Min(salvageRounds) == lossRoundCount-1 {
+		l.pendingCreditID = l.rounds[len(l.rounds)-1][0].id
 	}
 	if isLostInCatchUp {
 		s.runFor(2 * time.Second)
@@ -100,7 +133,16 @@ func (l *regionLoss) writeUntilLoss(salvaged *backup.Archive) {
 	for _, lost := range s.regions[l.region].nodes {
 		lost.cutPower()
 	}
+	l.lossTime = s.now
 	l.changeIsolation(-1)
+}
+
+func (l *regionLoss) restartRegion() {
+	l.restartTime = l.s.now
+	for _, target := range l.s.regions[l.region].servers {
+		target.killProcess()
+		l.s.scheduleAfter(time.Second, target.startProcess)
+	}
 }
 
 // salvageShard keeps what one replica has of the region's stream now.
@@ -136,13 +178,21 @@ func (l *regionLoss) executeWrites(region int, writes []*replayedWrite) []*pb.Re
 }
 
 func (l *regionLoss) runRound(writes []*replayedWrite) {
+	l.runWrites(writes)
+	for _, write := range writes {
+		if write.answer.Status == pb.Status_confirmed {
+			l.recordConfirmation(write)
+		}
+	}
+}
+
+func (l *regionLoss) runWrites(writes []*replayedWrite) {
 	for index, result := range l.executeWrites(l.region, writes) {
 		write := writes[index]
 		if write.answer = result.GetWrite(); write.answer == nil {
 			failRun("{%v} returned {%v}", write.operation, result)
 		}
-		if write.answer.Status == pb.Status_confirmed {
-			l.recordConfirmation(write)
+		if write.answerTime = l.s.now; write.answer.Status == pb.Status_confirmed {
 			l.addEffect(write)
 		}
 	}
@@ -157,6 +207,16 @@ func (l *regionLoss) readAccount(region int, accountID, consistencyToken string)
 	request := l.s.newRequest(consistencyToken)
 	request.Operation, request.Account = wire.Operation_GET_ACCOUNT, accountID
 	return l.s.callNode(l.s.drawServer(region), request)
+}
+
+// requireAccount retries a read until it succeeds.
+func (l *regionLoss) requireAccount(region int, accountID string) *pb.Account {
+	read := &replayedWrite{operation: &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: accountID}}}}
+	result := l.executeWrites(region, []*replayedWrite{read})[0]
+	if result.GetAccount() == nil {
+		failRun("a read of %s in region %d returned {%v}", accountID, region, result)
+	}
+	return result.GetAccount()
 }
 
 // checkLostToken requires an error for the token of a write in the lost period, and none for its replacement.
@@ -176,6 +236,14 @@ func (l *regionLoss) checkLostToken() {
 func (l *regionLoss) addEffect(write *replayedWrite) {
 	for accountID, change := range write.balanceChanges {
 		l.balances[accountID] += change
+	}
+	switch capture := write.operation.GetCaptureHold(); {
+	case write.hold == nil:
+		write.remaining = write.operation.GetCreateHold().GetAmount()
+	case capture.GetKeepOpen():
+		write.hold.remaining -= capture.Amount
+	default:
+		write.hold.remaining = 0
 	}
 }
 
@@ -202,8 +270,9 @@ func (l *regionLoss) waitForEqualAudits() {
 	failRun("the audits differ %v after a restore: %v", recoveryTimeout, audits)
 }
 
-// checkAccount requires the expected balance, apart from any advance that is not repaid, and entries that add up to it.
-func (l *regionLoss) checkAccount(region int, accountID string) {
+// checkAccount requires the balance and held amount of a run without the loss, entries that add up to it, and no unpaid
+// advance. Holds with a short timeout may stay open until expiryDeadline.
+func (l *regionLoss) checkAccount(region int, accountID string, expiryDeadline time.Duration) {
 	page, err := blockingCluster{l.s}.ListEntries(region, &pb.ListEntriesRequest{AccountId: accountID, PageSize: server.MaxPageSize})
 	for deadline := l.s.now + recoveryTimeout; err != nil && l.s.now < deadline; l.s.runFor(statusPollInterval) {
 		page, err = blockingCluster{l.s}.ListEntries(region, &pb.ListEntriesRequest{AccountId: accountID, PageSize: server.MaxPageSize})
@@ -215,11 +284,22 @@ func (l *regionLoss) checkAccount(region int, accountID string) {
 			debt += entry.GetAmount()
 		}
 	}
-	if expected := l.balances[accountID]; debt < 0 || entrySum-debt != expected {
+	if expected := l.balances[accountID]; debt != 0 || entrySum != expected {
 		failRun("after a restore and a replay, %s has %d with an advance of %d in region %d, expected %d: %v",
 			accountID, entrySum, debt, region, expected, page.GetEntries())
 	}
-	if response := l.readAccount(region, accountID, ""); len(response.Accounts) == 0 || response.Accounts[0].Balance != fmt.Sprint(entrySum) {
-		failRun("after a restore, the entries of %s add up to %d in region %d, and a read returns {%v}", accountID, entrySum, region, response)
+	var held int64
+	for _, write := range slices.Concat(l.rounds...) {
+		if write.accountID == accountID && write.getHoldTimeout() > expiringHoldTimeout {
+			held += write.remaining
+		}
+	}
+	account := l.requireAccount(region, accountID)
+	for account.Held != fmt.Sprint(held) && l.s.now < expiryDeadline {
+		l.s.runFor(10 * statusPollInterval)
+		account = l.requireAccount(region, accountID)
+	}
+	if account.Balance != fmt.Sprint(entrySum) || account.Held != fmt.Sprint(held) {
+		failRun("after a restore and a replay, region %d has {%v}, expected a balance of %d with %d held", region, account, entrySum, held)
 	}
 }

@@ -12,6 +12,7 @@ func TestRestoreFaultReachesEveryRepair(t *testing.T) {
 	missing := []string{
 		"repair_credit", "repair_debit", "repair_opening", "repair_hold", "repair_advance", "repair_void", "repair_release",
 		"replay_skipped", "replay_recorded", "replay_applied", "refund_limits", "lost_tokens",
+		"spent_expiries", "borrowed_debits", "pending_credits_lost", "debits_before_pending_credits", "captures_confirmed", "captures_refused",
 	}
 	for seed := uint64(1); seed <= 100 && len(missing) > 0; seed++ {
 		result := Run(Options{Seed: seed, Faults: []string{"restore"}, Duration: time.Second})

@@ -56,7 +56,7 @@ func (f replayFixture) loseAndRestore() {
 
 func (f replayFixture) requireReplay(expected pb.ReplayOutcome, writes ...*replayedWrite) {
 	for _, write := range writes {
-		result := f.loss.replayRound([]*replayedWrite{write})[0]
+		result := f.loss.replayBatch([]*pb.AnsweredWrite{write.getAnsweredWrite()})[0]
 		require.Equal(f.t, expected.String(), result.Outcome.String(), "%v: %s", write.operation, result.Message)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
@@ -19,7 +17,12 @@ type replayedWrite struct {
 	// balanceChanges is the write's effect, by account ID.
 	balanceChanges map[string]int64
 	// answer is that from before the restore.
-	answer *pb.WriteResponse
+	answer     *pb.WriteResponse
+	answerTime time.Duration
+	// hold is that of a capture or void.
+	hold *replayedWrite
+	// remaining is what the confirmed follow-ups have left of a confirmed hold.
+	remaining int64
 }
 
 // restoreWorkload draws rounds of writes in one region, on accounts of its own. A write depends only on the confirmed
@@ -95,12 +98,8 @@ func (w *restoreWorkload) drawPayment(accountID string) *replayedWrite {
 		write.balanceChanges[accountID] = 5 * amount
 		return write
 	case 1, 2:
-		write.payees = []*pb.Payee{{To: drawElement(random, others...), Amount: amount}}
-		write.operation.Request = &pb.Operation_CreateHold{
-			CreateHold: &pb.CreateHoldRequest{AccountId: accountID, Id: write.id, To: write.payees[0].To, Amount: amount,
-				// A short timeout passes during the restore.
-				Timeout: durationpb.New(drawElement(random, time.Hour, time.Hour, 2*time.Second))},
-		}
+		// A short timeout passes during the restore.
+		write.setHold(drawElement(random, others...), amount, drawElement(random, time.Hour, time.Hour, 2*time.Second))
 		return w.spendBudget(write, amount)
 	default:
 		for _, index := range random.Perm(len(others))[:min(len(others), 1+random.IntN(3))] {
@@ -128,14 +127,19 @@ func (w *restoreWorkload) drawFollowUp(parent *replayedWrite) *replayedWrite {
 	case parent.operation.GetCreateHold() == nil:
 		return w.spendBudget(w.newRefund(parent, payee.To, amount), amount)
 	case random.drawChance(0.15):
+		write.hold = parent
 		write.operation.Request = &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{AccountId: write.accountID, HoldId: parent.id, Id: write.id}}
 	default:
-		write.addPayee(payee.To, amount)
-		write.operation.Request = &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
-			AccountId: write.accountID, HoldId: parent.id, Id: write.id, Amount: amount, KeepOpen: random.drawChance(0.6),
-		}}
+		write.setCapture(parent, amount, random.drawChance(0.6))
 	}
 	return write
+}
+
+func (w *replayedWrite) setCapture(hold *replayedWrite, amount int64, keepOpen bool) {
+	w.addPayee(hold.payees[0].To, amount)
+	w.hold, w.operation.Request = hold, &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
+		AccountId: w.accountID, HoldId: hold.id, Id: w.id, Amount: amount, KeepOpen: keepOpen,
+	}}
 }
 
 func (w *replayedWrite) isFunding() bool {

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+const (
+	tightAccountCount = 3
+	// tightStepCount is the number of tight writes after each round.
+	tightStepCount = 4
+	// expiringHoldTimeout passes before the loss or during the restore, but not during a replay.
+	expiringHoldTimeout = 3 * time.Second
+)
+
+// tightWorkload draws one write at a time, on accounts of its own. Most debits spend all that their account has, and so
+// depend on every earlier credit, grant, void and expiry.
+type tightWorkload struct {
+	loss       *regionLoss
+	accountIDs []string
+	holds      []*replayedWrite
+	// lastAccountID is the account that the last write funded.
+	lastAccountID string
+	// expiryWaitCount bounds the length of a run.
+	expiryWaitCount int
+}
+
+func (w *tightWorkload) runWrite(write *replayedWrite) (isConfirmed bool) {
+	w.loss.runWrites([]*replayedWrite{write})
+	return write.answer.Status == pb.Status_confirmed
+}
+
+func (w *tightWorkload) openAccounts() {
+	for range tightAccountCount {
+		opening := w.loss.newOpening(w.loss.region)
+		opening.operation.GetCreateAccount().OpeningBalance, opening.balanceChanges = 0, nil
+		w.runWrite(opening)
+		w.accountIDs = append(w.accountIDs, opening.id)
+	}
+}
+
+// runDeposit deposits in region, which then has the rights.
+func (w *tightWorkload) runDeposit(region int, accountID string) {
+	write, amount := w.loss.newWrite(accountID), 1+w.loss.s.random.Int64N(300)
+	if region != w.loss.region {
+		write.id = w.loss.s.mintOrderedID(region)
+	}
+	write.operation.Request = &pb.Operation_Deposit{Deposit: &pb.DepositRequest{AccountId: accountID, Id: write.id, Amount: amount}}
+	write.balanceChanges[accountID], w.lastAccountID = amount, accountID
+	w.runWrite(write)
+}
+
+// runBorrowingDebit needs the links to the other regions.
+func (w *tightWorkload) runBorrowingDebit() {
+	s := w.loss.s
+	accountID := drawElement(s.random, w.accountIDs...)
+	w.runDeposit((w.loss.region+1)%len(s.regions), accountID)
+	available, _ := strconv.ParseInt(w.loss.requireAccount(w.loss.region, accountID).Available, 10, 64)
+	w.runDebit(accountID, available)
+}
+
+func (w *tightWorkload) runSteps(count int) {
+	random := w.loss.s.random
+	for range count {
+		openHolds := slices.DeleteFunc(slices.Clone(w.holds), func(hold *replayedWrite) bool { return hold.remaining == 0 })
+		if len(openHolds) > 0 && random.drawChance(0.35) {
+			w.runFollowUp(drawElement(random, openHolds...))
+		} else {
+			w.spendShare(drawElement(random, w.lastAccountID, w.lastAccountID, drawElement(random, w.accountIDs...)))
+		}
+	}
+}
+
+func (w *tightWorkload) spendShare(accountID string) {
+	share, _ := strconv.ParseInt(w.loss.requireAccount(w.loss.region, accountID).Rights[w.loss.s.cluster.Regions[w.loss.region].Name], 10, 64)
+	if share == 0 {
+		w.runDeposit(w.loss.region, accountID)
+	} else {
+		w.runDebit(accountID, drawElement(w.loss.s.random, share, share, share, (share+1)/2))
+	}
+}
+
+func (w *tightWorkload) drawPayee(payerID string) string {
+	return drawElement(w.loss.s.random, slices.DeleteFunc(slices.Clone(w.accountIDs), func(other string) bool { return other == payerID })...)
+}
+
+func (w *tightWorkload) runDebit(accountID string, amount int64) {
+	random, write := w.loss.s.random, w.loss.newWrite(accountID)
+	switch random.IntN(8) {
+	case 0:
+		write.operation.Request = &pb.Operation_Withdraw{Withdraw: &pb.WithdrawRequest{AccountId: accountID, Id: write.id, Amount: amount}}
+		write.balanceChanges[accountID] = -amount
+		w.runWrite(write)
+	case 1, 2, 3:
+		write.setHold(w.drawPayee(accountID), amount, drawElement(random, time.Hour, expiringHoldTimeout))
+		if w.runWrite(write) {
+			w.holds = append(w.holds, write)
+		}
+	default:
+		w.runTransfer(write, amount)
+	}
+}
+
+func (w *tightWorkload) runTransfer(write *replayedWrite, amount int64) {
+	w.lastAccountID = w.drawPayee(write.accountID)
+	write.addPayee(w.lastAccountID, amount)
+	write.operation.Request = &pb.Operation_Transfer{Transfer: &pb.TransferRequest{AccountId: write.accountID, Id: write.id, Payees: write.payees}}
+	w.runWrite(write)
+}
+
+// runLastTransfer returns at the confirmation of a transfer, whose credit may still be pending.
+func (w *tightWorkload) runLastTransfer() {
+	w.runDeposit(w.loss.region, w.lastAccountID)
+	w.runTransfer(w.loss.newWrite(w.lastAccountID), 1)
+}
+
+// runFollowUp captures or voids hold, or waits for its expiry and spends what that released.
+func (w *tightWorkload) runFollowUp(hold *replayedWrite) {
+	s := w.loss.s
+	if w.lastAccountID = hold.accountID; hold.getHoldTimeout() != expiringHoldTimeout || w.expiryWaitCount == 2 || s.random.drawChance(0.3) {
+		w.runWrite(w.loss.drawFollowUp(hold))
+		return
+	}
+	w.expiryWaitCount++
+	s.runFor(max(0, hold.answerTime+expiringHoldTimeout+200*time.Millisecond-s.now))
+	if w.holds = slices.DeleteFunc(w.holds, func(other *replayedWrite) bool { return other == hold }); s.random.drawChance(0.8) {
+		s.counters["sim_restore_spent_expiries"]++
+		w.spendShare(hold.accountID)
+	}
+}
+
+func (w *replayedWrite) setHold(payeeID string, amount int64, timeout time.Duration) {
+	w.payees = []*pb.Payee{{To: payeeID, Amount: amount}}
+	w.operation.Request = &pb.Operation_CreateHold{
+		CreateHold: &pb.CreateHoldRequest{AccountId: w.accountID, Id: w.id, To: payeeID, Amount: amount, Timeout: durationpb.New(timeout)},
+	}
+}
+
+func (w *replayedWrite) getHoldTimeout() time.Duration {
+	return w.operation.GetCreateHold().GetTimeout().AsDuration()
+}

@@ -1,0 +1,52 @@
+# Replays with tight balances, and the state of holds
+
+## Problem
+
+A replay had [reopened an expired hold](restore-repeats.md#expiries-that-are-lost), and the simulator could not have found it: its accounts
+spent only their deposits, it accepted unpaid advances, and it replayed in an order of its own. It now also has three accounts whose debits
+take their whole share, borrows rights, waits for expiries, restarts the isolated region in one run of four, and passes the record through
+the code of `escrowdb replay`. It requires no listed write, the balances and held amounts of a run without the loss, and the right answer
+to a capture of every unclosed hold. 39 of the first 60 seeds failed, in three ways:
+
+| Failure | Seeds | Cause |
+| --- | --- | --- |
+| A capture of an expired hold was confirmed | 19 | The hold got its whole timeout again. |
+| A capture of an open hold was refused | 17 | The restore had released it, after a summary or a lost opening of its payee. |
+| A write was unfunded | 3 | Not traced in these seeds. With every fix but the advance below, other seeds fail in this way. |
+
+## Deadlines
+
+The replay could not keep a deadline, since a lagging timestamp looks like any other.
+
+| Option | Outcome |
+| --- | --- |
+| Ask the surviving regions whether the lost one lagged | Rejected: that depends on restarts that they did not see. |
+| The answer has `hold_deadline`, unless the date may lag | Chosen. A record that lacks the field errs on the late side. |
+| Expire an overdue hold as it is replayed | Rejected on reading the code: every voided hold would read as expired, and every capture would show a negative release. |
+| Reconcile the unclosed holds at the end | Chosen. The same step reopens the released ones. |
+
+Without the field, the end of the timeout cannot be known. Such a hold expires on evidence, as before. An advance can hide that evidence, so an
+unpaid advance for a debit after the deadline now counts too.
+
+## Released holds
+
+| Option | Outcome |
+| --- | --- |
+| Post the summarized hold as a new one, and release what each summarized capture took | Rejected: the captured money has left, so the whole amount may be unfunded. |
+| Let the ledger sum the captures | Rejected: a summary leaves gaps in their sequence numbers, so it would scan the account's history in one command. |
+| The command sends what the record's captures have left | Chosen. The ledger refuses while a payment of the period is unreplayed, and the command sends 0 if a follow-up has no known outcome. |
+
+The reopened hold numbers its follow-ups from its stream offset, which is above every earlier sequence number. The first version
+reopened a summarized hold whose expiry had survived, which 1 of 500 seeds found. A restored shard now also indexes an expiry by its hold alone.
+
+## Advances for replays
+
+An account with 100 places a hold of 100, voids it, and pays 100. If only that payment's credit survives, the restore debits the account, and
+no order of replays funds the hold. Two transfers that go out and come back do the same. The shard now remembers the reconstructed debits, and
+advances an unfunded replay at most the sum of those after its timestamp. So a missing deposit is still reported for any later write.
+
+## Order
+
+Two more cases came from reading the code. The command replayed one region's writes after another's, and a node did not let a debit wait for a
+capture, whose request names no payee. In both a later debit can take the money of an earlier one, and a cycle or a hold then stays unfunded.
+The command now ends a region's batch where a write depends on another region's, and a debit waits for the earlier captures of its batch.
