@@ -168,6 +168,9 @@ func (l *Ledger) indexRecord(record *Record, account row, self link) {
 			l.index.Insert(newFollowUpKey(&write, record.origin, write.GetProgress().Sequence), uint64(self))
 		}
 	}
+	if record.Kind == KindExpiry && l.replay != nil {
+		l.index.Insert(newExpiryKey(&record.Posting, record.origin), uint64(self))
+	}
 	if record.ordinal%anchorInterval == 0 {
 		l.index.Insert(newAnchorKey(record.Account, record.ordinal), uint64(self))
 	}

@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"bytes"
 	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/storage"
 )
 
 // GetAgreedDeadline returns the deadline of a confirmed hold whose date cannot lag, and otherwise 0.
@@ -73,7 +75,7 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 	return pb.ReplayOutcome_applied, l.postWrite(&rest, result)
 }
 
-// isVoidedByRestore reports whether a restore closed hold, and no later write has done so in its place.
+// isVoidedByRestore reports whether a restore closed hold, which no surviving expiry or later write has closed.
 func (l *Ledger) isVoidedByRestore(hold *Hold) (bool, error) {
 	last := hold.Last
 	for last.Role == RoleUnreserved && last.keepsHoldOpen() {
@@ -82,7 +84,20 @@ func (l *Ledger) isVoidedByRestore(hold *Hold) (bool, error) {
 			return false, err
 		}
 	}
-	return last.Role == RoleRecorded || last.isRestoreVoid(), nil
+	if last.Role != RoleRecorded && !last.isRestoreVoid() {
+		return false, nil
+	}
+	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: AppendVoidDetail(nil, hold.PaymentName.String())}
+	found, err := l.findRecord(newExpiryKey(&sibling, hold.origin), &last, func() bool {
+		return last.Kind == KindExpiry && last.Account == hold.Account && last.origin == hold.origin && bytes.Equal(last.Detail, sibling.Detail)
+	})
+	return found == 0, err
+}
+
+// newExpiryKey returns the key under which a restored shard also indexes the expiry of the hold that sibling follows. Its sequence
+// number is unknown if a summary hides the hold's captures.
+func newExpiryKey(sibling *Posting, origin int) storage.IndexKey {
+	return newFollowUpKey(sibling, origin, 0)
 }
 
 // isRestoreVoid relies on the fact that any other void releases something. Earlier releases stored an estimate, under the name

@@ -85,3 +85,17 @@ func TestUnpaidAdvanceProvesAnExpiry(t *testing.T) {
 	c.requireBalance(us, payer, 0, 0)
 	c.requireOutcome(us, newCapture(payer, "late", "hold", 1000, false), pb.Reason_hold_expired)
 }
+
+func TestSummarizedHoldStaysClosedIfItsExpirySurvives(t *testing.T) {
+	c := newOpenedCluster(t)
+	c.replicate()
+	answered := c.executeWrites(newHold(payer, "hold", farPayee, 50), newCapture(payer, "summarized-capture", "hold", 5, true))
+	nets := c.sendAsNets()
+	c.now += cut.Timestamp(2 * testHoldTimeout)
+	c.expireHolds(us, 10)
+	c.restoreFromNets(nets, 0)
+	c.requireReplay(pb.ReplayOutcome_recorded, answered...)
+	c.restartReplica(us, 0)
+	c.requireReplay(pb.ReplayOutcome_skipped, newReconciliation(answered[0], 45))
+	c.requireBalance(us, payer, 995, 0)
+}
