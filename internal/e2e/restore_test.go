@@ -69,7 +69,7 @@ func TestRestoreReplayAndOpen(t *testing.T) {
 	cluster.writeRecord(t, "", "{")
 	require.Contains(t, cluster.requireFailure(t, "replay", recordPath), "record.jsonl:2: ")
 	cluster.requireBalances(t, map[string]int64{payer: 100})
-	cluster.writeRecord(t, `{"request": {"deposit": {"account_id": "` + payer + `", "id": "us.unanswered", "amount": 5}}, "answer": null}`)
+	cluster.writeRecord(t, `{"request": {"deposit": {"account_id": "`+payer+`", "id": "us.unanswered", "amount": 5}}, "answer": null}`)
 	output := cluster.requireFailure(t, "replay", recordPath)
 	for _, pattern := range []string{`applied +4\n`, `recorded +1\n`, `skipped +1\n`, `record.jsonl:1 .* us.unanswered +unanswered`} {
 		require.Regexp(t, pattern, output)

@@ -17,10 +17,12 @@ func splitByRegion(writes []*Write) (queues [][]*Write) {
 	isMixed := slices.ContainsFunc(writes, func(write *Write) bool { return write.region != writes[0].region })
 	for _, write := range writes {
 		request := &wire.Request{Operation: write.operation, Account: write.Account, Payees: write.payees}
-		if write.operation == wire.Operation_HOLD {
+		switch write.operation {
+		case wire.Operation_HOLD:
 			holdPayees[write.getKey()] = write.payees
-		} else if write.operation == wire.Operation_CAPTURE {
+		case wire.Operation_CAPTURE:
 			request.Payees = holdPayees[write.getFollowedHold()]
+		default:
 		}
 		isOtherRegion := func(other *Write) bool { return other != nil && other.region != write.region }
 		if isMixed && slices.ContainsFunc(order.AddWrite(request, write), isOtherRegion) {

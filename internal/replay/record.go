@@ -63,7 +63,9 @@ type writeKey struct {
 	isOpening   bool
 }
 
-func (w *Write) getKey() writeKey { return writeKey{w.Account, w.ID, w.operation == wire.Operation_OPEN} }
+func (w *Write) getKey() writeKey {
+	return writeKey{w.Account, w.ID, w.operation == wire.Operation_OPEN}
+}
 
 // Parse returns the writes in the JSON lines of input, except those that the API rejected. Its error names each bad line.
 func Parse(cluster *config.Cluster, fileName string, input io.Reader) (writes []*Write, _ error) {
