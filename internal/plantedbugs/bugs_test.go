@@ -135,6 +135,9 @@ var plantedBugs = []plantedBug{
 	{"read_changed_account", "local_delay,loss", []substitution{
 		{"shard/credit/barrier.go", "b.countChanges(key) == changeCount", "b.countChanges(key) >= changeCount"},
 	}},
+	{"use_copy_without_credit", "local_delay,loss", []substitution{
+		{"shard/credit/barrier.go", "b.turn.RecordFailure(err); hasCredit {", "b.turn.RecordFailure(err); hasCredit && false {"},
+	}},
 	{"confirm_before_watched_credit", "local_delay,loss", []substitution{
 		{"shard/credit/watch_list.go", "return found || ", "return found && false || "},
 	}},

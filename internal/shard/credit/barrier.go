@@ -139,6 +139,24 @@ func (b *Barrier) ReadAccount(key ledger.AccountKey, deadline time.Duration, res
 	})
 }
 
+// CheckAccount is a faster ReadAccount for a caller that has just copied the account's state. It calls useCopy after a round in
+// which no credit has arrived, since the copy was then complete. Otherwise it watches the account, and calls respond.
+func (b *Barrier) CheckAccount(key ledger.AccountKey, deadline time.Duration, useCopy, respond func()) {
+	if b.watches[key] != nil {
+		b.readWatched(key, deadline, respond)
+		return
+	}
+	arrivalCount := b.ledger.GetArrivalCount()
+	b.AwaitRound(deadline, func() {
+		hasCredit, err := b.ledger.MayHaveCreditSince(key, arrivalCount)
+		if b.turn.RecordFailure(err); hasCredit {
+			b.readWatched(key, deadline, respond)
+		} else {
+			useCopy()
+		}
+	})
+}
+
 // countChanges returns a number that rises with every change of an account. A net change adds no posting.
 func (b *Barrier) countChanges(key ledger.AccountKey) uint64 {
 	return b.ledger.GetPostingCount(key) + uint64(b.ledger.CountAppliedNets())

@@ -13,6 +13,7 @@ import (
 //
 //	enable                             commits version 4, which the first proposed entry does too
 //	read id=ID [timeout=DURATION]
+//	check id=ID                        copies the balance, and then checks the copy
 //	watch id=ID [timeout=DURATION]     holds a watch until release
 //	release                            releases the oldest watch that is in effect
 //	end round=N through=N [term=N]     delivers an answer of shard 1, whose stream ends after that credit
@@ -29,6 +30,13 @@ func (l *testLeader) enableBarrier() {
 func (l *testLeader) readAccount() {
 	name, key := l.GetString("id"), l.GetAccountKey(l.Ledger, localAccountID)
 	l.barrier.ReadAccount(key, l.NewOperation(nil).Deadline, func() { l.LogEventf("%s reads %d", name, l.Ledger.GetShare(key, 0)) })
+}
+
+func (l *testLeader) checkAccount() {
+	name, key := l.GetString("id"), l.GetAccountKey(l.Ledger, localAccountID)
+	copied := l.Ledger.GetShare(key, 0)
+	l.barrier.CheckAccount(key, l.NewOperation(nil).Deadline, func() { l.LogEventf("%s reads its copy, %d", name, copied) },
+		func() { l.LogEventf("%s reads %d", name, l.Ledger.GetShare(key, 0)) })
 }
 
 func (l *testLeader) watchAccount() {

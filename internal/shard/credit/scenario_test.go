@@ -52,7 +52,7 @@ func TestScenarios(t *testing.T) {
 					l.exchange.ResendCredits(peerShard)
 				},
 				"enable": l.enableBarrier, "read": l.readAccount, "watch": l.watchAccount, "release": l.releaseWatch, "end": l.receiveEnd,
-				"round": l.receiveRound, "lookup": l.lookUpTransfer,
+				"check": l.checkAccount, "round": l.receiveRound, "lookup": l.lookUpTransfer,
 			},
 		}
 	})

@@ -14,23 +14,22 @@ import (
 )
 
 func TestAccountSumsAreDecimalBeyondInt64(t *testing.T) {
-	var state *wire.AccountState
-	reader := Reader{turn: &turn.Context{RegionCount: 3}, reply: func(_ *call.Operation, r *wire.Response) { state = r.Accounts[0] }}
+	reader := Reader{turn: &turn.Context{RegionCount: 3}}
 	account := ledger.Account{Currency: money.PackCurrency("USD"), Held: money.NewSum(100)}
 	account.Shares[0], account.Shares[2] = money.NewSum(math.MaxInt64).AddAmount(1), money.NewSum(2)
-	reader.ReplyWithAccount(&call.Operation{Request: &wire.Request{Account: "us.a"}}, &account)
+	state := reader.NewAccountResponse(&call.Operation{Request: &wire.Request{Account: "us.a"}}, &account).Accounts[0]
 	require.Equal(t, []string{"9223372036854775808", "0", "2"}, state.Shares)
 	require.Equal(t, []string{"us.a", "USD", "9223372036854775910", "100", "9223372036854775810"},
 		[]string{state.Id, state.Currency, state.Balance, state.Held, state.Available})
 }
 
-func BenchmarkReplyWithAccount(b *testing.B) {
-	reader := Reader{turn: &turn.Context{RegionCount: 5}, reply: func(*call.Operation, *wire.Response) {}}
+func BenchmarkNewAccountResponse(b *testing.B) {
+	reader := Reader{turn: &turn.Context{RegionCount: 5}}
 	account, operation := ledger.Account{}, &call.Operation{Request: &wire.Request{Account: "us.account1"}}
 	for region := range reader.turn.RegionCount {
 		account.Shares[region] = money.NewSum(25000)
 	}
 	for b.Loop() {
-		reader.ReplyWithAccount(operation, &account)
+		reader.NewAccountResponse(operation, &account)
 	}
 }

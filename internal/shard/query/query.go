@@ -31,9 +31,9 @@ func NewReader(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc
 // StartAudit serves AUDIT_AT_CUT.
 func (r *Reader) StartAudit(operation *call.Operation) { r.auditor.StartAudit(operation) }
 
-// ReplyWithAccount answers GET_ACCOUNT.
-func (r *Reader) ReplyWithAccount(operation *call.Operation, account *ledger.Account) {
-	r.reply(operation, &wire.Response{Accounts: []*wire.AccountState{r.describeAccount(operation.Account, account)}})
+// NewAccountResponse returns the answer to GET_ACCOUNT for account.
+func (r *Reader) NewAccountResponse(operation *call.Operation, account *ledger.Account) *wire.Response {
+	return &wire.Response{Accounts: []*wire.AccountState{r.describeAccount(operation.Account, account)}}
 }
 
 // ReplyWithPosition answers with the shard's applied cut and the end of its history.
