@@ -162,6 +162,18 @@ var plantedBugs = []plantedBug{
 	{"replay_of_summary_pays_twice", "restore", []substitution{
 		{"ledger/replay.go", "case l.findSummarizedPeriod(answer.Timestamp) != nil:", "case false:"},
 	}},
+	{"replay_reopens_expired_hold", "restore", []substitution{
+		{"ledger/replay.go", "case answer.Refusal == pb.Reason_hold_expired && write.Kind.followsHold():", "case false:"},
+	}},
+	{"replay_keeps_overdue_hold", "restore", []substitution{
+		{"ledger/replay_hold.go", "case isOpen && hasExpired:", "case false:"},
+	}},
+	{"replay_leaves_hold_released", "restore", []substitution{
+		{"ledger/replay_hold.go", " || !isVoidedByRestore:", " || !isVoidedByRestore || !isOpen:"},
+	}},
+	{"replay_without_advance", "restore", []substitution{
+		{"ledger/advance.go", "if shortfall <= 0 || ", "if shortfall != 0 || "},
+	}},
 	{"lose_grant", "", []substitution{
 		{"ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
 	}},
