@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/pace"
@@ -46,6 +47,8 @@ type Options struct {
 	Random    *rand.Rand
 	Logger    *slog.Logger
 	Tuning    turn.Tuning
+	// Archive is the region's object store. Without one, no history is deleted.
+	Archive archive.Store
 	// Pacer, if set, is kept informed of the state by which it advises the node's clients.
 	Pacer *pace.Pacer
 	// OnCluster, if set, is called with each configuration that the Host switches to, which may come from a peer.
