@@ -14,22 +14,12 @@ func (r *Router) callFollower(shard int, request *wire.Request, deadline time.Du
 		if node == r.turn.Leaders[shard].Node {
 			continue
 		}
-		slot := len(r.slots)
-		if last := len(r.freeSlots) - 1; last >= 0 {
-			slot, r.freeSlots = r.freeSlots[last], r.freeSlots[:last]
-		} else {
-			r.slots = append(r.slots, pendingCall{})
-		}
-		r.sequence++
-		id, envelope := 1<<63|r.sequence<<slotBits|uint64(slot), r.outbox.GetEnvelope(node, false)
-		r.slots[slot] = pendingCall{
-			id: id, request: request, shard: shard, index: index, done: done,
-			startTime: r.turn.Now, deadline: deadline, resendTime: r.turn.Now + ResendInterval,
-		}
+		call, envelope := r.addCall(shard, request, deadline, index, done), r.outbox.GetEnvelope(node, false)
+		call.resendTime = r.turn.Now + ResendInterval
 		envelope.Calls = append(envelope.Calls, &wire.Call{
-			Id: id, Shard: uint32(shard), TimeoutMs: r.turn.GetRemainingMilliseconds(deadline), Request: request,
+			Id: call.id, Shard: uint32(shard), TimeoutMs: r.turn.GetRemainingMilliseconds(deadline), Request: request,
 		})
-		return &r.slots[slot]
+		return call
 	}
 	return r.callShard(shard, request, deadline, index, done)
 }

@@ -68,6 +68,13 @@ func (r *Router) countPending() int { return len(r.slots) - len(r.freeSlots) }
 // callShard sends request to the leader of shard, and calls done with its response, or with a timeout by the deadline.
 // The result is valid until the next call.
 func (r *Router) callShard(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) *pendingCall {
+	call := r.addCall(shard, request, deadline, index, done)
+	r.sendCall(call)
+	return call
+}
+
+// addCall is callShard without the first attempt.
+func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) *pendingCall {
 	if len(r.freeSlots) == 0 {
 		r.freeSlots, r.slots = append(r.freeSlots, len(r.slots)), append(r.slots, pendingCall{})
 	}
@@ -78,7 +85,6 @@ func (r *Router) callShard(shard int, request *wire.Request, deadline time.Durat
 		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, index: index, done: done,
 		startTime: r.turn.Now, deadline: deadline,
 	}
-	r.sendCall(&r.slots[slot])
 	return &r.slots[slot]
 }
 
