@@ -179,5 +179,5 @@ func (a *Audit) getResult() *wire.ShardAudit {
 	return result
 }
 
-// CountPayments returns the payment_count of an audit of the live state.
-func (l *Ledger) CountPayments() uint64 { return l.totals.paymentCount }
+// GetHistoryDigest returns the digest of the live history. Grants do not change it.
+func (l *Ledger) GetHistoryDigest() uint64 { return l.totals.historyDigest }

@@ -3,15 +3,16 @@ package replica
 import "time"
 
 const (
-	// A node that has applied no payment or opening for idleDelay gives background work idleBackgroundShare of its time.
+	// A node that has applied no posting but grants for idleDelay gives background work idleBackgroundShare of its
+	// time.
 	idleDelay           = 250 * time.Millisecond
 	idleBackgroundShare = 0.4
 )
 
-// postingActivity is the number of payments and accounts in the node's shards, and when it last changed.
+// postingActivity is the sum of the history digests of the node's shards, and when it last changed.
 type postingActivity struct {
-	writeCount uint64
-	changeTime time.Duration
+	historyDigest uint64
+	changeTime    time.Duration
 }
 
 // runBackgroundSlice runs the steps that were offered during this tick.
@@ -21,15 +22,15 @@ func (h *Host) runBackgroundSlice() {
 		return
 	}
 	h.directory.Tick()
-	var writeCount uint64
+	var historyDigest uint64
 	for _, hosted := range h.shards {
 		if hosted != nil {
-			writeCount += hosted.CountPayments() + uint64(hosted.CountAccounts())
+			historyDigest += hosted.GetHistoryDigest()
 		}
 	}
 	share := h.Tuning.BackgroundShare
-	if writeCount != h.activity.writeCount {
-		h.activity = postingActivity{writeCount, h.Now}
+	if historyDigest != h.activity.historyDigest {
+		h.activity = postingActivity{historyDigest, h.Now}
 	} else if h.Now-h.activity.changeTime >= idleDelay {
 		share = max(share, idleBackgroundShare)
 	}
