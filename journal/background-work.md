@@ -50,6 +50,25 @@ One region of three nodes with one shard, each pinned to a core that the generat
 | CPU per payment, µs | 12.2, 13.4 | 11.2, 12.3, 11.6 |
 | Audit at saturation, s | 5.3, 6.7 | 10.7, 10.8, 10.6; the load ended after 10 |
 
+## The node did not pace its files
+
+Nothing set `ledger.Options.IsPaced` outside tests, so a node wrote index runs, checkpoints and images outside the budget. A temporary
+probe found it, by logging the process's CPU time for each part of a turn and each disk job above 2 ms. Three nodes, each pinned to a core of a shared and
+overloaded machine, held one shard of 10 million accounts under `peak` at 15,000/s. One run each, of 240 s and 200 s, verification included:
+
+| Per node | Unpaced | Paced |
+| --- | --- | --- |
+| Index jobs outside the budget above 5 ms | 35 to 43, the longest 45 to 71 ms; typically 12 to 21 ms every 8.7 s | 0 |
+| Ticks above 5 ms | 0 or 1 | 0 or 1 |
+| Opening the accounts, s | 42 | 64 |
+
+All replicas fill a memtable at the same posting, so they stalled together and the quorum hid nothing. Paced steps need no staggering.
+The machine's load differed between the runs, so neither the opening times nor `on_time_share` (0.92 and 0.96) can be attributed.
+
+No fingerprint, image block, audit step or applied entry took 5 ms during the load. Turns of the leader above 5 ms remained: 29 in the paced run's
+200 s, at no fixed period, and about 200 during the verification's batches of 20,000 reads. Their cause was not isolated. The probe charges a job that waits for the
+disk with the other goroutines' time, so it says nothing about the scrub or the preparation of segments.
+
 ## Limits
 
 The effect on `on_time_share`, and the time for which a step holds the disk, were not measured here. Outside the budget are replay, the

@@ -189,7 +189,7 @@ func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, e
 func (h *Host) getLedgerOptions(shard int) ledger.Options {
 	return ledger.Options{
 		Region: h.Region, RegionCount: h.RegionCount, Shard: shard, ShardCount: h.ShardCount, FS: h.options.FS,
-		ImageArrivals: h.Tuning.ImageArrivals, Index: storage.IndexOptions{MemtableEntries: h.Tuning.MemtableEntries},
+		IsPaced: true, ImageArrivals: h.Tuning.ImageArrivals, Index: storage.IndexOptions{MemtableEntries: h.Tuning.MemtableEntries},
 	}
 }
 
