@@ -93,6 +93,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		// Prometheus names use base units.
 		if stem, found := strings.CutSuffix(name, "_microseconds"); found {
 			name, total = stem+"_seconds", total/1e6
+		} else if stem, found := strings.CutSuffix(name, "_nanoseconds"); found {
+			name, total = stem+"_seconds", total/1e9
 		}
 		sendMetric(prometheus.CounterValue, name+"_total", "Total of "+name+" since the process started.", total, nil)
 	}
