@@ -54,6 +54,8 @@ func TestReleasedDataDirectory(t *testing.T) {
 		cluster.startProcesses(t)
 		cluster.requireAnswers(t, answers.Data)
 		cluster.requireNewWrites(t)
+		cluster.requireSuccess(t, "cluster", "upgrade")
+		cluster.requireUnfreeze(t)
 		quarantined, err := filepath.Glob(filepath.Join(cluster.directory, "*", "quarantine-*"))
 		require.NoError(t, err)
 		require.Empty(t, quarantined)
@@ -78,6 +80,8 @@ func TestReleasedBackup(t *testing.T) {
 		cluster.requireSuccess(t, "open", "us", "eu")
 		cluster.requireAnswers(t, answers.Backup)
 		cluster.requireNewWrites(t)
+		cluster.requireSuccess(t, "cluster", "upgrade")
+		cluster.requireUnfreeze(t)
 	})
 }
 
@@ -189,8 +193,10 @@ func (c *devCluster) requireNewWrites(t *testing.T) {
 		{"hold capture us.alice us.voided 1 --id us.new-9", "hold_closed"},
 		{"hold capture us.alice us.expired 1 --id us.new-10", "hold_expired"},
 	})
-	// Only an unfreeze needs cluster version 4.
-	c.requireSuccess(t, "cluster", "upgrade")
+}
+
+// requireUnfreeze lifts a stored freeze, which needs cluster version 4.
+func (c *devCluster) requireUnfreeze(t *testing.T) {
 	c.executeWrites(t, []scriptedWrite{
 		{"account unfreeze eu.frozen --id us.new-2", "confirmed"},
 		{"withdraw eu.frozen 500 --id us.new-3", "confirmed"},

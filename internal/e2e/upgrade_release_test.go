@@ -22,8 +22,17 @@ import (
 // previousRelease is the commit of the newest release.
 const previousRelease = "72d9fb2"
 
-// buildCommit builds the binary of a commit from the Git history.
+// buildCommit builds the binary of a commit from the Git history. It skips the test if the checkout has no history, or is
+// shallow and lacks the commit.
 func buildCommit(t *testing.T, commit string) string {
+	if _, err := os.Stat(filepath.Join(moduleRoot, ".git")); errors.Is(err, os.ErrNotExist) {
+		t.Skipf("cannot build commit %s: the source tree has no .git; run the test in a clone", commit)
+	}
+	shallowOutput, err := exec.Command("git", "-C", moduleRoot, "rev-parse", "--is-shallow-repository").CombinedOutput()
+	require.NoError(t, err, "%s", shallowOutput)
+	if string(shallowOutput) == "true\n" && exec.Command("git", "-C", moduleRoot, "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("cannot build commit %s: the clone is shallow; run 'git fetch --unshallow'", commit)
+	}
 	directory := t.TempDir()
 	for _, arguments := range [][]string{
 		{"git", "-C", moduleRoot, "archive", "--output", filepath.Join(directory, "source.tar"), commit},
@@ -31,7 +40,7 @@ func buildCommit(t *testing.T, commit string) string {
 		{"go", "-C", directory, "build", "-buildvcs=false", "-o", "escrowdb", "./cmd/escrowdb"},
 	} {
 		output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput()
-		require.NoError(t, err, "building %s needs a clone with the whole history; %v: %s", commit, arguments, output)
+		require.NoError(t, err, "building commit %s: %v: %s", commit, arguments, output)
 	}
 	return filepath.Join(directory, "escrowdb")
 }
@@ -61,9 +70,8 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 	cluster.applyFault(t, "stop us-1")
 	cluster.applyFault(t, "start us-1")
 	load.waitForProgress(t)
-	// Freezes, holds and refunds cross between the releases. Three of these writes count as payments.
+	// Freezes, holds and refunds cross between the releases.
 	cluster.requireNewWrites(t)
-	load.initialCount += 3
 	cluster.waitForOutput(t, `outdated nodes \[us-2 us-3 `, "cluster", "upgrade")
 	for _, region := range regions {
 		cluster.requireSuccess(t, "cluster", "restart", "--region", region)
@@ -74,6 +82,8 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 
 	cluster.waitForOutput(t, fmt.Sprintf("The cluster version is %d", version.Latest), "cluster", "upgrade")
 	cluster.waitForOutput(t, fmt.Sprintf(`(?s)(cluster version %d.*){%d}`, version.Latest, 3*len(regions)), "status")
+	cluster.requireUnfreeze(t)
+	load.initialCount += 3 // The payments of requireNewWrites and requireUnfreeze.
 	load.waitForProgress(t)
 	cluster.requireSuccess(t, "cluster", "restart", "--region", "us")
 	load.waitForProgress(t)
