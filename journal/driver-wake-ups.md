@@ -126,7 +126,7 @@ make collections rarer and sweeps longer, and 10% of 2.5 GB plus the ballast's 7
 
 The traces also had a few gaps of 17 to 21 ms far from any collection, two of them inside a turn. They may be the shared machine's; the cause was not isolated.
 
-The `Call` and `Reply` of a leader's own clients were 18% of its allocated objects and 7% of the bytes, and are now reused, except that the reply to a local write (about half of them) is still allocated. The rest is flat: requests 15% of the bytes,
+The `Call` and `Reply` of a leader's own clients were 18% of its allocated objects and 7% of the bytes, and are now reused. The rest is flat: requests 15% of the bytes,
 responses 10%, encoded envelopes 8%. So collections are about as frequent as before.
 
 ## Not tried
