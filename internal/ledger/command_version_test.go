@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
@@ -30,4 +32,35 @@ func TestCommandVersionCoversEveryEnumeration(t *testing.T) {
 	requireVersion(true, flagged)
 	flagged[len(flagged)-3] |= 0x80 // The reserve and the payee count follow the flags.
 	requireVersion(false, flagged)
+}
+
+// applyLocalOnlyCommands applies local_only withdrawals of 61, 101 and 60, as 72d9fb2 encodes them, to an account with a local
+// share of 60 and a balance of 100.
+func applyLocalOnlyCommands(t *testing.T, number version.Number) (results []Result, streamEnd stream.Cursor) {
+	c := newTestClusterAtVersion(t, number)
+	c.requireConfirmed(us, newOpening("us.alice", 60, 40))
+	target := c.getReplica(us, "us.alice")
+	for _, encoded := range []string{
+		"0214016100003d07030875732e616c6963650000", "0214016200006507030875732e616c6963650000", "0214016300003c07030875732e616c6963650000",
+	} {
+		entry, err := hex.DecodeString(encoded)
+		require.NoError(t, err)
+		c.applyEntry(target, entry)
+		entryResults, _ := target.GetResults()
+		results = append(results, Result{Outcome: entryResults[0].Outcome, Refusal: entryResults[0].Refusal})
+	}
+	return results, target.GetStreamEnd(us)
+}
+
+// The expected values are those of 72d9fb2. A replica that decided otherwise would diverge during an upgrade.
+func TestReleasedLocalOnlyCommandsApplyAsBefore(t *testing.T) {
+	results, streamEnd := applyLocalOnlyCommands(t, 0)
+	refused := Result{Outcome: Decided, Refusal: pb.Reason_rights_unavailable}
+	require.Equal(t, []Result{refused, refused, {Outcome: Decided}}, results)
+	require.Equal(t, stream.Cursor{Offset: 114, Hash: 2598540174}, streamEnd)
+}
+
+func TestLeaderDecidesLocalOnlyRefusalsFromVersion4(t *testing.T) {
+	results, _ := applyLocalOnlyCommands(t, version.V4)
+	require.Equal(t, []Result{{Outcome: ShareTooSmall}, {Outcome: ShareTooSmall}, {Outcome: Decided}}, results)
 }

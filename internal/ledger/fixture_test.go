@@ -92,6 +92,9 @@ func (c *testCluster) requireBalance(region int, accountID string, balance, held
 
 func (c *testCluster) startEntry() []byte {
 	c.now += cut.Timestamp(time.Microsecond)
+	if c.version < version.V4 {
+		return AppendClock(nil, c.now)
+	}
 	return AppendVersion(AppendClock(nil, c.now), c.version)
 }
 
@@ -114,7 +117,7 @@ func (c *testCluster) applyWrites(region int, writes ...Write) []Result {
 		}
 		// The leader of an account's owner region proposes every write with this reason to fall back on.
 		write.Refusal = cmp.Or(write.Refusal, pb.Reason_account_not_found)
-		if _, found := payer.FindAccount(write.AccountID); found && write.LocalOnly && write.Answer == nil {
+		if _, found := payer.FindAccount(write.AccountID); found && write.LocalOnly && write.Answer == nil && c.version >= version.V4 {
 			write.Refusal = pb.Reason_rights_unavailable // No credit is pending here, so this is the leader's second proposal.
 		}
 		entry = AppendWrite(entry, &write)
