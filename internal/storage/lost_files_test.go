@@ -112,9 +112,25 @@ func TestWALSupersedesLostFiles(t *testing.T) {
 	})
 }
 
+// newInterleavingScheduler returns a scheduler whose lanes overlap, and functions that complete some or all of its work. memfs is
+// not safe for concurrent use, so its lanes run in a random order.
+func newInterleavingScheduler(t *testing.T, fs storage.FS, random *rand.Rand) (scheduler storage.Scheduler, runSome, runAll func()) {
+	if _, isInMemory := fs.(*memfs.FS); !isInMemory {
+		concurrent := newConcurrentScheduler(t)
+		return concurrent, func() { concurrent.runUntilPending(2) }, func() { concurrent.runUntilPending(0) }
+	}
+	sequential := new(memfs.Scheduler)
+	return sequential, func() {
+		for range 4 * storage.LaneCount {
+			require.NoError(t, sequential.RunRandom(random))
+		}
+	}, func() { require.NoError(t, sequential.RunAll()) }
+}
+
 func TestLogContinuesInRestoredFile(t *testing.T) {
 	runLosses(t, map[string]fileLoss{"delete": deleteFile, "replace": replaceFile}, func(t *testing.T, fs storage.FS, loss fileLoss) {
-		random, scheduler := rand.New(rand.NewPCG(1, 1)), newConcurrentScheduler(t)
+		random := rand.New(rand.NewPCG(1, 1))
+		scheduler, runSome, runAll := newInterleavingScheduler(t, fs, random)
 		log, err := storage.OpenLog(fs, scheduler, "log", storage.LogState{})
 		require.NoError(t, err)
 		var expected []byte
@@ -125,7 +141,7 @@ func TestLogContinuesInRestoredFile(t *testing.T) {
 			log.Sync(func(synced storage.LogState) { state = synced })
 		}
 		appendBytes(3 << 20)
-		scheduler.runUntilPending(0)
+		runAll()
 		loss(t, fs, "log", readWholeFile(t, fs, "log"))
 		require.True(t, listDamages(t, fs, log.AppendRanges(nil))[0].IsUnlinked())
 		isRestored := false
@@ -136,9 +152,9 @@ func TestLogContinuesInRestoredFile(t *testing.T) {
 			actual, err := log.Read(uint64(offset), 1)
 			require.NoError(t, err)
 			require.Equal(t, expected[offset], actual[0])
-			scheduler.runUntilPending(2)
+			runSome()
 		}
-		scheduler.runUntilPending(0)
+		runAll()
 		require.True(t, isRestored)
 		require.Empty(t, listDamages(t, fs, log.AppendRanges(nil)))
 		log, err = storage.OpenLog(fs, scheduler, "log", state)
