@@ -22,7 +22,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"link router shard/call shard/proposal",
 		"outbox turn",
 		"diskrepair raftgroup rights witness",
-		"background ledger",
+		"archive background ledger",
 		"cut pace stream storage walltime",
 		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan rawio token version wire",
 	} {
