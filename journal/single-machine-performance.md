@@ -77,3 +77,37 @@ All four defaults stay.
 
 A row is 64 bytes with five regions, an ID's length 1, and the table from ID to key 10 to 15. `BenchmarkAccountMemory` measures
 82.3, 78.0, 77.9 and 77.3 bytes at 0.25, 1, 3 and 10 million accounts, without the ID.
+
+## After confirmation by one commit
+
+The targets became a `local_p99_ms` of 10, and `bulk` at 1.5 times the rate of `99caaee` with 1.8 µs per payment per replica.
+The medians of `af98bb8` are 9.9 ms, 1.11 times and 1.96 µs ([all runs](../docs/performance.md#figures)), so **both `bulk` targets
+are missed**. These are the gains of all commits together. The CPU changes (`b7faf08`, `068ac2e`, `81f9ab1`, `d354c84`) have no
+recorded gain of their own.
+
+| Resource | Supply | Demand per payment | Limit |
+| --- | --- | --- | --- |
+| Disk bandwidth | 1.35 to 1.8 GB/s, from the roofline above | 2,770 B | **490,000 to 650,000/s** |
+| CPU | 32 cores | 29 µs in the nodes, 5 in the generator | about 920,000/s |
+
+The target of 706,000/s needs 1.96 GB/s, so less CPU alone is unlikely to reach it: a payment must write fewer bytes, for example
+by storing remote postings once. A run with the data in memory, which would confirm that, is missing.
+
+The profiles below are one 14 s run each, on a shared machine. `bulk` confirmed over 700,000/s in its first 4 s, and 420,000 to
+470,000/s afterwards. The cause of that drop was not isolated. `peak` ran with 2 shards, and only the leaders' nodes are counted.
+The rows overlap.
+
+| Share of the nodes' CPU, % | `bulk` | `peak`, leaders |
+| --- | --- | --- |
+| `Ledger.Apply` | 51 | 12 |
+| Of all CPU: remote postings; local writes; unpacking batches | 25; 13; 9 | 4.7; 4.5; 1.8 |
+| Memory copies and clearing | 15 | 4.6 |
+| System calls, without `futex` | 7.9 | 19 |
+| Go's scheduler | 1.6 | 11 |
+| Allocation | 5.5 | 7.6 |
+| CRC-32C | 5.8 | 1.3 |
+| Index inserts; builds | 1.9; 3.6 | under 1.1 each |
+
+At `peak`, a leader with several threads spends more on system calls and scheduling than on postings. Removing all of the remote apply
+would save it under 5%. In `bulk`, growing the write-ahead log's pending buffer takes 1.1%, and marshalling a record before it is
+copied into that buffer 1.7%. Neither was changed.
