@@ -30,6 +30,8 @@ const (
 	maxFailureLineCount      = 3
 	// maxNodeCount bounds the simulated network, which has a link for every pair of nodes.
 	maxNodeCount = 1000
+	// maxRegionCount is that of the default topology.
+	maxRegionCount = 5
 )
 
 type flags struct {
@@ -67,9 +69,11 @@ func newRootCommand() *cobra.Command {
 	set.Float64Var(&f.options.Rate, "rate", 0, "payments per second of --workload (default: the workload's)")
 	set.IntVar(&f.options.NodeCount, "nodes", 0, "nodes per region with --workload (default 3)")
 	set.IntVar(&f.options.ShardCount, "shards", 0, "shards with --workload (default 4)")
+	set.IntVar(&f.options.RegionCount, "regions", 0, "regions with --workload (default 5)")
 	set.BoolVar(&f.options.IsSingleCore, "single-core", false, "with --workload, pace the nodes as on one-core machines")
 	set.BoolVar(&f.options.RouteToLeaders, "route-to-leaders", false, "send each operation to its shard's preferred leader, as the SDK does")
 	set.BoolVar(&f.options.ChargesCPU, "charge-cpu", false, "with --single-core, charge CPU time for each packet, sync and operation")
+	set.BoolVar(&f.options.StealsCPU, "steal-cpu", false, "with --charge-cpu, take 105 ms from every node in the same 400 ms of every 2 s")
 	set.IntVar(&f.options.ClientCount, "clients", 0, "with --charge-cpu, SDK clients per region; 0 sends each operation as a unary call")
 	set.DurationVar(&f.options.WarmUp, "warm-up", 0, "start of the load that the metrics of --workload omit")
 	set.BoolVar(&f.printsLog, "log", false, "print the faults and the nodes' logs of one seed")
@@ -88,6 +92,10 @@ func (f *flags) completeOptions(output io.Writer) (err error) {
 		return fmt.Errorf("--duration is %v, expected a positive duration", f.options.Duration)
 	case f.workloadName == "" && (f.options.NodeCount != 0 || f.options.ShardCount != 0):
 		return errors.New("--nodes and --shards need --workload; without it the seed draws them")
+	case f.options.RegionCount != 0 && (f.workloadName == "" || f.options.RegionCount < 0 || f.options.RegionCount > maxRegionCount):
+		return fmt.Errorf("--regions is %d, expected 1 to %d with --workload", f.options.RegionCount, maxRegionCount)
+	case f.options.StealsCPU && !f.options.ChargesCPU:
+		return errors.New("--steal-cpu needs --charge-cpu")
 	case f.workloadName == "" && f.options.IsSingleCore:
 		return errors.New("--single-core needs --workload; without it the seed draws the tuning")
 	case f.options.NodeCount != 0 && (f.options.NodeCount < config.ReplicaCount || f.options.NodeCount > maxNodeCount):

@@ -20,6 +20,10 @@ const (
 	maxSlowdown = 1.4
 	// The machine's host freezes it for the rest of each quotaPeriod in which it has run for quota.
 	quotaPeriod, quota = 100 * time.Millisecond, 80 * time.Millisecond
+	// With 200 machines, the network tunnel of each takes stealSliceCount slices of CPU time within the same stealWindow of every
+	// stealPeriod (journal/many-shards.md).
+	stealPeriod, stealWindow    = 2 * time.Second, 400 * time.Millisecond
+	stealSlice, stealSliceCount = 3 * time.Millisecond, 35
 )
 
 // processor is the one core of a machine. It runs work in the order of arrival. A nil processor is infinitely fast.
@@ -95,4 +99,21 @@ func (s *simulation) setProcessors(isCharged bool) {
 			machine.processor = drawProcessor(s.random, s.now+s.options.WarmUp/2)
 		}
 	}
+	if isCharged && s.options.StealsCPU {
+		s.scheduleAfter(s.options.WarmUp, s.stealCPU)
+	}
+}
+
+// stealCPU starts a stealWindow, and repeats until the load ends.
+func (s *simulation) stealCPU() {
+	if !s.client.isLoading {
+		return
+	}
+	for _, machine := range s.nodes {
+		core := machine.processor
+		for range stealSliceCount {
+			s.scheduleAfter(s.random.drawUniform(stealWindow), func() { core.addWork(s.now, time.Duration(float64(stealSlice)/core.slowdown)) })
+		}
+	}
+	s.scheduleAfter(stealPeriod, s.stealCPU)
 }

@@ -36,6 +36,7 @@ func drawScenario(random source, options Options) scenario {
 			tickInterval: turn.TickInterval, batchDelay: 200 * time.Microsecond,
 			localDelay: time.Millisecond, diskDelay: time.Millisecond,
 		}
+		s.topology.Regions = s.topology.Regions[:cmp.Or(options.RegionCount, len(s.topology.Regions))]
 		s.cluster = newCluster(s.topology.Regions, cmp.Or(options.ShardCount, 4),
 			func() int { return cmp.Or(options.NodeCount, config.ReplicaCount) })
 		if options.IsSingleCore {

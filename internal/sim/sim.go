@@ -37,12 +37,16 @@ type Options struct {
 	Rate         float64
 	// NodeCount, per region, and ShardCount apply with Workload. The defaults are 3 and 4.
 	NodeCount, ShardCount int
+	// RegionCount applies with Workload, and selects the first regions of the default topology. The default is all.
+	RegionCount int
 	// IsSingleCore applies with Workload, and selects the tuning of one-core machines.
 	IsSingleCore bool
 	// RouteToLeaders sends each operation to its shard's preferred leader, as the SDK does, instead of a random node.
 	RouteToLeaders bool
 	// ChargesCPU gives each node one core during the load, with the costs of cpu.go. It excludes faults.
 	ChargesCPU bool
+	// StealsCPU applies with ChargesCPU, and periodically takes CPU time from all nodes at once.
+	StealsCPU bool
 	// ClientCount applies with ChargesCPU, and is the number of SDK clients per region. With 0, each operation is a unary call.
 	ClientCount int
 	// ChangeMembership adds, drains and removes nodes of two regions during the load.
