@@ -14,10 +14,13 @@ const (
 	// follower's answers, so a stall of the leader itself does not count.
 	lagRoundCount = 3
 	// A proxy loses the routes within the region after a lag of localLagFactor times Tuning.BusyRoundInterval, and the others
-	// after remoteLagFactor. Those cost a round trip of duplicates to move, and no local request waits for them.
+	// after remoteLagFactor. Those cost a round trip of duplicates to move, and no local request waits for them. With many
+	// shards the first limit grows to Tuning.CreditRoundInterval, which a read waits anyway.
 	localLagFactor, remoteLagFactor = 3, 16
 	// recoveryDelay is how long a proxy must be without such a lag to get its routes back.
 	recoveryDelay = 500 * time.Millisecond
+	// busyFanOut is the number of shard leaders with which a leader cannot exchange messages itself in one spacingPeriod.
+	busyFanOut = 16
 )
 
 // proxyState is what a node knows about a peer of its region when it chooses proxies.
@@ -58,19 +61,23 @@ func (o *Outbox) ObserveNewLeader(shard int, previous config.NodeID) {
 	o.reviewTime = 0
 }
 
-// updateProxies selects the followers that had continuous rounds in the last period.
+// updateProxies selects the followers that had continuous rounds in the last period. A leader that its fan-out saturates has
+// few rounds, so it selects them regardless.
 func (o *Outbox) updateProxies(period time.Duration) {
 	o.selectProxies(func(follower *peer) bool {
 		interval := o.turn.Tuning.BusyRoundInterval
 		if follower.proxy.isSelected {
 			interval += interval / 2
 		}
-		return time.Duration(follower.proxy.roundCount)*interval >= period
+		return time.Duration(follower.proxy.roundCount)*interval >= period || follower.proxy.roundCount > 0 && o.HasBusyFanOut()
 	})
 	for _, other := range o.peers {
 		other.proxy.roundCount = 0
 	}
 }
+
+// HasBusyFanOut reports whether the node sent envelopes to at least busyFanOut shard leaders in the last period.
+func (o *Outbox) HasBusyFanOut() bool { return o.fanOut >= busyFanOut }
 
 // selectProxies selects among the followers that lead no shard themselves.
 func (o *Outbox) selectProxies(isEligible func(follower *peer) bool) {
@@ -108,13 +115,14 @@ func (o *Outbox) selectProxies(isEligible func(follower *peer) bool) {
 // checkProxies takes the routes from a proxy that lags or is unhealthy.
 func (o *Outbox) checkProxies() {
 	now, interval := o.turn.Now, o.turn.Tuning.BusyRoundInterval
+	localLagLimit := min(max(localLagFactor*interval, o.turn.Tuning.CreditRoundInterval), remoteLagFactor*interval)
 	for _, follower := range o.proxies {
 		state := &follower.proxy
 		var lag time.Duration
 		if state.sample.sequence != 0 && state.sample.laterRoundCount >= lagRoundCount {
 			lag = now - state.sample.sendTime
 		}
-		if state.canLead && lag < localLagFactor*interval {
+		if state.canLead && lag < localLagLimit {
 			continue
 		}
 		if now >= state.localTime {
@@ -131,7 +139,7 @@ func (o *Outbox) checkProxies() {
 // that is a proxy itself.
 //
 // The first proxy serves the shard leaders of the region, and the second the other regions, so that large batches never
-// delay both followers' acknowledgements. They share the remaining nodes.
+// delay both followers' acknowledgements. They share the remaining nodes, and the leaders of many shards.
 func (o *Outbox) chooseProxy(target *peer) config.NodeID {
 	if target.proxy.isSelected {
 		return target.node
@@ -142,7 +150,7 @@ func (o *Outbox) chooseProxy(target *peer) config.NodeID {
 	isRemote, preferredIndex := o.isRemote(target.node), target.node.Index()
 	if isRemote {
 		preferredIndex = 1
-	} else if target.proxy.leadsShard {
+	} else if target.proxy.leadsShard && !o.canShareLeaders() {
 		preferredIndex = 0
 	}
 	for offset := range o.proxies {
@@ -152,6 +160,11 @@ func (o *Outbox) chooseProxy(target *peer) config.NodeID {
 		}
 	}
 	return o.turn.Node
+}
+
+// canShareLeaders reports whether the second proxy serves half of the region's shard leaders.
+func (o *Outbox) canShareLeaders() bool {
+	return o.turn.HasManyShards() && len(o.proxies) > 1 && o.proxies[1].node != o.turn.Leaders[o.turn.GetCoordinatorGroup()].Node
 }
 
 // isProxyLane reports whether lane connects a leader and its proxy, in either direction. It then has a Raft message per round.

@@ -11,8 +11,9 @@ import (
 const (
 	// statusLifetime is how long the proxy in a RouteStatus may be used.
 	statusLifetime = time.Second
-	// ackDelay is how long an acknowledgement waits for an envelope to share.
-	ackDelay = 100 * time.Millisecond
+	// An acknowledgement waits minAckDelay for an envelope to share. Within a region it waits at least ackDelayPerShard for each
+	// shard, in which time two busy leaders exchange one. Neither depends on the tuning, which may differ between the two ends.
+	minAckDelay, ackDelayPerShard = 100 * time.Millisecond, 3 * time.Millisecond
 )
 
 // path names the proxies between this node and a peer. An end without a proxy stands for itself.
@@ -21,12 +22,13 @@ type path struct{ sourceProxy, targetProxy config.NodeID }
 // route is the state of the path to one peer, and of the acknowledgements for the peer's path to this node.
 //
 // A path through proxies fails in more ways than the direct one. So it is used only after a probe has passed it, and its
-// envelopes are kept until the peer acknowledges them. A route that returns to the direct path first repeats those. A
+// envelopes are kept until the peer acknowledges them. A route that leaves a path first repeats those on the next one. A
 // change of path therefore causes duplicates, but neither a loss nor a gap in a stream.
 type route struct {
 	// isActive means that live envelopes to the peer have a RouteStatus.
 	isActive        bool
 	direct, current path
+	ackDelay        time.Duration
 	// directUntil is the end of a time in which the traffic to the peer is unsuitable for proxies.
 	directUntil time.Duration
 
@@ -68,9 +70,12 @@ type sentEnvelope struct {
 	payload  []byte
 }
 
-func newRoute(self, target config.NodeID) route {
-	direct := path{self, target}
-	return route{direct: direct, current: direct, advertisedProxy: self, targetProxy: target}
+func newRoute(self, target config.NodeID, shardCount int) route {
+	direct, ackDelay := path{self, target}, minAckDelay
+	if self.Region() == target.Region() {
+		ackDelay = max(ackDelay, time.Duration(shardCount)*ackDelayPerShard)
+	}
+	return route{direct: direct, current: direct, ackDelay: ackDelay, advertisedProxy: self, targetProxy: target}
 }
 
 func (r *route) isDirect() bool { return r.current == r.direct }
@@ -107,7 +112,7 @@ func (r *route) receiveStatus(status *wire.RouteStatus, now time.Duration) bool 
 	}
 	r.receivedSequence, r.targetProxy, r.receiveTime = status.Sequence, config.NodeID(status.Proxy), now
 	if status.RequestsAck && r.ackTime == 0 {
-		r.ackTime = now + ackDelay
+		r.ackTime = now + r.ackDelay
 	}
 	r.unacknowledged = slices.DeleteFunc(r.unacknowledged, func(sent sentEnvelope) bool {
 		if !r.isAcknowledged(sent.sequence, status) {

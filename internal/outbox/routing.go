@@ -111,10 +111,23 @@ func (o *Outbox) sendProxied(lane *outboxLane, isUrgent bool) {
 }
 
 // updatePath leaves a path with a proxy that either end has withdrawn. It returns the preferred path.
+//
+// With many shards, a route within the region moves to the remaining proxies without a probe: on the direct path, the repeats
+// and probes of all its routes would saturate the leader. If the new path fails, its timeout leads to the direct one.
 func (o *Outbox) updatePath(target *peer) path {
 	preferred := o.getPreferredPath(target)
-	if !target.route.isWithin(target.route.current, preferred) {
+	switch route := &target.route; {
+	case route.isWithin(route.current, preferred):
+	case preferred == route.direct || o.isRemote(target.node) || !o.turn.HasManyShards():
 		o.returnToDirectPath(target)
+	default:
+		route.current = preferred
+		for index := range route.unacknowledged {
+			sent := &route.unacknowledged[index]
+			sent.sendTime = o.turn.Now
+			o.sendOnPath(&target.live, preferred, sent.payload, true)
+		}
+		o.turn.Counters["proxy_switches"]++
 	}
 	return preferred
 }
@@ -221,7 +234,7 @@ func (o *Outbox) reviewPath(target *peer) {
 			o.sendPayload(&target.bulk, o.encodeEmptyEnvelope(&target.bulk, nil))
 		}
 	}
-	if o.updatePath(target); !route.hasTimedOut(now - route.roundTrip - ackDelay - timeoutFactor*o.turn.Tuning.BusyRoundInterval) {
+	if o.updatePath(target); !route.hasTimedOut(now - route.roundTrip - route.ackDelay - timeoutFactor*o.turn.Tuning.BusyRoundInterval) {
 		return
 	}
 	if now-route.timeoutTime > 2*maxBackoff {

@@ -16,6 +16,9 @@ func (h *Host) updatePace() {
 	if !isDue {
 		return
 	}
+	if h.outbox.HasBusyFanOut() {
+		load = 1 // The envelopes of many shards cost CPU time, but add few bytes to the entries.
+	}
 	if h.Load = load; h.options.Pacer != nil {
 		isLeader := slices.ContainsFunc(h.shards, func(hosted *shard.Replica) bool { return hosted != nil && hosted.GetLeader() != nil })
 		h.options.Pacer.SetNodeState(pace.NodeState{

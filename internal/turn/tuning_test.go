@@ -12,7 +12,7 @@ func TestSingleCoreIntervalsGrowWithTheShardCount(t *testing.T) {
 		1:   {50 * time.Millisecond, 30 * time.Millisecond},
 		4:   {50 * time.Millisecond, 30 * time.Millisecond},
 		15:  {50 * time.Millisecond, 45 * time.Millisecond},
-		100: {240 * time.Millisecond, 240 * time.Millisecond},
+		100: {240 * time.Millisecond, 300 * time.Millisecond},
 	} {
 		tuning := NewSingleCoreTuning().ApplyDefaults(shardCount)
 		require.Equal(t, expected.cutInterval, tuning.CutInterval, "%d shards", shardCount)

@@ -32,6 +32,7 @@ type Log interface {
 // A transfer is confirmed when its debit commits, so its credit may still be in the source shard's credit stream. In a
 // round, the Barrier asks every source for the committed end of that stream. The round has passed once the ledger has applied
 // those offsets. All requests that arrived before a round started share it, and a passed round implies the earlier ones.
+// So a source may skip rounds: each is asked on its own schedule, with the number of the newest round.
 //
 // A round alone does not make the live state linearizable, which may by then have a later debit without an earlier credit.
 // So every round lists the watched accounts, and a source confirms a transfer to one only after its credit. Once a round
@@ -46,7 +47,7 @@ type Barrier struct {
 	log    Log
 
 	requestedRound, startedRound, passedRound uint64
-	startTime, expiryTime                     time.Duration
+	expiryTime                                time.Duration
 	// sources is indexed by shard.
 	sources []source
 	waiters []roundWaiter
@@ -54,7 +55,10 @@ type Barrier struct {
 }
 
 type source struct {
-	passedRound uint64
+	// sentRounds has the last rounds that the source was sent, the newest first. That left at sendTime, and the next may at dueTime.
+	sentRounds        [maxRoundsInFlight]uint64
+	sendTime, dueTime time.Duration
+	passedRound       uint64
 	// unappliedEnds is in ascending order of round.
 	unappliedEnds []*wire.CreditEnd
 	// seenTerm is the source's newest known term, and confirmedTerm the newest after which this leader has passed a quorum round.
@@ -176,14 +180,26 @@ func (b *Barrier) Flush() {
 		return
 	}
 	b.confirmTerms()
+	var keys []uint32
+	for shard := range b.sources {
+		if shard != b.ledger.GetShard() && b.isSourceDue(&b.sources[shard]) {
+			if keys == nil {
+				keys = b.startRound()
+			}
+			b.sendRound(shard, keys)
+		}
+	}
+}
+
+func (b *Barrier) isSourceDue(peer *source) bool {
+	if b.requestedRound <= peer.passedRound {
+		return false
+	}
+	if b.requestedRound > peer.sentRounds[0] && peer.sentRounds[maxRoundsInFlight-1] <= peer.passedRound {
+		return b.turn.IsDue(peer.dueTime)
+	}
 	// A round is repeated after roundResendTimeout, in case a message was lost.
-	interval := roundResendTimeout
-	if b.requestedRound > b.startedRound && b.startedRound-b.passedRound < maxRoundsInFlight {
-		interval = 0
-	}
-	if b.requestedRound > b.passedRound && b.turn.IsDue(b.startTime+max(interval, b.turn.Tuning.CreditRoundInterval)) {
-		b.startRound()
-	}
+	return b.turn.IsDue(max(peer.dueTime, peer.sendTime+roundResendTimeout))
 }
 
 // confirmTerms passes a quorum round after each election in a source, whose new leader accepts no round before that.
@@ -192,31 +208,40 @@ func (b *Barrier) confirmTerms() {
 		if peer, term := &b.sources[shard], b.turn.Leaders[shard].Term; term > peer.seenTerm && shard != b.ledger.GetShard() {
 			peer.seenTerm = term
 			b.log.Read(func() {
-				peer.confirmedTerm, b.startTime = max(peer.confirmedTerm, term), math.MinInt64 // The next round is due at once.
+				peer.confirmedTerm = max(peer.confirmedTerm, term)
+				peer.sendTime, peer.dueTime = math.MinInt64, 0 // The next round is due at once.
 				b.requestRound()
 			})
 		}
 	}
 }
 
-func (b *Barrier) startRound() {
-	b.startedRound, b.startTime = b.startedRound+1, b.turn.Now
+// startRound returns the watched keys in ascending order, and never nil.
+func (b *Barrier) startRound() []uint32 {
+	b.startedRound++
 	b.turn.Counters["credit_rounds"]++
 	keys := make([]uint32, 0, len(b.watches))
 	for key := range b.watches {
 		keys = append(keys, uint32(key))
 	}
 	slices.Sort(keys)
-	for shard := range b.sources {
-		if shard == b.ledger.GetShard() {
-			continue
-		}
-		if envelope := b.outbox.GetLeaderEnvelope(shard); envelope != nil {
-			envelope.CreditRounds = append(envelope.CreditRounds, &wire.CreditRound{
-				FromShard: uint32(shard), ToShard: uint32(b.ledger.GetShard()), Term: b.log.GetTerm(), Round: b.startedRound,
-				SourceTerm: b.sources[shard].confirmedTerm, WatchedKeys: keys,
-			})
-		}
+	return keys
+}
+
+func (b *Barrier) sendRound(shard int, keys []uint32) {
+	peer, now, interval := &b.sources[shard], b.turn.Now, b.turn.Tuning.CreditRoundInterval
+	copy(peer.sentRounds[1:], peer.sentRounds[:])
+	peer.sentRounds[0], peer.sendTime, peer.dueTime = b.startedRound, now, now+interval
+	if b.turn.HasManyShards() {
+		// Each source has its own phase of the interval, so continuous rounds cause no burst of messages.
+		phase := interval * time.Duration(shard+b.ledger.GetShard()) / time.Duration(len(b.sources))
+		peer.dueTime -= (now + phase) % interval
+	}
+	if envelope := b.outbox.GetLeaderEnvelope(shard); envelope != nil {
+		envelope.CreditRounds = append(envelope.CreditRounds, &wire.CreditRound{
+			FromShard: uint32(shard), ToShard: uint32(b.ledger.GetShard()), Term: b.log.GetTerm(), Round: b.startedRound,
+			SourceTerm: b.sources[shard].confirmedTerm, WatchedKeys: keys,
+		})
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 const (
 	// pollInterval is the time between two requests of a node whose table is complete, whatever the number of shards.
 	pollInterval = 100 * time.Millisecond
+	// Accounts are hashed to shards, so a page with importAccountCount accounts implies as many in every other shard. The
+	// next poll then follows after importPollInterval.
+	importAccountCount, importPollInterval = 32, 10 * time.Millisecond
 	// pageTimeout is the wait for a page, after which another replica is asked.
 	pageTimeout = time.Second
 	// maxRequestCount is the number of shards that have a request in flight.
@@ -152,6 +155,9 @@ func (f *fetcher) insertPage(page *wire.PayeePage) {
 		f.turn.ObservedClock = max(f.turn.ObservedClock, page.Clock)
 		count, end := f.table.insertAccounts(page.Accounts, start)
 		progress.startKeys[owner], progress.insertedCount = uint32(end), progress.insertedCount+count
+		if count >= importAccountCount {
+			f.pollTime = min(f.pollTime, f.turn.Now+importPollInterval)
+		}
 	}
 	if index := slices.Index(f.requestedShards, shard); index >= 0 && page.IsLast {
 		if f.requestedShards = slices.Delete(f.requestedShards, index, index+1); progress.insertedCount >= backlogAccountCount {
