@@ -3,8 +3,8 @@
 ## What was built
 
 Commit `bc61363` has [proxies](proxies.md), a [client pace](client-pace.md), [fewer Raft messages](driver-wake-ups.md), a
-[budget for background work](background-work.md) and [cheaper requests](api-cost.md). `306b8c6` reverts it, and `git revert 306b8c6` restores it.
-A transfer still waits for its payee lookup and its credit there, since [routed credits](routed-credits.md) are not built.
+[budget for background work](background-work.md) and [cheaper requests](api-cost.md). A transfer still waited for its payee lookup and its credit there.
+`306b8c6` reverted it, and `97cd27b` restored it as the base of [the one-commit confirmation](one-commit.md), with which it pays.
 
 ## Measurement
 
@@ -36,7 +36,7 @@ cannot reach 0.98 on that set.
 - `325b591` was below the neighbouring run of `99caaee` on both sets, so it may be slower. The cause was not isolated. One suspect is that each status
   request now reads `/proc` on the event loop, and `bench` sends four a second.
 
-## Why it is reverted
+## Why it was reverted
 
 `997c5a4` passes seeds 1 to 10,000. `f89320a` fails five of them:
 
