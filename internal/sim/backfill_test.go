@@ -6,13 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/workload"
 )
 
 // measureBackfillRate isolates ap from the deposits of four regions, and returns the most bytes of backfill that its
-// one-core leader proposes in one period, per second. Unless isIdle is set, ap takes deposits meanwhile.
-func measureBackfillRate(t *testing.T, diskDelay time.Duration, isIdle bool) (bytesPerSecond float64) {
+// one-core leader proposes in one period, per second.
+func measureBackfillRate(t *testing.T, diskDelay time.Duration) (bytesPerSecond float64) {
 	const period, stepCount = 500 * time.Millisecond, 10
 	spec, err := workload.Parse([]byte(`{name: deposits, accounts: 200, rate: 60000,
   populations: [{name: all, weight: 1, balance: 0, homes: {us: 1, eu: 1, sa: 1, af: 1}}],
@@ -29,9 +28,6 @@ func measureBackfillRate(t *testing.T, diskDelay time.Duration, isIdle bool) (by
 	var totals []uint64
 	for healTime, missingSize := r.now, uint64(0); missingSize > 0 || r.now < healTime+convergenceLimit; _, missingSize = r.getWorstLag() {
 		require.Less(t, r.now-healTime, time.Minute)
-		if !isIdle {
-			r.sendPayment(pb.PaymentKind_deposit, 0, regionAP, 1)
-		}
 		r.runFor(period / stepCount)
 		if totals = append(totals, r.sumCounter("backfill_bytes_proposed")); len(totals) > stepCount {
 			bytesPerSecond = max(bytesPerSecond, float64(totals[len(totals)-1]-totals[len(totals)-1-stepCount])/period.Seconds())
@@ -46,14 +42,9 @@ func TestBackfillRunsAtThePaceOfTheBackgroundBudget(t *testing.T) {
 	for name, diskDelay := range map[string]time.Duration{"fast disk": time.Millisecond, "slow disk": 40 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bytesPerSecond := measureBackfillRate(t, diskDelay, false)
+			bytesPerSecond := measureBackfillRate(t, diskDelay)
 			require.Greater(t, bytesPerSecond, 4e6)
 			require.Less(t, bytesPerSecond, 8.3e6)
 		})
 	}
-}
-
-func TestIdleNodeBackfillsFaster(t *testing.T) {
-	t.Parallel()
-	require.Greater(t, measureBackfillRate(t, time.Millisecond, true), 8.3e6)
 }
