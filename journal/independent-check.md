@@ -560,3 +560,21 @@ The review was independent of the changes. It compared each test with its earlie
 
 `record.py` with seed 15001 and 40 s of load recorded 51,971 calls, with kills, pauses, a wiped disk, partitions and restores. `check.py`, with the
 narrowed witness rule, found no violation. The other schedules and scripts were not repeated.
+
+## Review of the tests changed between `72d9fb2` and `af98bb8`
+
+The review was independent of the changes, and read each test's history.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestRegionLostDuringBackfillIsRestored` | Repeats the newest deposit instead of the oldest, which backfill now delivers before the loss | As strict. The volume, timing and final assertions are the same. It also requires a replay without effect, exactly one unreplayed payment, and a refusal to open. |
+| `TestLateBatchStartsNoCatchUp` | Expects `ErrGap` instead of no error for the dropped batch | As strict. The arriving net change must still not be replaced, and the error only reports the gap to the sender. |
+| The server's pace tests (newer than `72d9fb2`) | The interval tests moved to `pace`, and reads may join the next answer | Accepted. Local writes must still wait for no timer, and a read's delay is exact. The interval is checked after a second of batches, and no longer at every batch. |
+| The ledger's fixture | Commits version 4, and proposes the refusal of a `local_only` debit | **Weaker, and fixed.** It did both for older versions too, so its tests never depended on the rule that stored logs need. `TestReleasedLocalOnlyCommandsApplyAsBefore` now applies commands that `72d9fb2` encoded, and requires its outcomes and stream hash. |
+| The simulator's `restore` fault (newer than `72d9fb2`) | Tight balances, and the code of `escrowdb replay` | Stricter: no unpaid advance, exact held amounts, and a capture of each unclosed hold. A late expiry is allowed only after a restart in isolation. |
+| `TestSlowLeaderMovesOnceAndItsShardRecovers` (newer than `72d9fb2`) | Fixes the round interval at 6 ms | As strict: that was the interval when it was written, and its seed and limits are the same. It does not cover the 3 ms rounds of a light load. |
+| The checker | Allows pending credits in a read, and has three more refusals | As strict. Only reads with `allow_pending_credits` get the lower bound, and each new refusal has a rule. |
+
+At `af98bb8` all 46 planted bugs of the simulator and all 12 of the scenarios were caught, and the fault suite passed.
+
+`escrowdb demo` passed 24 of 24 runs with two clusters per two cores, and 8 of 24 with six. All 16 failures were timeouts, 11 of them at the start.
