@@ -37,6 +37,10 @@ const (
 	commandReplay      = 14
 	commandVersion     = 15
 	commandLaggingTime = 17
+	commandSeal        = 20
+	commandCatalog     = 21
+	commandHorizon     = 22
+	commandEvidence    = 23
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -136,6 +140,8 @@ func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.
 // Apply executes the commands of one committed entry. After an error the Ledger must not be used.
 func (l *Ledger) Apply(entry []byte) error {
 	l.results, l.grants = l.results[:0], l.grants[:0]
+	l.evidence.isApplying = true
+	defer func() { l.evidence = evidence{} }()
 	for reader := codec.NewReader(entry); reader.HasMore(); {
 		err := l.applyCommand(&reader)
 		if err == nil {
@@ -227,6 +233,18 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandPeerOffset:
 		peer := &l.origins[reader.ReadUvarint(uint64(len(l.origins)-1))]
 		peer.peerOffset = max(peer.peerOffset, reader.ReadUvarint(math.MaxUint64))
+	case commandSeal:
+		if number := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
+			return l.applySeal(number)
+		}
+	case commandCatalog:
+		if objects := reader.ReadBytes(); reader.Err() == nil {
+			return l.archive.applyCatalog(objects)
+		}
+	case commandHorizon:
+		l.archive.horizon = max(l.archive.horizon, int(reader.ReadUvarint(uint64(len(l.archive.segments)))))
+	case commandEvidence:
+		return l.applyEvidence(reader)
 	case commandCut:
 		next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64(), NetEpoch: reader.ReadUvarint(math.MaxUint64)}
 		for origin := range l.origins {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -18,10 +19,19 @@ const (
 	FileIndex
 	// FileImage is an account image.
 	FileImage
+	// FileFilter is a run of the filter.
+	FileFilter
+	// FileArchive stands for the archive, in the damage that NewArchiveDamage returns.
+	FileArchive
 )
 
 // DamagedFiles selects the derived files to rebuild from the history.
-type DamagedFiles struct{ Index, Image bool }
+type DamagedFiles struct{ Index, Image, Filter bool }
+
+// NewArchiveDamage returns damage that needs no repair. It restarts a replica whose reader could not repeat a read after a miss.
+func NewArchiveDamage(miss *archive.Miss) *storage.DamageError {
+	return &storage.DamageError{Name: fmt.Sprintf("%s%d.archive", FilePrefix, miss.Shard)}
+}
 
 // ParseFileName returns the shard and the kind of a file, or false if it belongs to no shard.
 func ParseFileName(name string) (shard int, kind FileKind, isShardFile bool) {
@@ -34,6 +44,10 @@ func ParseFileName(name string) (shard int, kind FileKind, isShardFile bool) {
 		kind = FileIndex
 	case strings.HasPrefix(suffix, "image-"):
 		kind = FileImage
+	case strings.HasPrefix(suffix, "filter"):
+		kind = FileFilter
+	case suffix == "archive":
+		kind = FileArchive
 	}
 	return shard, kind, true
 }
@@ -49,10 +63,10 @@ func (l *Ledger) AppendFileRanges(ranges []storage.FileRange) []storage.FileRang
 	for index := range l.countLogs() {
 		ranges = l.getLog(index).file.AppendRanges(ranges)
 	}
-	if l.images.currentFile != nil {
+	if l.images.currentFile != nil && !l.images.isLoading {
 		ranges = l.images.currentFile.AppendRanges(ranges)
 	}
-	return l.index.AppendRanges(ranges)
+	return l.filter.index.AppendRanges(l.index.AppendRanges(ranges))
 }
 
 // DiscardImage omits the current account image from later checkpoints. A new one is written after the next posting.
@@ -65,9 +79,16 @@ func (l *Ledger) DiscardImage() {
 
 // FindHistoryLog returns the history log in the file name, or nil.
 func (l *Ledger) FindHistoryLog(name string) *storage.Log {
+	if log := l.findLog(name); log != nil {
+		return log.file
+	}
+	return nil
+}
+
+func (l *Ledger) findLog(name string) *historyLog {
 	for index := range l.countLogs() {
 		if name == l.getFileName(l.getLogName(index)) {
-			return l.getLog(index).file
+			return l.getLog(index)
 		}
 	}
 	return nil
@@ -75,10 +96,15 @@ func (l *Ledger) FindHistoryLog(name string) *storage.Log {
 
 // CopyBlocks is storage.Log.CopyBlocks for the history log in the file name. Any other name has no blocks.
 func (l *Ledger) CopyBlocks(name string, start, end int64) ([]byte, error) {
-	if log := l.FindHistoryLog(name); log != nil {
-		return log.CopyBlocks(start, end)
+	log := l.findLog(name)
+	if log == nil {
+		return nil, nil
 	}
-	return nil, nil
+	if log.file.GetState().IsBlockDeleted(start) {
+		blocks, err := log.file.CopyDeletedBlocks(start, end, log.Read)
+		return blocks, archive.IgnoreMiss(err)
+	}
+	return log.file.CopyBlocks(start, end)
 }
 
 // CopyClosedBlocks is Ledger.CopyBlocks for a shard that is not open. It covers the history of the checkpoint that has
@@ -90,7 +116,7 @@ func CopyClosedBlocks(options Options, files []byte, name string, start, end int
 	}
 	closed := &Ledger{options: options, origins: make([]originLog, options.RegionCount)}
 	for index, log := range stored.Logs {
-		if name == closed.getFileName(closed.getLogName(index)) {
+		if name == closed.getFileName(closed.getLogName(index)) && !decodeLogFile(log).IsBlockDeleted(start) {
 			return storage.CopyClosedLogBlocks(options.FS, name, log.Length, start, end)
 		}
 	}

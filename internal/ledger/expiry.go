@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/walltime"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -15,6 +16,8 @@ const (
 	maxPostponements = 8
 	// maxSkippedHolds bounds one search for the due holds of a postponement.
 	maxSkippedHolds = 4096
+	// rejectedHoldCost is what a hold whose lookups have missed the archive's cache counts toward that.
+	rejectedHoldCost = 16
 )
 
 // expiryClock is the time by which this region's holds expire.
@@ -150,31 +153,55 @@ func (l *Ledger) isHoldDue(hold OpenHold) bool {
 }
 
 // AppendDueExpiries appends the commands to expire the holds of this region that are due at the expiry time now, at
-// most limit of them. Applying one has no result, and no effect if the hold has been closed meanwhile.
-func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit int) []byte {
+// most limit of them. Applying one has no result, and no effect if the hold has been closed meanwhile. horizon is
+// that of AppendWriteEvidence. After an archive.Miss, the result has the expiries of the other holds.
+func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horizon int) (_ []byte, err error) {
+	l.visitDueHolds(now, limit, func(offset uint64) bool {
+		extended, lookupErr := l.appendEvidence(entry, horizon, func() error {
+			_, err := l.readOwnHold(offset)
+			return err
+		})
+		if lookupErr == nil {
+			entry = binary.AppendUvarint(append(extended, commandExpire), offset)
+		}
+		err = cmp.Or(archive.IgnoreMiss(lookupErr), err, lookupErr)
+		return lookupErr == nil
+	})
+	return entry, err
+}
+
+// visitDueHolds calls visit with the offsets of the holds that are due, until it has accepted limit of them.
+func (l *Ledger) visitDueHolds(now cut.Timestamp, limit int, visit func(offset uint64) (isAccepted bool)) {
 	for number := 0; number <= len(l.expiry.postponements) && limit > 0; number++ {
-		start, delay, initialLimit, skippedCount := &l.expiry.searchStarts[number], l.expiry.getDelay(number), limit, 0
+		start, delay, hasVisited, skippedCount := &l.expiry.searchStarts[number], l.expiry.getDelay(number), false, 0
 		l.openHolds.AscendGreaterOrEqual(*start, func(hold OpenHold) bool {
 			if hold.Deadline+delay > now {
 				return false
 			}
 			// The deadline of a later hold is above the hybrid logical clock.
-			if limit == initialLimit && hold.Deadline <= l.clock {
+			if !hasVisited && hold.Deadline <= l.clock {
 				*start = hold
 			}
-			if l.expiry.findPostponement(hold) == number {
-				entry, limit = binary.AppendUvarint(append(entry, commandExpire), hold.Offset), limit-1
-			} else {
+			if l.expiry.findPostponement(hold) != number {
 				skippedCount++
+			} else if hasVisited = true; visit(hold.Offset) {
+				limit--
+			} else {
+				skippedCount += rejectedHoldCost
 			}
 			return limit > 0 && skippedCount < maxSkippedHolds
 		})
 	}
-	return entry
 }
 
-// HasDueHold reports whether AppendDueExpiries would append a command.
-func (l *Ledger) HasDueHold(now cut.Timestamp) bool { return len(l.AppendDueExpiries(nil, now, 1)) > 0 }
+// HasDueHold reports whether AppendDueExpiries has a hold to expire.
+func (l *Ledger) HasDueHold(now cut.Timestamp) (isDue bool) {
+	l.visitDueHolds(now, 1, func(uint64) bool {
+		isDue = true
+		return true
+	})
+	return isDue
+}
 
 // encodeState returns a message that refers to the state of c.
 func (c *expiryClock) encodeState() *wire.ExpiryClock {

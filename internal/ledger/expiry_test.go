@@ -19,7 +19,7 @@ func (c *testCluster) applyReading(reading walltime.Reading, limit int) {
 	target := c.getReplica(us, alice)
 	c.now = max(c.now+uint64(reading.Elapsed), reading.Agreed)
 	reading.Timestamp = c.now
-	c.applyEntry(target, target.AppendDueExpiries(AppendTime(nil, reading), target.PredictExpiryTime(reading), limit))
+	c.applyEntry(target, c.appendDueExpiries(target, AppendTime(nil, reading), target.PredictExpiryTime(reading), limit))
 }
 
 func TestExpiryIgnoresTheTimestampsOfAnotherRegion(t *testing.T) {

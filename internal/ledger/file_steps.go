@@ -17,15 +17,16 @@ const (
 	taskSync
 	taskImage
 	taskImageRemoval
+	taskFilter
 )
 
 // fileTaskOrder gives the index every other step, since only its backlog slows payments down.
-var fileTaskOrder = [...]fileTask{taskIndex, taskSync, taskIndex, taskImage, taskIndex, taskImageRemoval}
+var fileTaskOrder = [...]fileTask{taskIndex, taskSync, taskIndex, taskImage, taskIndex, taskImageRemoval, taskIndex, taskFilter}
 
 // findFileTask returns the next task that can run a step, and the number of tasks before it that cannot.
 func (l *Ledger) findFileTask() (task fileTask, skippedCount int, found bool) {
 	isReady := [...]bool{
-		taskIndex: l.index.HasPendingStep(), taskSync: len(l.steps.syncs) > 0,
+		taskIndex: l.index.HasPendingStep(), taskFilter: l.filter.index.HasPendingStep(), taskSync: len(l.steps.syncs) > 0,
 		taskImage: l.canContinueImage(), taskImageRemoval: l.steps.imageRemover.HasPendingStep(),
 	}
 	for skippedCount := range fileTaskOrder {
@@ -51,6 +52,8 @@ func (l *Ledger) RunFileStep() error {
 	switch l.steps.stepCount += skippedCount + 1; task {
 	case taskIndex:
 		l.index.StartStep()
+	case taskFilter:
+		l.filter.index.StartStep()
 	case taskSync:
 		l.steps.syncs[0]()
 		l.steps.syncs[0], l.steps.syncs = nil, l.steps.syncs[1:]

@@ -33,50 +33,78 @@ func (l *Ledger) FinishReplay() error { return l.replayArrivals(math.MaxInt) }
 
 // OpenWithoutReplay is Open, but IsCurrent may be false afterwards. The replay also rebuilds the damaged files.
 func OpenWithoutReplay(options Options, state, files []byte, damaged DamagedFiles) (*Ledger, error) {
-	options.Index.DiscardRuns, options.Index.IsPaced = damaged.Index, options.IsPaced
 	l := &Ledger{
 		options:   options,
 		origins:   make([]originLog, options.RegionCount),
 		credits:   make([]creditStream, options.ShardCount),
 		accounts:  newAccountTable(options.RegionCount),
 		openHolds: newOpenHolds(),
+		archive:   archiveState{segmentTable: segmentTable{cache: options.Archive}},
 	}
 	stored := new(wire.LedgerFiles)
 	if err := stored.UnmarshalVT(files); err != nil {
 		return nil, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
 	}
-	if damaged.Image {
+	decoded, lengths, err := l.decodeState(state)
+	if err != nil {
+		return nil, err
+	}
+	if selectTransferFiles(stored, decoded.Base); damaged.Image {
 		l.images.minStart, stored.Image = stored.Image.GetStart()+1, nil
 	}
-	var err error
+	if err := l.openFiles(stored, damaged); err != nil {
+		return nil, err
+	}
+	if err := l.restoreState(decoded, lengths); err != nil {
+		return nil, err
+	}
+	// Index values are links, which count from 1.
+	l.indexed = max(l.index.GetCoveredLimit(), 1) - 1
+	l.setDeletedCount(int(stored.DeletedSegmentCount))
+	l.planReplay()
+	for err == nil && l.images.isLoading {
+		err = l.continueImageLoad()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Ledger) openFiles(stored *wire.LedgerFiles, damaged DamagedFiles) (err error) {
 	for index := range l.countLogs() {
 		var file *wire.LogFile
 		if index < len(stored.Logs) {
 			file = stored.Logs[index]
 		}
-		if l.getLog(index).file, err = l.openLog(l.getFileName(l.getLogName(index)), file); err != nil {
-			return nil, err
+		log := l.getLog(index)
+		log.segments, log.index = &l.archive.segmentTable, index
+		if log.file, err = l.openLog(l.getFileName(l.getLogName(index)), file); err != nil {
+			return err
 		}
 	}
-	if l.index, err = storage.OpenIndex(options.FS, options.Scheduler, l.getFileName("index"), stored.Index, options.Index); err != nil {
-		return nil, err
+	if l.index, err = l.openIndex("index", stored.Index, stored.IndexRunLimits, damaged.Index); err != nil {
+		return err
 	}
-	for origin, count := range stored.Image.GetNetCounts() {
-		l.origins[origin].queuedCount = int(count)
+	if l.filter.index, err = l.openIndex("filter", stored.Filter, nil, damaged.Filter); err != nil {
+		return err
 	}
-	if err := l.RestoreState(state); err != nil {
-		return nil, err
-	}
-	if err := l.loadImage(stored.Image); err != nil {
-		return nil, err
-	}
-	// Index values are links, which count from 1.
-	l.indexed = max(l.index.GetCoveredLimit(), 1) - 1
-	l.replayed = min(l.indexed, stored.Image.GetStart())
-	if stored.Image != nil && l.indexed < l.GetArrivalCount() {
+	return l.openImage(stored.Image)
+}
+
+func (l *Ledger) openIndex(suffix string, state []byte, runLimits []uint64, isDamaged bool) (*storage.Index, error) {
+	options := l.options.Index
+	options.DiscardRuns, options.IsPaced, options.RunLimits = isDamaged, l.options.IsPaced, runLimits
+	return storage.OpenIndex(l.options.FS, l.options.Scheduler, l.getFileName(suffix), state, options)
+}
+
+// planReplay takes l.replayed and l.indexed as the arrivals that the accounts and the index include. The index skips the deleted ones.
+func (l *Ledger) planReplay() {
+	l.indexed = max(l.indexed, l.countArchivedArrivals(l.archive.deletedCount))
+	l.replayed, l.images.imaged = min(l.indexed, l.replayed), imagedPostings{}
+	if (l.images.isLoading || l.CountAccounts() > 0) && l.indexed < l.GetArrivalCount() {
 		l.images.imaged = imagedPostings{counts: map[AccountKey]uint64{}, next: l.indexed, end: l.GetArrivalCount()}
 	}
-	return l, nil
 }
 
 // imagedPostings counts, for each account with an anchor, the postings that the loaded image includes and the index does not.
@@ -102,49 +130,65 @@ func (l *Ledger) countImagedPostings(limit int) error {
 }
 
 func (l *Ledger) openLog(name string, file *wire.LogFile) (*storage.Log, error) {
-	return storage.OpenLog(l.options.FS, l.options.Scheduler, name, storage.LogState{Length: file.GetLength(), Tail: file.GetTail()})
+	return storage.OpenLog(l.options.FS, l.options.Scheduler, name, decodeLogFile(file))
+}
+
+func decodeLogFile(file *wire.LogFile) storage.LogState {
+	return storage.LogState{Start: file.GetStart(), Length: file.GetLength(), Tail: file.GetTail()}
 }
 
 func encodeLogFile(state storage.LogState) *wire.LogFile {
-	return &wire.LogFile{Length: state.Length, Tail: state.Tail}
+	return &wire.LogFile{Start: state.Start, Length: state.Length, Tail: state.Tail}
 }
 
 // SyncFiles makes the files durable as of this call, and then passes their description to done. The caller stores it
 // in a checkpoint, and calls release once that is durable, which removes the files that only older checkpoints need.
 func (l *Ledger) SyncFiles(done func(files []byte, release func())) {
 	files := &wire.LedgerFiles{Logs: make([]*wire.LogFile, l.countLogs()), Image: l.images.current}
-	var releaseIndex func()
+	var releaseIndex, releaseFilter func()
 	files.Index, releaseIndex = l.index.Checkpoint()
+	files.Filter, releaseFilter = l.filter.index.Checkpoint()
+	files.IndexRunLimits, files.DeletedSegmentCount = l.index.ListRunLimits(), uint64(l.archive.deletedCount)
 	obsoleteImages := l.images.obsolete
 	l.images.obsolete = nil
 	release := func() {
 		releaseIndex()
+		releaseFilter()
+		l.freeDeletedHistory(files)
 		for _, image := range obsoleteImages {
 			l.removeImage(image)
 		}
 	}
-	remaining := len(files.Logs)
-	for index := range files.Logs {
-		l.syncLog(l.getLog(index).file, func(state storage.LogState) {
-			files.Logs[index] = encodeLogFile(state)
+	remaining := 0
+	syncLog := func(log *storage.Log, target **wire.LogFile) {
+		remaining++
+		l.syncLog(log, func(state storage.LogState) {
+			*target = encodeLogFile(state)
 			if remaining--; remaining == 0 {
 				done(wire.Marshal(files), release)
 			}
 		})
 	}
+	for index := range files.Logs {
+		syncLog(l.getLog(index).file, &files.Logs[index])
+	}
+	l.syncTransfer(files, syncLog)
 }
 
 // maxUnwrittenBytes bounds the history that waits in memory for a slow disk.
 const maxUnwrittenBytes = 64 << 20
 
 // IsCurrent reports whether the accounts and the index include all applied postings. Only then may they be read.
-func (l *Ledger) IsCurrent() bool { return l.replayed == l.GetArrivalCount() }
+func (l *Ledger) IsCurrent() bool { return l.replayed == l.GetArrivalCount() && !l.images.isLoading }
 
 // IsBacklogged reports whether the disk is too far behind for more history to be added.
 func (l *Ledger) IsBacklogged() bool {
 	unwritten := 0
 	for index := range l.countLogs() {
-		unwritten += l.getLog(index).file.CountUnwrittenBytes()
+		unwritten += l.getTransferLog(index).CountUnwrittenBytes()
+	}
+	if l.transfer != nil && l.transfer.image != nil {
+		unwritten += l.transfer.image.CountUnwrittenBytes()
 	}
 	return unwritten > maxUnwrittenBytes
 }
@@ -156,9 +200,12 @@ const (
 	accountsPerStep = 4096
 )
 
-// RunBackgroundWork does one bounded step of replaying history or of folding a net change, or else, unless
+// RunBackgroundWork does one bounded step of loading an image, of replaying history or of folding a net change, or else, unless
 // Options.IsPaced is set, of writing an account image.
 func (l *Ledger) RunBackgroundWork() error {
+	if l.images.isLoading {
+		return l.continueImageLoad()
+	}
 	if !l.IsCurrent() {
 		return l.replayArrivals(arrivalsPerStep)
 	}

@@ -162,10 +162,16 @@ func (c *testCluster) grantRights(region int, accountID string, amount int64) {
 	c.applyEntry(c.getReplica(region, accountID), AppendGrant(c.startEntry(), c.getKey(region, accountID), amounts[:], 0))
 }
 
+func (c *testCluster) appendDueExpiries(target *testReplica, entry []byte, now cut.Timestamp, limit int) []byte {
+	entry, err := target.AppendDueExpiries(entry, now, limit, 0)
+	require.NoError(c.t, err)
+	return entry
+}
+
 // expireHolds commits one batch of expiries on each shard of a region.
 func (c *testCluster) expireHolds(region, limit int) {
 	for _, target := range c.replicas[region] {
-		c.applyEntry(target, target.AppendDueExpiries(c.startEntry(), c.now, limit))
+		c.applyEntry(target, c.appendDueExpiries(target, c.startEntry(), c.now, limit))
 	}
 }
 

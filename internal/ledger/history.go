@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -14,6 +17,26 @@ import (
 type historyLog struct {
 	file   *storage.Log
 	length uint64
+	// The first deletedLength bytes are read from segments, which knows the log by index.
+	deletedLength uint64
+	segments      *segmentTable
+	index         int
+}
+
+// Read is storage.Log.Read, but may fail with an archive.Miss.
+func (h *historyLog) Read(offset uint64, length int) ([]byte, error) {
+	if offset >= h.deletedLength || h.segments.cache == nil {
+		return h.file.Read(offset, length)
+	}
+	part, err := h.segments.readLog(h.index, offset, length)
+	if err != nil || len(part) == length {
+		return part, err
+	}
+	rest, err := h.Read(offset+uint64(len(part)), length-len(part))
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(part, rest), nil
 }
 
 func (h *historyLog) append(data []byte) {
@@ -74,7 +97,7 @@ func (r *Record) GetOrigin() int { return r.origin }
 func (l *Ledger) GetArrivalCount() uint64 { return l.arrivals.length / arrivalSize }
 
 func (l *Ledger) readArrival(target link) (arrival, error) {
-	data, err := l.arrivals.file.Read(uint64(target-1)*arrivalSize, arrivalSize)
+	data, err := l.arrivals.Read(uint64(target-1)*arrivalSize, arrivalSize)
 	if err != nil {
 		return arrival{}, err
 	}
@@ -85,7 +108,10 @@ func (l *Ledger) readArrival(target link) (arrival, error) {
 const typicalRecordSize = 96
 
 func (l *Ledger) readRecord(target link, record *Record) error {
-	var err error
+	found, err := l.evidence.readItem(record, func(item evidenceItem) bool { return link(item.link) == target })
+	if found {
+		return err
+	}
 	if record.arrival, err = l.readArrival(target); err != nil {
 		return err
 	}
@@ -108,6 +134,10 @@ func (l *Ledger) readStreamRecords(first arrival, sizeLimit int) ([]byte, error)
 	if offset == first.offset {
 		l.span = log.getSpan(offset)
 		source = &l.span
+		// The records after a backfilled range arrived before it, and may have been deleted.
+		if index, isNetted := log.findRange(offset); isNetted {
+			l.span.Truncate(log.ranges[index].end)
+		}
 	}
 	if offset >= source.GetEnd().Offset {
 		return nil, fmt.Errorf("origin %d has no posting at offset %d: %w", first.origin, first.offset, storage.ErrCorrupt)
@@ -154,32 +184,44 @@ func newAnchorKey(account AccountKey, ordinal uint64) storage.IndexKey {
 
 // indexRecord adds the keys under which record is looked up. account is nil for a refusal.
 func (l *Ledger) indexRecord(record *Record, account row, self link) {
-	switch {
-	case record.IsRefused():
-		l.index.Insert(newPaymentKey(shortenIDHash(hashAccountID(record.AccountID)), record.origin, &record.PaymentName), uint64(self))
-		return
-	case record.isRequested():
-		l.index.Insert(newPaymentKey(account.getIDHash(), record.origin, &record.PaymentName), uint64(self))
-	}
-	if record.Kind.followsHold() || record.Kind == KindRefund {
-		l.index.Insert(newFollowUpKey(&record.Posting, record.origin, record.GetProgress().Sequence), uint64(self))
-	} else if record.Kind == KindRecorded {
-		if write := record.Posting; write.unwrapRecorded() == nil && write.Kind == KindRefund {
-			l.index.Insert(newFollowUpKey(&write, record.origin, write.GetProgress().Sequence), uint64(self))
+	if record.Kind != KindCredit {
+		var buffer [maxKeysPerRecord]storage.IndexKey
+		for _, key := range l.appendIndexKeys(buffer[:0], record, account) {
+			l.index.Insert(key, uint64(self))
 		}
 	}
-	if record.Kind == KindExpiry && l.replay != nil {
-		l.index.Insert(newExpiryKey(&record.Posting, record.origin), uint64(self))
-	}
-	if record.ordinal%anchorInterval == 0 {
+	if record.ordinal%anchorInterval == 0 && account != nil {
 		l.index.Insert(newAnchorKey(record.Account, record.ordinal), uint64(self))
 	}
 }
 
+const maxKeysPerRecord = 2
+
+// appendIndexKeys appends the keys of record other than an anchor's.
+func (l *Ledger) appendIndexKeys(keys []storage.IndexKey, record *Record, account row) []storage.IndexKey {
+	switch {
+	case record.IsRefused():
+		keys = append(keys, newPaymentKey(shortenIDHash(hashAccountID(record.AccountID)), record.origin, &record.PaymentName))
+		return keys
+	case record.isRequested():
+		keys = append(keys, newPaymentKey(account.getIDHash(), record.origin, &record.PaymentName))
+	}
+	if record.Kind.followsHold() || record.Kind == KindRefund {
+		keys = append(keys, newFollowUpKey(&record.Posting, record.origin, record.GetProgress().Sequence))
+	} else if record.Kind == KindRecorded {
+		if write := record.Posting; write.unwrapRecorded() == nil && write.Kind == KindRefund {
+			keys = append(keys, newFollowUpKey(&write, record.origin, write.GetProgress().Sequence))
+		}
+	}
+	if record.Kind == KindExpiry && l.replay != nil {
+		keys = append(keys, newExpiryKey(&record.Posting, record.origin))
+	}
+	return keys
+}
+
 // findRecord reads into record the posting that is indexed under key and satisfies matches.
 func (l *Ledger) findRecord(key storage.IndexKey, record *Record, matches func() bool) (link, error) {
-	var err error
-	if l.candidates, err = l.index.Find(key, l.candidates[:0]); err != nil {
+	if err := l.findCandidates(key); err != nil {
 		return 0, err
 	}
 	for _, candidate := range l.candidates {
@@ -218,7 +260,7 @@ func (l *Ledger) findNamedPayment(accountID []byte, origin int, name *Name, reco
 	if found != 0 && (record.Role != 0 || (record.Kind == KindHold && len(l.candidates) > 1)) {
 		err = l.mergeParts(key, record, matches)
 	}
-	return found != 0, err
+	return found != 0 && err == nil, err
 }
 
 // ListPostings returns the postings of an account with ordinals from first, at most limit of them and oldest first.
@@ -248,18 +290,21 @@ func (l *Ledger) visitPostings(key AccountKey, first, last uint64, visit func(or
 		}
 		ordinal = anchor
 	}
+	// After a miss the walk continues, so that the other postings are fetched at the same time.
+	var missErr error
 	for ; ordinal >= first; ordinal, next = ordinal-1, record.previous {
 		if record.arrival, err = l.readArrival(next); err != nil {
 			return err
 		}
 		if ordinal <= last {
-			if err := l.readPosting(&record); err != nil {
+			if err := l.readPosting(&record); archive.IgnoreMiss(err) != nil {
 				return err
+			} else if missErr = cmp.Or(err, missErr); missErr == nil {
+				visit(ordinal, &record)
 			}
-			visit(ordinal, &record)
 		}
 	}
-	return nil
+	return missErr
 }
 
 func (l *Ledger) countFileReads() (count int) {

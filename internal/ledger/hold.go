@@ -153,10 +153,17 @@ func (p *Progress) getNext(captured int64, keepOpen bool) Progress {
 // readOwnHold returns the hold at offset in this region's stream.
 func (l *Ledger) readOwnHold(offset uint64) (hold Hold, err error) {
 	hold.origin, hold.offset = l.options.Region, offset
-	if offset < l.origins[hold.origin].length {
-		if err := l.readPosting(&hold.Record); err != nil {
+	if l.evidence.isCollecting && offset < l.GetOwnStreamEnd(l.evidence.horizon) {
+		if err := l.collectItem(segmentEntry{}, hold.arrival); err != nil {
 			return hold, err
 		}
+	}
+	found, err := l.evidence.readItem(&hold.Record, func(item evidenceItem) bool { return item.origin == l.options.Region && item.offset == offset })
+	if !found && offset < l.origins[hold.origin].length {
+		err = l.readPosting(&hold.Record)
+	}
+	if err != nil {
+		return hold, err
 	}
 	if hold.Kind != KindHold || hold.IsRefused() {
 		return hold, fmt.Errorf("%w: there is no hold at offset %d", ErrInvariant, offset)

@@ -63,7 +63,7 @@ func TestExpiryRacesWithCaptures(t *testing.T) {
 	c := newFundedCluster(t)
 	c.requireConfirmed(us, newHold(alice, "early", shop, 30), newHold(alice, "late", shop, 40), newCapture(alice, "a", "late", 5, true))
 	target := c.getReplica(us, alice)
-	expiries := target.AppendDueExpiries(nil, c.now+cut.Timestamp(testHoldTimeout), 10)
+	expiries := c.appendDueExpiries(target, nil, c.now+cut.Timestamp(testHoldTimeout), 10)
 	c.applyEntry(target, expiries)
 	c.requireBalance(us, alice, 145, 65)
 

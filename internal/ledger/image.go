@@ -6,6 +6,8 @@ import (
 	"math"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -28,10 +30,14 @@ type imageState struct {
 	// minStart keeps a new image from taking the name of a damaged one, which a checkpoint may still have.
 	minStart uint64
 	imaged   imagedPostings
+	// isLoading means that the account table lacks the blocks of currentFile from loadOffset on.
+	isLoading  bool
+	loadOffset uint64
 
 	// The image that is being written, if file is not nil.
-	file  *storage.Log
-	start uint64
+	file   *storage.Log
+	start  uint64
+	digest xxhash.Digest
 	// netCounts is, by origin, the number of net changes that it includes.
 	netCounts []uint64
 	iterator  accountIterator
@@ -56,13 +62,13 @@ func (l *Ledger) getImageName(start uint64) string {
 func (l *Ledger) canContinueImage() bool {
 	images := &l.images
 	switch {
-	case !l.IsCurrent() || len(l.folds) > 0:
+	case !l.IsCurrent() || len(l.folds) > 0 || l.transfer != nil || (l.isBasePinned && l.archive.deletedCount > 0):
 		return false
 	case images.file != nil:
 		return !images.syncing && images.file.CountUnwrittenBytes() <= maxUnwrittenImageBytes
 	}
 	interval := max(l.options.ImageArrivals, uint64(l.CountAccounts()+l.openHolds.Len()))
-	return l.replayed-images.current.GetStart() >= interval && l.replayed >= images.minStart
+	return (l.replayed-images.current.GetStart() >= interval || l.isImageNeededForDeletion()) && l.replayed >= images.minStart
 }
 
 // continueImage writes the next block of an image, which it starts if necessary.
@@ -74,6 +80,7 @@ func (l *Ledger) continueImage() error {
 			return err
 		}
 		images.file, images.start, images.iterator, images.nextHold = file, l.replayed, accountIterator{}, OpenHold{}
+		images.digest.Reset()
 		images.netCounts = make([]uint64, len(l.origins))
 		for origin := range l.origins {
 			images.netCounts[origin] = uint64(l.origins[origin].queuedCount)
@@ -92,6 +99,7 @@ func (l *Ledger) continueImage() error {
 	}
 	binary.LittleEndian.PutUint32(block, uint32(len(block)-imageBlockHeaderSize))
 	images.file.Append(block)
+	_, _ = images.digest.Write(block)
 	l.payloadBuffer = block
 	if images.syncing {
 		images.file.Sync(images.finishImage)
@@ -108,11 +116,19 @@ func (s *imageState) abortImage() {
 }
 
 func (s *imageState) finishImage(state storage.LogState) {
+	if s.start < s.current.GetStart() { // A snapshot has brought a newer one meanwhile.
+		s.obsolete = append(s.obsolete, s.file)
+	} else {
+		s.replaceImage(&wire.AccountImage{Start: s.start, File: encodeLogFile(state), NetCounts: s.netCounts, Checksum: s.digest.Sum64() | 1}, s.file)
+	}
+	s.file, s.syncing = nil, false
+}
+
+func (s *imageState) replaceImage(image *wire.AccountImage, file *storage.Log) {
 	if s.currentFile != nil {
 		s.obsolete = append(s.obsolete, s.currentFile)
 	}
-	s.current, s.currentFile = &wire.AccountImage{Start: s.start, File: encodeLogFile(state), NetCounts: s.netCounts}, s.file
-	s.file, s.syncing = nil, false
+	s.current, s.currentFile = image, file
 }
 
 func (l *Ledger) appendImageAccount(block []byte, key AccountKey) []byte {
@@ -190,8 +206,8 @@ func (l *Ledger) loadImageBlock(block []byte) error {
 	return reader.Err()
 }
 
-// loadImage fills the account table from image, which may be nil, and removes all other images.
-func (l *Ledger) loadImage(image *wire.AccountImage) error {
+// openImage starts to load image, which may be nil, and removes all other images.
+func (l *Ledger) openImage(image *wire.AccountImage) error {
 	names, err := l.options.FS.List()
 	if err != nil {
 		return err
@@ -210,21 +226,41 @@ func (l *Ledger) loadImage(image *wire.AccountImage) error {
 	if err != nil {
 		return err
 	}
-	l.images.current, l.images.currentFile = image, file
-	for offset := uint64(0); offset < file.GetLength(); {
-		header, err := file.Read(offset, imageBlockHeaderSize)
+	l.images.replaceImage(image, file)
+	l.startImageLoad()
+	return nil
+}
+
+// startImageLoad empties the account table, for continueImageLoad to fill from the current image. It must precede restoreState.
+func (l *Ledger) startImageLoad() {
+	l.accounts, l.openHolds, l.folds = newAccountTable(len(l.origins)), newOpenHolds(), nil
+	l.replayed, l.images.isLoading, l.images.loadOffset = l.images.current.Start, true, 0
+	for origin, count := range l.images.current.NetCounts {
+		l.origins[origin].queuedCount = int(count)
+	}
+}
+
+// imageBytesPerLoadStep takes a few milliseconds, on a replica that cannot serve yet.
+const imageBytesPerLoadStep = 512 << 10
+
+func (l *Ledger) continueImageLoad() error {
+	images, file := &l.images, l.images.currentFile
+	for end := min(images.loadOffset+imageBytesPerLoadStep, file.GetLength()); images.loadOffset < end; {
+		header, err := file.Read(images.loadOffset, imageBlockHeaderSize)
 		if err != nil {
 			return err
 		}
-		block, err := file.Read(offset+imageBlockHeaderSize, int(binary.LittleEndian.Uint32(header)))
+		block, err := file.Read(images.loadOffset+imageBlockHeaderSize, int(binary.LittleEndian.Uint32(header)))
 		if err != nil {
 			return err
 		}
 		if err := l.loadImageBlock(block); err != nil {
-			return fmt.Errorf("%s at offset %d: %w: %w", l.getImageName(image.Start), offset, storage.ErrCorrupt, err)
+			return fmt.Errorf("%s at offset %d: %w: %w", file.GetName(), images.loadOffset, storage.ErrCorrupt, err)
 		}
-		offset += imageBlockHeaderSize + uint64(len(block))
+		images.loadOffset += imageBlockHeaderSize + uint64(len(block))
 	}
-	l.accounts.rebuildKeys()
+	if images.isLoading = images.loadOffset < file.GetLength(); !images.isLoading {
+		l.accounts.rebuildKeys()
+	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/btree"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
@@ -22,6 +23,8 @@ type Options struct {
 	Shard, ShardCount   int
 	FS                  storage.FS
 	Scheduler           storage.Scheduler
+	// Archive reads the deleted history. It is nil if the region has no archive.
+	Archive *archive.Cache
 	// ImageArrivals is the least number of postings between two account images.
 	ImageArrivals uint64
 	Index         storage.IndexOptions
@@ -70,6 +73,13 @@ type Ledger struct {
 	replayed uint64
 	// indexed is the number of arrivals that the index included when it was opened.
 	indexed uint64
+
+	archive  archiveState
+	filter   idFilter
+	evidence evidence
+	// transfer is nil unless a snapshot needs one.
+	transfer     *baseTransfer
+	isBasePinned bool
 
 	// observer is nil except on the leader.
 	observer Observer
@@ -243,6 +253,9 @@ func (l *Ledger) applyRecord(record *Record) error {
 		}
 		if record.Role != 0 || record.IsSummary() || record.Kind == KindRecorded || len(l.advances.debts) > 0 {
 			l.updateRepairState(record)
+		}
+		if record.Kind >= KindFreeze && l.archive.countSegments() > 0 {
+			l.archive.retainFreezeChange(record, link(l.GetArrivalCount()+1))
 		}
 	}
 	l.arrivals.append(record.encode(&l.arrivalBuffer))

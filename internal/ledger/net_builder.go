@@ -110,16 +110,17 @@ func (b *NetBuilder) CountVerbatimPostings() int { return len(b.postings) }
 func (b *NetBuilder) IsIdle() bool { return len(b.scans) == 0 }
 
 // MoveEnd extends the range to offset, which GetSpan must reach.
-func (b *NetBuilder) MoveEnd(offset uint64) (err error) {
-	b.planScans(b.end.Offset, offset, 1)
-	b.end, err = b.ledger.ReadCursor(b.origin, offset)
-	return err
-}
+func (b *NetBuilder) MoveEnd(offset uint64) error { return b.moveCursor(&b.end, offset, 1) }
 
 // MoveStart removes the records before offset, which GetSpan must reach, from the range.
-func (b *NetBuilder) MoveStart(offset uint64) (err error) {
-	b.planScans(b.start.Offset, offset, -1)
-	b.start, err = b.ledger.ReadCursor(b.origin, offset)
+func (b *NetBuilder) MoveStart(offset uint64) error { return b.moveCursor(&b.start, offset, -1) }
+
+func (b *NetBuilder) moveCursor(cursor *stream.Cursor, offset uint64, sign int64) error {
+	moved, err := b.ledger.ReadCursor(b.origin, offset)
+	if err == nil {
+		b.planScans(cursor.Offset, offset, sign)
+		*cursor = moved
+	}
 	return err
 }
 

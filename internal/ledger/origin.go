@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 
 	"woodhaven.example/escrowdb/internal/config"
@@ -47,8 +48,6 @@ type netLog struct{ historyLog }
 
 func (n *netLog) GetStart() stream.Cursor { return stream.Cursor{} }
 func (n *netLog) GetEnd() stream.Cursor   { return stream.Cursor{Offset: n.length} }
-
-func (n *netLog) Read(offset uint64, length int) ([]byte, error) { return n.file.Read(offset, length) }
 
 // streamEnd describes the records of a stream up to some point.
 type streamEnd struct {
@@ -156,11 +155,11 @@ func (s *Span) Read(offset uint64, length int) ([]byte, error) {
 			ErrInvariant, length, offset, s.start.Offset, s.end.Offset)
 	}
 	index, isNetted := s.log.findRange(offset)
-	file, fileOffset, partEnd := s.log.file, offset-s.log.getNettedSize(index), s.end.Offset
+	file, fileOffset, partEnd := &s.log.historyLog, offset-s.log.getNettedSize(index), s.end.Offset
 	if index < len(s.log.ranges) {
 		netted := &s.log.ranges[index]
 		if partEnd = netted.start.Offset; isNetted {
-			file, fileOffset, partEnd = s.log.backfill.file, netted.backfillOffset+offset-netted.start.Offset, netted.end.Offset
+			file, fileOffset, partEnd = &s.log.backfill, netted.backfillOffset+offset-netted.start.Offset, netted.end.Offset
 		}
 	}
 	part, err := file.Read(fileOffset, int(min(uint64(length), partEnd-offset)))
@@ -168,7 +167,10 @@ func (s *Span) Read(offset uint64, length int) ([]byte, error) {
 		return part, err
 	}
 	rest, err := s.Read(partEnd, length-len(part))
-	return append(part[:len(part):len(part)], rest...), err
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(part, rest), nil
 }
 
 // GetStreamEnd returns the end of the stream of origin, without any staged net change.

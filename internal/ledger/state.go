@@ -5,21 +5,27 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// EncodeState returns the replicated state, less what is derived from the history logs.
-func (l *Ledger) EncodeState() []byte { return wire.Marshal(l.buildState()) }
+// EncodeState returns the replicated state, less what is derived from the history logs, and where this replica's history starts.
+func (l *Ledger) EncodeState() []byte {
+	state := l.buildState()
+	state.Base = l.getLocalBase()
+	return wire.Marshal(state)
+}
 
 func (l *Ledger) buildState() *wire.LedgerState {
 	regionCount := len(l.origins)
 	state := &wire.LedgerState{
 		Clock: l.clock, Cut: l.cut.Encode(regionCount), ArrivalCount: l.GetArrivalCount(),
 		PaymentCount: l.totals.paymentCount, HistoryDigest: l.totals.historyDigest, ExpiryClock: l.expiry.encodeState(), Debts: l.advances.encodeDebts(),
-		Replay: l.replay, Version: l.version,
+		Replay: l.replay, Version: l.version, Archive: l.archive.encodeState(),
 	}
 	for index := range l.origins {
 		state.Origins = append(state.Origins, l.origins[index].encodeState(regionCount))
@@ -53,7 +59,7 @@ func (l *Ledger) decodeState(encoded []byte) (*wire.LedgerState, []uint64, error
 		lengths[index] = getStreamLogLength(origin)
 		lengths[len(l.origins)+1+2*index], lengths[len(l.origins)+2+2*index] = origin.BackfillLength, origin.NetLogLength
 	}
-	lengths[len(l.origins)] = state.ArrivalCount * arrivalSize
+	lengths[len(l.origins)], lengths[len(lengths)-1] = state.ArrivalCount*arrivalSize, state.Archive.GetCatalogLength()
 	return state, lengths, nil
 }
 
@@ -64,6 +70,13 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	if l.transfer != nil && proto.Equal(l.transfer.base, state.Base) {
+		return l.restoreFromTransfer(state, lengths)
+	}
+	return l.restoreState(state, lengths)
+}
+
+func (l *Ledger) restoreState(state *wire.LedgerState, lengths []uint64) error {
 	for index, length := range lengths {
 		log := l.getLog(index)
 		if length < log.length || length > log.file.GetLength() {
@@ -94,19 +107,21 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 	for _, inflow := range state.Inflows {
 		l.totals.inflows[money.Currency(inflow.Currency)] = money.Sum{High: inflow.High, Low: inflow.Low}
 	}
-	return nil
+	return l.archive.restoreState(state.Archive)
 }
 
-func (l *Ledger) countLogs() int { return 3*len(l.origins) + 1 }
+func (l *Ledger) countLogs() int { return 3*len(l.origins) + 2 }
 
-// getLog returns a history log. The order is one stream log per origin, the arrival log, and then a backfill log and a
-// net log per origin.
+// getLog returns a history log. The order is one stream log per origin, the arrival log, a backfill log and a net log
+// per origin, and the catalog.
 func (l *Ledger) getLog(index int) *historyLog {
 	switch extra := index - len(l.origins) - 1; {
 	case index < len(l.origins):
 		return &l.origins[index].historyLog
 	case extra < 0:
 		return &l.arrivals
+	case index == l.countLogs()-1:
+		return &l.archive.catalog
 	case extra%2 == 0:
 		return &l.origins[extra/2].backfill
 	default:
@@ -120,43 +135,9 @@ func (l *Ledger) getLogName(index int) string {
 		return fmt.Sprintf("stream-%d", index)
 	case extra < 0:
 		return "arrivals"
+	case index == l.countLogs()-1:
+		return "catalog"
 	default:
 		return fmt.Sprintf("%s-%d", [...]string{"backfill", "nets"}[extra%2], extra/2)
 	}
-}
-
-// FindMissingHistory returns where a log file ends that is too short for the encoded state, or nil if none is.
-func (l *Ledger) FindMissingHistory(encoded []byte) (*wire.LogChunk, error) {
-	_, lengths, err := l.decodeState(encoded)
-	for index, length := range lengths {
-		if stored := l.getLog(index).file.GetLength(); stored < length {
-			return &wire.LogChunk{Log: uint32(index), Offset: stored}, nil
-		}
-	}
-	return nil, err
-}
-
-// ReadHistory returns at most sizeLimit bytes of the log that request names, from its offset.
-func (l *Ledger) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, error) {
-	if int(request.Log) >= l.countLogs() {
-		return nil, nil
-	}
-	file := l.getLog(int(request.Log)).file
-	if request.Offset >= file.GetLength() {
-		return nil, nil
-	}
-	return file.Read(request.Offset, int(min(uint64(sizeLimit), file.GetLength()-request.Offset)))
-}
-
-// ExtendHistory stores what another replica's ReadHistory returned, and reports whether any of it was new.
-func (l *Ledger) ExtendHistory(chunk *wire.LogChunk) bool {
-	if int(chunk.Log) >= l.countLogs() {
-		return false
-	}
-	file := l.getLog(int(chunk.Log)).file
-	if chunk.Offset > file.GetLength() || chunk.Offset+uint64(len(chunk.Data)) <= file.GetLength() {
-		return false
-	}
-	file.Append(chunk.Data[file.GetLength()-chunk.Offset:])
-	return true
 }

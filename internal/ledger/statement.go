@@ -107,6 +107,7 @@ func (l *Ledger) StartStatement(query StatementQuery, cache *SummaryCache) *Stat
 const fileReadCost = 32
 
 // RunStep decodes about budget postings, or fewer if they take file reads, and reports whether the page is complete.
+// It may be called again after an archive.Miss.
 func (s *Statement) RunStep(budget int) (done bool, err error) {
 	firstReadCount := s.ledger.countFileReads()
 	for ; budget > fileReadCost*(s.ledger.countFileReads()-firstReadCount) && err == nil; budget -= blockSize {
@@ -116,11 +117,13 @@ func (s *Statement) RunStep(budget int) (done bool, err error) {
 		case !s.isPlanned:
 			s.planReads()
 		case len(s.boundaryBlocks) > 0:
-			err = s.readBlock(s.boundaryBlocks[0], true)
-			s.boundaryBlocks = s.boundaryBlocks[1:]
+			if err = s.readBlock(s.boundaryBlocks[0], true); err == nil {
+				s.boundaryBlocks = s.boundaryBlocks[1:]
+			}
 		case len(s.innerBlocks) > 0 && s.canPageInclude((*s.summaries)[s.innerBlocks[0]].earliest):
-			err = s.readBlock(s.innerBlocks[0], false)
-			s.innerBlocks = s.innerBlocks[1:]
+			if err = s.readBlock(s.innerBlocks[0], false); err == nil {
+				s.innerBlocks = s.innerBlocks[1:]
+			}
 		default:
 			return true, nil
 		}

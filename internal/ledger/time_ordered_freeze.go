@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // freezeRegister stands for the freezes and unfreezes of the first release, which are time-ordered: such an unfreeze
@@ -51,7 +53,7 @@ func (l *Ledger) listTimeOrderedFreezes(key AccountKey) ([]Freeze, error) {
 	var freezes []Freeze
 	var liftedUntil Freeze
 	liftingKinds := map[Freeze]Kind{}
-	err := l.visitPostings(key, 1, l.GetPostingCount(key), func(_ uint64, record *Record) {
+	err := l.visitFreezeChanges(key, func(record *Record) {
 		for _, lifted := range record.GetLiftedFreezes() {
 			if liftingKinds[lifted] != KindUnfreezeAll {
 				liftingKinds[lifted] = record.Kind
@@ -89,4 +91,50 @@ func (l *Ledger) listFreezesOfVersion3(key AccountKey) ([]Freeze, error) {
 		freezes = slices.Insert(freezes, 0, slices.MaxFunc(timeOrdered, compareFreezes))
 	}
 	return freezes, err
+}
+
+// visitFreezeChanges calls visit with the freezes and unfreezes that an account with a time-ordered one includes, newest first.
+func (l *Ledger) visitFreezeChanges(key AccountKey, visit func(record *Record)) error {
+	if l.archive.countSegments() == 0 {
+		return l.visitPostings(key, 1, l.GetPostingCount(key), func(_ uint64, record *Record) {
+			if record.Kind.changesFreezes() {
+				visit(record)
+			}
+		})
+	}
+	for _, change := range slices.Backward(l.archive.freezeChanges[key]) {
+		if link(change.Link) <= l.accounts.getRow(key).getNewest() {
+			record := Record{arrival: arrival{origin: int(change.Origin)}}
+			if err := record.Decode(change.Posting); err != nil {
+				return err
+			}
+			visit(&record)
+		}
+	}
+	return nil
+}
+
+// retainFreezeChanges copies what visitFreezeChanges reads into the replicated state, before the first segment is sealed.
+func (l *Ledger) retainFreezeChanges() error {
+	for _, key := range slices.Sorted(maps.Keys(l.accounts.freezeRegisters)) {
+		var changes []*wire.FreezeChange
+		// Any link after that of the account's previous posting orders the change.
+		if err := l.visitFreezeChanges(key, func(record *Record) { changes = append(changes, newFreezeChange(record, record.previous+1)) }); err != nil {
+			return err
+		}
+		slices.Reverse(changes)
+		l.archive.freezeChanges[key] = changes
+	}
+	return nil
+}
+
+// retainFreezeChange is called with each later posting that may be a freeze or unfreeze.
+func (a *archiveState) retainFreezeChange(record *Record, self link) {
+	if changes := a.freezeChanges[record.Account]; record.IsTimeOrderedFreeze() || (record.Kind.changesFreezes() && changes != nil) {
+		a.freezeChanges[record.Account] = append(changes, newFreezeChange(record, self))
+	}
+}
+
+func newFreezeChange(record *Record, self link) *wire.FreezeChange {
+	return &wire.FreezeChange{Account: uint32(record.Account), Link: uint64(self), Origin: uint32(record.origin), Posting: record.AppendTo(nil)}
 }

@@ -136,7 +136,7 @@ var plantedBugs = []plantedBug{
 		{"shard/credit/barrier.go", "b.countChanges(key) == changeCount", "b.countChanges(key) >= changeCount"},
 	}},
 	{"use_copy_without_credit", "local_delay,loss", []substitution{
-		{"shard/credit/barrier.go", "b.turn.RecordFailure(err); hasCredit {", "b.turn.RecordFailure(err); hasCredit && false {"},
+		{"shard/credit/barrier.go", "); hasCredit {", "); hasCredit && false {"},
 	}},
 	{"confirm_before_watched_credit", "local_delay,loss", []substitution{
 		{"shard/credit/watch_list.go", "return found || ", "return found && false || "},
@@ -184,7 +184,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/ledger.go", "	l.foldAccount(key)\n", ""},
 	}},
 	{"image_before_fold", "catch_up,power_loss", []substitution{
-		{"ledger/image.go", "case !l.IsCurrent() || len(l.folds) > 0:", "case !l.IsCurrent():"},
+		{"ledger/image.go", "case !l.IsCurrent() || len(l.folds) > 0 ||", "case !l.IsCurrent() ||"},
 		{"ledger/files.go", "	if len(l.folds) > 0 {\n", "	if len(l.folds) > 0 {\n		if l.canContinueImage() { _ = l.continueImage() }\n"},
 	}},
 	{"cut_splits_net_change", "catch_up", []substitution{
@@ -217,6 +217,6 @@ var plantedBugs = []plantedBug{
 		{"ledger/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, encodeFreezeList(nil))"},
 	}},
 	{"keep_net_overlap", "catch_up", []substitution{
-		{"ledger/net_builder.go", "	b.planScans(b.start.Offset, offset, -1)\n", ""},
+		{"ledger/net_builder.go", "b.planScans(cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.planScans(cursor.Offset, offset, sign)\n}\n"},
 	}},
 }

@@ -144,6 +144,12 @@ func (f *File) Truncate(size int64) error {
 	return err
 }
 
+// PunchHole frees the blocks of a range, which then reads as zeros.
+func (f *File) PunchHole(offset, length int64) error {
+	_, err := f.call("fallocate", unix.SYS_FALLOCATE, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, uintptr(offset), uintptr(length))
+	return err
+}
+
 // GetInfo describes the open file.
 func (f *File) GetInfo() (FileInfo, error) {
 	var status syscall.Stat_t

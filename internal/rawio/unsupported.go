@@ -3,6 +3,7 @@
 package rawio
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -42,6 +43,9 @@ func (f *File) SyncData() error { return f.Sync() }
 
 // WriteBack leaves the timing of writes to the operating system.
 func (*File) WriteBack(int64, int64) error { return nil }
+
+// PunchHole returns errors.ErrUnsupported.
+func (*File) PunchHole(int64, int64) error { return errors.ErrUnsupported }
 
 // GetInfo describes the open file.
 func (f *File) GetInfo() (FileInfo, error) { return convertInfo(f.Stat()) }

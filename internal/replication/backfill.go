@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -61,6 +62,18 @@ func (r *Replicator) getPeerHistoryEnd(peer, origin int) uint64 {
 		return start.Offset
 	}
 	return r.getPeerEnd(peer, origin).Offset
+}
+
+// GetReplicatedOffset returns the offset before which some other region has every record of this one. It has no limit if there is
+// no other region.
+func (r *Replicator) GetReplicatedOffset() (offset uint64) {
+	if len(r.incoming) == 1 {
+		return math.MaxUint64
+	}
+	for peer := range r.incoming {
+		offset = max(offset, r.getPeerHistoryEnd(peer, r.turn.Region))
+	}
+	return offset
 }
 
 // chooseBackfillSource returns origin if the link to it works, and otherwise the first peer that has the records at offset.

@@ -148,15 +148,16 @@ func (s *ReadySums) readTimestamp(origin int, offset uint64) cut.Timestamp {
 func (s *ReadySums) getNetBufferLength() int { return s.turn.Tuning.NetBatchSize / 16 }
 
 // moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
-func (s *ReadySums) moveRange(net *summedRange, origin int, start uint64, budget *int) (err error) {
+func (s *ReadySums) moveRange(net *summedRange, origin int, start uint64, budget *int) error {
 	limit := s.ledger.GetNetLimit(origin)
 	if !net.isReusable(start, limit) {
-		net.builder, err = s.ledger.NewNetBuilder(origin, start, s.getNetBufferLength())
+		builder, err := s.ledger.NewNetBuilder(origin, start, s.getNetBufferLength())
+		if err != nil {
+			return err
+		}
+		net.builder = builder
 	}
-	if err == nil {
-		err = net.builder.RunStep(budget)
-	}
-	if err != nil {
+	if err := net.builder.RunStep(budget); err != nil {
 		return err
 	}
 	if span := s.ledger.GetSpan(origin, start); net.builder.CountVerbatimPostings() > s.turn.Tuning.NetBatchSize &&

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/shard/proposal"
@@ -333,12 +334,12 @@ func (r *Replicator) sendNextBatch(
 	return true, nil
 }
 
-// handleStreamError raises an alarm for a fork, and stops the node for any other error.
+// handleStreamError raises an alarm for a fork, and stops the node for any other error but a miss in the archive's cache.
 func (r *Replicator) handleStreamError(peer, origin int, err error) {
 	if errors.Is(err, stream.ErrFork) {
 		r.raiseForkAlarm(peer, origin)
 	} else {
-		r.turn.RecordFailure(err)
+		r.turn.RecordFailure(archive.IgnoreMiss(err))
 	}
 }
 

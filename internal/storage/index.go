@@ -30,11 +30,13 @@ type IndexOptions struct {
 	MemtableEntries int
 	// DiscardRuns makes OpenIndex remove all runs, so that the caller inserts every value again. Their names are not reused.
 	DiscardRuns bool
+	// RunLimits is the result of ListRunLimits at the checkpoint, if that is known.
+	RunLimits []uint64
 	// IsPaced makes flushes, merges and removals wait for calls of StartStep, unless the inserts outrun them.
 	IsPaced bool
 }
 
-// Index is an on-disk multimap from hashes to 40-bit values, without deletion.
+// Index is an on-disk multimap from hashes to 40-bit values. Only whole runs are deleted.
 //
 // Entries collect in a memtable, which is flushed to an immutable run. Runs of one level are merged into a run of the
 // next, so their number is logarithmic in the entry count, and memory holds only a few integers for each. A lookup
@@ -74,6 +76,11 @@ func OpenIndex(fs FS, s Scheduler, prefix string, state []byte, o IndexOptions) 
 	}
 	if err := x.restoreState(state, o.DiscardRuns); err != nil {
 		return nil, errors.Join(fmt.Errorf("open index %s: %w", prefix, err), closeRuns(x.runs))
+	}
+	for index, r := range x.runs {
+		if r.limit = x.covered; len(o.RunLimits) == len(x.runs) {
+			r.limit = o.RunLimits[index]
+		}
 	}
 	x.startMerges()
 	x.continueUnpacedBuilds()

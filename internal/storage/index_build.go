@@ -141,13 +141,19 @@ func (x *Index) adoptOutput(build *runBuild) {
 		x.flushing = slices.Delete(x.flushing, 0, 1)
 		clear(table.slots)
 		x.spare = &memtable{entries: table.entries[:0], slots: table.slots}
-		x.runs, x.covered = append(x.runs, build.output), build.covered
+		x.runs, x.covered, build.output.limit = append(x.runs, build.output), build.covered, build.covered
 		return
 	}
+	build.output.limit = build.inputs[len(build.inputs)-1].limit
 	start := slices.Index(x.runs, build.inputs[0])
 	x.runs = slices.Replace(x.runs, start, start+len(build.inputs), build.output)
-	for _, input := range build.inputs {
-		x.obsoleteNames = append(x.obsoleteNames, input.name)
+	x.retireRuns(build.inputs...)
+}
+
+// retireRuns closes runs, and removes their files after the next checkpoint.
+func (x *Index) retireRuns(runs ...*run) {
+	for _, r := range runs {
+		x.obsoleteNames = append(x.obsoleteNames, r.name)
 	}
-	x.scheduler.Schedule(LaneBulk, func() error { return closeRuns(build.inputs) }, nil)
+	x.scheduler.Schedule(LaneBulk, func() error { return closeRuns(runs) }, nil)
 }

@@ -39,6 +39,8 @@ type run struct {
 	name string
 	seed uint32
 	file File
+	// limit is above all values of the run.
+	limit uint64
 	// probeCount is the number of lookups in the run since it was written or opened.
 	probeCount uint64
 }

@@ -17,6 +17,8 @@ const (
 
 // LogState identifies a durable prefix of a Log. The caller stores it in its checkpoint.
 type LogState struct {
+	// Start is the offset of the first block that is not deleted.
+	Start uint64
 	// Length is the log's length in bytes.
 	Length uint64
 	// Tail is the content of the partial last block, which is not in the file.
@@ -43,6 +45,7 @@ type Log struct {
 	// fileReadCount is the number of reads that missed the cache.
 	fileReadCount int
 
+	start             uint64 // see LogState.Start
 	scheduledLength   uint64 // bytes handed to the scheduler
 	writtenLength     uint64 // bytes in the file
 	syncedLength      uint64 // bytes that a scheduled sync covers
@@ -74,27 +77,24 @@ func (e *extent) getRange(start, end uint64) []byte {
 // after the scheduled work of any closed or removed log of that name. A missing or shorter file is ErrCorrupt.
 func OpenLog(fs FS, s Scheduler, name string, state LogState) (*Log, error) {
 	tailLength := state.Length % logBlockPayloadSize
-	if uint64(len(state.Tail)) != tailLength || state.Length>>62 != 0 {
+	if uint64(len(state.Tail)) != tailLength || state.Length>>62 != 0 || state.Start > state.Length {
 		return nil, newCorruptError("state of log %s has length %d and a tail of %d bytes", name, state.Length, len(state.Tail))
 	}
 	fileLength := state.Length - tailLength
-	l := &Log{
-		fs: fs, scheduler: s, name: name, seed: getNameSeed(name),
-		active:          extent{start: fileLength},
-		scheduledLength: fileLength, writtenLength: fileLength, syncedLength: fileLength,
-	}
-	if state.Length == 0 {
+	l := newLog(fs, s, name, state.Start, fileLength)
+	if state.Length == 0 || (state.Start > 0 && state.Start == fileLength) {
 		s.Schedule(LaneHistory, func() (err error) {
 			l.file, err = fs.Create(name)
 			l.laneFile = l.file
 			return err
 		}, nil)
+		l.Append(state.Tail)
 		return l, nil
 	}
 	expectedSize := int64(fileLength / logBlockPayloadSize * blockSize)
 	file, size, err := openRequired(fs, name, expectedSize)
 	if err != nil {
-		return nil, err
+		return nil, limitDamage(err, getLogFileSize(state.Start))
 	}
 	if size > expectedSize {
 		if err := file.Truncate(expectedSize); err != nil {
@@ -104,6 +104,13 @@ func OpenLog(fs FS, s Scheduler, name string, state LogState) (*Log, error) {
 	l.file, l.laneFile, l.isDirectorySynced = file, file, true
 	l.Append(state.Tail)
 	return l, nil
+}
+
+func newLog(fs FS, s Scheduler, name string, start, fileLength uint64) *Log {
+	return &Log{
+		fs: fs, scheduler: s, name: name, seed: getNameSeed(name), start: start, active: extent{start: fileLength},
+		scheduledLength: fileLength, writtenLength: fileLength, syncedLength: fileLength,
+	}
 }
 
 // Append copies data to the end of the log.
@@ -173,7 +180,7 @@ func (l *Log) GetName() string { return l.name }
 
 // GetState returns the current state, which is durable once any later Sync has finished.
 func (l *Log) GetState() LogState {
-	return LogState{Length: l.GetLength(), Tail: l.active.getRange(l.getFullBlocksLength(), l.GetLength())}
+	return LogState{Start: l.start, Length: l.GetLength(), Tail: l.active.getRange(l.getFullBlocksLength(), l.GetLength())}
 }
 
 // NeedsSync reports whether Sync would cause I/O.

@@ -21,11 +21,20 @@ func (l *Log) CopyBlocks(start, end int64) ([]byte, error) {
 		if index*logBlockPayloadSize < memoryStart {
 			return readBlocks(l.file, l.name, l.seed, block, index, blockSize)
 		}
-		payload, err := l.Read(index*logBlockPayloadSize, logBlockPayloadSize)
-		copy(block, payload)
-		putTrailer(block, l.seed+uint32(index))
-		return err
+		return l.encodeBlock(block, index, l.Read)
 	})
+}
+
+// CopyDeletedBlocks is CopyBlocks for the blocks before GetStart, whose content read returns.
+func (l *Log) CopyDeletedBlocks(start, end int64, read func(offset uint64, length int) ([]byte, error)) ([]byte, error) {
+	return collectBlocks(start, min(end, getLogFileSize(l.start)), func(block []byte, index uint64) error { return l.encodeBlock(block, index, read) })
+}
+
+func (l *Log) encodeBlock(block []byte, index uint64, read func(offset uint64, length int) ([]byte, error)) error {
+	payload, err := read(index*logBlockPayloadSize, logBlockPayloadSize)
+	copy(block, payload)
+	putTrailer(block, l.seed+uint32(index))
+	return err
 }
 
 // CopyClosedLogBlocks is Log.CopyBlocks for a log that is not open, and whose LogState has the given length.
@@ -66,10 +75,7 @@ func VerifyLogBlocks(name string, start int64, blocks []byte) error {
 // ReplaceLogBlocks durably writes blocks, which VerifyLogBlocks has accepted, and creates the file if it is missing. The
 // log may be open. A torn write is harmless, because an intact block is overwritten with the same bytes. It blocks.
 func ReplaceLogBlocks(fs FS, name string, start int64, blocks []byte) error {
-	file, err := fs.Open(name)
-	if errors.Is(err, os.ErrNotExist) {
-		file, err = fs.Create(name)
-	}
+	file, err := openOrCreate(fs, name)
 	if err != nil {
 		return err
 	}
@@ -84,7 +90,7 @@ const restoreStepSize = 1 << 20
 func (l *Log) RestoreFile(done func()) {
 	if !l.isRestoring {
 		l.isRestoring = true
-		l.scheduleRestoreStep(0, done)
+		l.scheduleRestoreStep(getLogFileSize(l.start), done)
 	}
 }
 

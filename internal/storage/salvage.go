@@ -124,6 +124,8 @@ func (f *salvagedFile) Close() error {
 	return f.stored.Close()
 }
 
+func (*salvagedFile) PunchHole(int64, int64) error { return nil }
+
 func (*salvagedFile) Sync() error          { return nil }
 func (*salvagedFile) Truncate(int64) error { return nil }
 func (*salvagedFile) Size() (int64, error) { return math.MaxInt64, nil }

@@ -17,6 +17,8 @@ type FileRange struct {
 	// fileID identifies the open file, which has at least minSize bytes.
 	fileID  FileID
 	minSize int64
+	// deletedSize is the size of a Log's deleted prefix.
+	deletedSize int64
 	// firstSequence is, for a WAL segment, that of its first frame. It exposes the frames of an older copy of the file.
 	firstSequence uint64
 	// owner is the Log or run that has the file open.
@@ -42,7 +44,7 @@ func (r FileRange) CheckFile(fs FS) error {
 	case errors.Is(err, os.ErrNotExist), err == nil && info.ID != r.fileID:
 		return &DamageError{r.Name, 0, r.minSize, errUnlinked}
 	case err == nil && info.Size < r.minSize:
-		return newTruncationError(r.Name, info.Size, r.minSize)
+		return limitDamage(newTruncationError(r.Name, info.Size, r.minSize), r.deletedSize)
 	default:
 		return err
 	}
@@ -100,11 +102,13 @@ func (v *RangeVerifier) readAndVerify(fs FS, r FileRange) (err error) {
 
 // AppendRanges appends the written part of the log, unless RestoreFile is in progress.
 func (l *Log) AppendRanges(ranges []FileRange) []FileRange {
-	if l.writtenLength == 0 || l.isRestoring {
+	if l.writtenLength <= l.start || l.isRestoring {
 		return ranges
 	}
-	size := getLogFileSize(l.writtenLength)
-	return append(ranges, FileRange{Name: l.name, End: size, blockSize: blockSize, fileID: l.file.GetID(), minSize: size, owner: l})
+	start, size := getLogFileSize(l.start), getLogFileSize(l.writtenLength)
+	return append(ranges, FileRange{
+		Name: l.name, Start: start, End: size, blockSize: blockSize, fileID: l.file.GetID(), minSize: size, deletedSize: start, owner: l,
+	})
 }
 
 // AppendRanges appends the filter and the entries of each durable run.

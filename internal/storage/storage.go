@@ -74,6 +74,8 @@ type File interface {
 	io.Closer
 	Sync() error
 	Truncate(size int64) error
+	// PunchHole frees a range, which then reads as zeros. The error may wrap errors.ErrUnsupported.
+	PunchHole(offset, length int64) error
 	Size() (int64, error)
 	// GetID does no I/O.
 	GetID() FileID

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/storage"
 )
@@ -43,6 +44,9 @@ func (c *Context) RecordFailure(err error) {
 
 // FindShardDamage returns the damage of a shard's file that err wraps, or nil.
 func FindShardDamage(err error) *storage.DamageError {
+	if miss := archive.FindMiss(err); miss != nil {
+		return ledger.NewArchiveDamage(miss)
+	}
 	if damage := storage.FindDamage(err); damage != nil {
 		if _, _, isShardFile := ledger.ParseFileName(damage.Name); isShardFile {
 			return damage

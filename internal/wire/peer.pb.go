@@ -58,12 +58,13 @@ type Envelope struct {
 	MembershipVersion uint64 `protobuf:"varint,41,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	RestoreVersion    uint64 `protobuf:"varint,42,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	// For the leader of the coordinator.
-	MembershipProposal *Membership     `protobuf:"bytes,43,opt,name=membership_proposal,json=membershipProposal,proto3" json:"membership_proposal,omitempty"`
-	Fragment           *Fragment       `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	BlockRequests      []*BlockRange   `protobuf:"bytes,50,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
-	BlockReplies       []*BlockRange   `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
-	PayeeRequests      []*PayeeRequest `protobuf:"bytes,60,rep,name=payee_requests,json=payeeRequests,proto3" json:"payee_requests,omitempty"`
-	PayeePages         []*PayeePage    `protobuf:"bytes,61,rep,name=payee_pages,json=payeePages,proto3" json:"payee_pages,omitempty"`
+	MembershipProposal *Membership      `protobuf:"bytes,43,opt,name=membership_proposal,json=membershipProposal,proto3" json:"membership_proposal,omitempty"`
+	Fragment           *Fragment        `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	BlockRequests      []*BlockRange    `protobuf:"bytes,50,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
+	BlockReplies       []*BlockRange    `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
+	SegmentUploads     []*SegmentUpload `protobuf:"bytes,95,rep,name=segment_uploads,json=segmentUploads,proto3" json:"segment_uploads,omitempty"`
+	PayeeRequests      []*PayeeRequest  `protobuf:"bytes,60,rep,name=payee_requests,json=payeeRequests,proto3" json:"payee_requests,omitempty"`
+	PayeePages         []*PayeePage     `protobuf:"bytes,61,rep,name=payee_pages,json=payeePages,proto3" json:"payee_pages,omitempty"`
 	// The highest cluster version that the sender has seen. Nothing in the envelope is newer.
 	ClusterVersion uint32 `protobuf:"varint,25,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Absent unless the sender or the receiver has used a proxy.
@@ -309,6 +310,13 @@ func (x *Envelope) GetBlockRequests() []*BlockRange {
 func (x *Envelope) GetBlockReplies() []*BlockRange {
 	if x != nil {
 		return x.BlockReplies
+	}
+	return nil
+}
+
+func (x *Envelope) GetSegmentUploads() []*SegmentUpload {
+	if x != nil {
+		return x.SegmentUploads
 	}
 	return nil
 }
@@ -960,11 +968,17 @@ func (x *SpeedReport) GetDeclinesHandback() bool {
 
 // LogChunk is a range of one history log of a group. A request has no data.
 type LogChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Log           uint32                 `protobuf:"varint,2,opt,name=log,proto3" json:"log,omitempty"`
-	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Log    uint32                 `protobuf:"varint,2,opt,name=log,proto3" json:"log,omitempty"`
+	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data   []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// If set, the range is of the account image with this checksum instead.
+	ImageChecksum uint64 `protobuf:"fixed64,5,opt,name=image_checksum,json=imageChecksum,proto3" json:"image_checksum,omitempty"`
+	// Set in a reply whose sender no longer has the range.
+	IsDeleted bool `protobuf:"varint,6,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// Set in a request that only the sender of the snapshot is sure to be able to answer.
+	NeedsSender   bool `protobuf:"varint,7,opt,name=needs_sender,json=needsSender,proto3" json:"needs_sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1041,97 @@ func (x *LogChunk) GetData() []byte {
 	return nil
 }
 
+func (x *LogChunk) GetImageChecksum() uint64 {
+	if x != nil {
+		return x.ImageChecksum
+	}
+	return 0
+}
+
+func (x *LogChunk) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
+func (x *LogChunk) GetNeedsSender() bool {
+	if x != nil {
+		return x.NeedsSender
+	}
+	return false
+}
+
+// SegmentUpload is a leader's request that a follower upload a sealed segment, or the reply that it is doing so.
+type SegmentUpload struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	IsReply bool                   `protobuf:"varint,3,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// Set once the upload is verified.
+	Objects       *SegmentObjects `protobuf:"bytes,4,opt,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentUpload) Reset() {
+	*x = SegmentUpload{}
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentUpload) ProtoMessage() {}
+
+func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentUpload.ProtoReflect.Descriptor instead.
+func (*SegmentUpload) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SegmentUpload) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SegmentUpload) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SegmentUpload) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *SegmentUpload) GetObjects() *SegmentObjects {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
 // BlockRange asks for the blocks between two offsets of a history log's file. A reply has the first of them.
 type BlockRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1041,7 +1146,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1158,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1171,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1117,7 +1222,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1234,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1247,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1183,7 +1288,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1300,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1313,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1236,7 +1341,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1353,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1366,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -1293,7 +1398,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1410,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1423,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -1377,7 +1482,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1494,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1507,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -1451,7 +1556,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1568,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1581,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -1535,7 +1640,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1652,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1665,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -1621,7 +1726,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1738,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1751,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1731,7 +1836,7 @@ type StagedNetReport struct {
 
 func (x *StagedNetReport) Reset() {
 	*x = StagedNetReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1848,7 @@ func (x *StagedNetReport) String() string {
 func (*StagedNetReport) ProtoMessage() {}
 
 func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1861,7 @@ func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
 func (*StagedNetReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StagedNetReport) GetOrigin() uint32 {
@@ -1790,7 +1895,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1907,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1920,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -1860,7 +1965,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1977,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1990,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -2017,7 +2122,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2134,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2147,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -2149,7 +2254,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2266,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2279,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -2250,7 +2355,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2367,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2380,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -2338,7 +2443,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2455,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2468,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -2392,7 +2497,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2509,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2522,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -2453,7 +2558,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2570,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2583,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -2506,7 +2611,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2623,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2636,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -2552,7 +2657,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xc5\x0f\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x8c\x10\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -2588,7 +2693,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x13membership_proposal\x18+ \x01(\v2\x19.escrowdb.wire.MembershipR\x12membershipProposal\x123\n" +
 	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12@\n" +
 	"\x0eblock_requests\x182 \x03(\v2\x19.escrowdb.wire.BlockRangeR\rblockRequests\x12>\n" +
-	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12B\n" +
+	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12E\n" +
+	"\x0fsegment_uploads\x18_ \x03(\v2\x1c.escrowdb.wire.SegmentUploadR\x0esegmentUploads\x12B\n" +
 	"\x0epayee_requests\x18< \x03(\v2\x1b.escrowdb.wire.PayeeRequestR\rpayeeRequests\x129\n" +
 	"\vpayee_pages\x18= \x03(\v2\x18.escrowdb.wire.PayeePageR\n" +
 	"payeePages\x12'\n" +
@@ -2648,12 +2754,21 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vSpeedReport\x12\x1d\n" +
 	"\n" +
 	"apply_cost\x18\x01 \x01(\rR\tapplyCost\x12+\n" +
-	"\x11declines_handback\x18\x02 \x01(\bR\x10declinesHandback\"^\n" +
+	"\x11declines_handback\x18\x02 \x01(\bR\x10declinesHandback\"\xc7\x01\n" +
 	"\bLogChunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\rR\x03log\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x7f\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12%\n" +
+	"\x0eimage_checksum\x18\x05 \x01(\x06R\rimageChecksum\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\x12!\n" +
+	"\fneeds_sender\x18\a \x01(\bR\vneedsSender\"\x91\x01\n" +
+	"\rSegmentUpload\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
+	"\bis_reply\x18\x03 \x01(\bR\aisReply\x127\n" +
+	"\aobjects\x18\x04 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\"\x7f\n" +
 	"\n" +
 	"BlockRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
@@ -2805,7 +2920,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
 	(*ProxiedEnvelope)(nil), // 1: escrowdb.wire.ProxiedEnvelope
@@ -2816,96 +2931,100 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*RaftMessage)(nil),     // 6: escrowdb.wire.RaftMessage
 	(*SpeedReport)(nil),     // 7: escrowdb.wire.SpeedReport
 	(*LogChunk)(nil),        // 8: escrowdb.wire.LogChunk
-	(*BlockRange)(nil),      // 9: escrowdb.wire.BlockRange
-	(*Call)(nil),            // 10: escrowdb.wire.Call
-	(*Reply)(nil),           // 11: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),    // 12: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),     // 13: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),       // 14: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),     // 15: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),       // 16: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),     // 17: escrowdb.wire.ShardReport
-	(*StagedNetReport)(nil), // 18: escrowdb.wire.StagedNetReport
-	(*CutBatch)(nil),        // 19: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),   // 20: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),      // 21: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),   // 22: escrowdb.wire.CatchUpStatus
-	(*StreamBatch)(nil),     // 23: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 24: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 25: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 26: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 27: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 28: escrowdb.wire.DiskPosition
-	(*Membership)(nil),      // 29: escrowdb.wire.Membership
-	(*PayeeRequest)(nil),    // 30: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),       // 31: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),       // 32: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 33: escrowdb.wire.RaftSnapshot
-	(*Request)(nil),         // 34: escrowdb.wire.Request
-	(*Response)(nil),        // 35: escrowdb.wire.Response
-	(*Cursor)(nil),          // 36: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 37: escrowdb.wire.Cut
-	(*Hint)(nil),            // 38: escrowdb.wire.Hint
+	(*SegmentUpload)(nil),   // 9: escrowdb.wire.SegmentUpload
+	(*BlockRange)(nil),      // 10: escrowdb.wire.BlockRange
+	(*Call)(nil),            // 11: escrowdb.wire.Call
+	(*Reply)(nil),           // 12: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),    // 13: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),     // 14: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),       // 15: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),     // 16: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),       // 17: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),     // 18: escrowdb.wire.ShardReport
+	(*StagedNetReport)(nil), // 19: escrowdb.wire.StagedNetReport
+	(*CutBatch)(nil),        // 20: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),   // 21: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),      // 22: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),   // 23: escrowdb.wire.CatchUpStatus
+	(*StreamBatch)(nil),     // 24: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 25: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 26: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 27: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 28: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 29: escrowdb.wire.DiskPosition
+	(*Membership)(nil),      // 30: escrowdb.wire.Membership
+	(*PayeeRequest)(nil),    // 31: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),       // 32: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),       // 33: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 34: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),  // 35: escrowdb.wire.SegmentObjects
+	(*Request)(nil),         // 36: escrowdb.wire.Request
+	(*Response)(nil),        // 37: escrowdb.wire.Response
+	(*Cursor)(nil),          // 38: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 39: escrowdb.wire.Cut
+	(*Hint)(nil),            // 40: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	28, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	29, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	3,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
 	6,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	10, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	11, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	12, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	13, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	14, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	15, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	16, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	17, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	19, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	20, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	11, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	12, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	13, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	14, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	15, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	16, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	17, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	18, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	20, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	21, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	8,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	8,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	26, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	27, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	27, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	28, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	5,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	29, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	30, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
 	4,  // 19: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	9,  // 20: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	9,  // 21: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	30, // 22: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	31, // 23: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	2,  // 24: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	1,  // 25: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	32, // 26: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	33, // 27: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	7,  // 28: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	34, // 29: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	35, // 30: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	36, // 31: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	36, // 32: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	37, // 33: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	18, // 34: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	37, // 35: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	37, // 36: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	21, // 37: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	23, // 38: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	24, // 39: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	25, // 40: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	10, // 41: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	11, // 42: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	38, // 43: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	23, // 44: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	36, // 45: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	22, // 46: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	36, // 47: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	36, // 48: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	36, // 49: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	36, // 50: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	36, // 51: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	28, // 52: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	10, // 20: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	10, // 21: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	9,  // 22: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	31, // 23: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	32, // 24: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	2,  // 25: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	1,  // 26: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	33, // 27: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	34, // 28: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	7,  // 29: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	35, // 30: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	36, // 31: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	37, // 32: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	38, // 33: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	38, // 34: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	39, // 35: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	19, // 36: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	39, // 37: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	39, // 38: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	22, // 39: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	24, // 40: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	25, // 41: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	26, // 42: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	11, // 43: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	12, // 44: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	40, // 45: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	24, // 46: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	38, // 47: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	23, // 48: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	38, // 49: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	38, // 50: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	38, // 51: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	38, // 52: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	38, // 53: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	29, // 54: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -2916,14 +3035,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_payee_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -517,7 +517,11 @@ type LedgerState struct {
 	Debts         []*Debt              `protobuf:"bytes,14,rep,name=debts,proto3" json:"debts,omitempty"`
 	Replay        *ReplayState         `protobuf:"bytes,20,opt,name=replay,proto3" json:"replay,omitempty"`
 	// The version whose rules the shard applies, or 0 before version 4.
-	Version       uint32 `protobuf:"varint,21,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,21,opt,name=version,proto3" json:"version,omitempty"`
+	// Absent until the first segment is sealed.
+	Archive *ArchiveState `protobuf:"bytes,30,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Not replicated. Absent unless the replica that encoded the state has deleted history.
+	Base          *LocalBase `protobuf:"bytes,31,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +640,362 @@ func (x *LedgerState) GetVersion() uint32 {
 	return 0
 }
 
+func (x *LedgerState) GetArchive() *ArchiveState {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *LedgerState) GetBase() *LocalBase {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+// ArchiveState is the replicated state of a shard's archive.
+type ArchiveState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The segments that are not in the catalog yet, oldest first.
+	Sealed        []*Segment `protobuf:"bytes,1,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	CatalogLength uint64     `protobuf:"varint,2,opt,name=catalog_length,json=catalogLength,proto3" json:"catalog_length,omitempty"`
+	// The number of segments that the state machine no longer reads.
+	Horizon uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The freezes and unfreezes of the accounts that have one of the first release, in order of arrival for each account.
+	FreezeChanges []*FreezeChange `protobuf:"bytes,4,rep,name=freeze_changes,json=freezeChanges,proto3" json:"freeze_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveState) Reset() {
+	*x = ArchiveState{}
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveState) ProtoMessage() {}
+
+func (x *ArchiveState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
+func (*ArchiveState) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ArchiveState) GetSealed() []*Segment {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *ArchiveState) GetCatalogLength() uint64 {
+	if x != nil {
+		return x.CatalogLength
+	}
+	return 0
+}
+
+func (x *ArchiveState) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *ArchiveState) GetFreezeChanges() []*FreezeChange {
+	if x != nil {
+		return x.FreezeChanges
+	}
+	return nil
+}
+
+// Segment is the next range of each history log.
+type Segment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of LedgerFiles.logs. It is 0 for a log that is not archived.
+	LogEnds []uint64 `protobuf:"varint,1,rep,packed,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"`
+	// The order of a time-ordered ID that was minted at the shard's clock.
+	Order uint64 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	// Absent until the segment is in the catalog.
+	Objects       *SegmentObjects `protobuf:"bytes,3,opt,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Segment) Reset() {
+	*x = Segment{}
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Segment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Segment) ProtoMessage() {}
+
+func (x *Segment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Segment.ProtoReflect.Descriptor instead.
+func (*Segment) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Segment) GetLogEnds() []uint64 {
+	if x != nil {
+		return x.LogEnds
+	}
+	return nil
+}
+
+func (x *Segment) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *Segment) GetObjects() *SegmentObjects {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+// SegmentObjects describes one upload of a segment.
+type SegmentObjects struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Shard           uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Number          uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	UploadId        uint64                 `protobuf:"fixed64,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	FilterKeyCount  uint64                 `protobuf:"varint,4,opt,name=filter_key_count,json=filterKeyCount,proto3" json:"filter_key_count,omitempty"`
+	IndexEntryCount uint64                 `protobuf:"varint,5,opt,name=index_entry_count,json=indexEntryCount,proto3" json:"index_entry_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SegmentObjects) Reset() {
+	*x = SegmentObjects{}
+	mi := &file_internal_wire_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentObjects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentObjects) ProtoMessage() {}
+
+func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentObjects.ProtoReflect.Descriptor instead.
+func (*SegmentObjects) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SegmentObjects) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SegmentObjects) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SegmentObjects) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *SegmentObjects) GetFilterKeyCount() uint64 {
+	if x != nil {
+		return x.FilterKeyCount
+	}
+	return 0
+}
+
+func (x *SegmentObjects) GetIndexEntryCount() uint64 {
+	if x != nil {
+		return x.IndexEntryCount
+	}
+	return 0
+}
+
+type FreezeChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Link          uint64                 `protobuf:"varint,2,opt,name=link,proto3" json:"link,omitempty"`
+	Origin        uint32                 `protobuf:"varint,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	Posting       []byte                 `protobuf:"bytes,4,opt,name=posting,proto3" json:"posting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeChange) Reset() {
+	*x = FreezeChange{}
+	mi := &file_internal_wire_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeChange) ProtoMessage() {}
+
+func (x *FreezeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeChange.ProtoReflect.Descriptor instead.
+func (*FreezeChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FreezeChange) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *FreezeChange) GetLink() uint64 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
+func (x *FreezeChange) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *FreezeChange) GetPosting() []byte {
+	if x != nil {
+		return x.Posting
+	}
+	return nil
+}
+
+// LocalBase is where the local history of a replica starts.
+type LocalBase struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	DeletedSegmentCount uint64                 `protobuf:"varint,1,opt,name=deleted_segment_count,json=deletedSegmentCount,proto3" json:"deleted_segment_count,omitempty"`
+	LogStarts           []uint64               `protobuf:"varint,2,rep,packed,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty"`
+	Image               *AccountImage          `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *LocalBase) Reset() {
+	*x = LocalBase{}
+	mi := &file_internal_wire_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalBase) ProtoMessage() {}
+
+func (x *LocalBase) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalBase.ProtoReflect.Descriptor instead.
+func (*LocalBase) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LocalBase) GetDeletedSegmentCount() uint64 {
+	if x != nil {
+		return x.DeletedSegmentCount
+	}
+	return 0
+}
+
+func (x *LocalBase) GetLogStarts() []uint64 {
+	if x != nil {
+		return x.LogStarts
+	}
+	return nil
+}
+
+func (x *LocalBase) GetImage() *AccountImage {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
 // ReplayState is what a shard knows about its region's restores. A restore before cluster version 4 left none.
 type ReplayState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -649,7 +1009,7 @@ type ReplayState struct {
 
 func (x *ReplayState) Reset() {
 	*x = ReplayState{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +1021,7 @@ func (x *ReplayState) String() string {
 func (*ReplayState) ProtoMessage() {}
 
 func (x *ReplayState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +1034,7 @@ func (x *ReplayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayState.ProtoReflect.Descriptor instead.
 func (*ReplayState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplayState) GetRestoreTime() uint64 {
@@ -710,7 +1070,7 @@ type ReconstructedDebit struct {
 
 func (x *ReconstructedDebit) Reset() {
 	*x = ReconstructedDebit{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +1082,7 @@ func (x *ReconstructedDebit) String() string {
 func (*ReconstructedDebit) ProtoMessage() {}
 
 func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +1095,7 @@ func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconstructedDebit.ProtoReflect.Descriptor instead.
 func (*ReconstructedDebit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReconstructedDebit) GetAccount() uint32 {
@@ -773,7 +1133,7 @@ type SummarizedPeriod struct {
 
 func (x *SummarizedPeriod) Reset() {
 	*x = SummarizedPeriod{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +1145,7 @@ func (x *SummarizedPeriod) String() string {
 func (*SummarizedPeriod) ProtoMessage() {}
 
 func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +1158,7 @@ func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizedPeriod.ProtoReflect.Descriptor instead.
 func (*SummarizedPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SummarizedPeriod) GetAfter() uint64 {
@@ -833,7 +1193,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1205,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1218,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Debt) GetAccount() uint32 {
@@ -888,7 +1248,7 @@ type ExpiryClock struct {
 
 func (x *ExpiryClock) Reset() {
 	*x = ExpiryClock{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1260,7 @@ func (x *ExpiryClock) String() string {
 func (*ExpiryClock) ProtoMessage() {}
 
 func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1273,7 @@ func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
 func (*ExpiryClock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExpiryClock) GetTime() uint64 {
@@ -951,7 +1311,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1323,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1336,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Postponement) GetStartOffset() uint64 {
@@ -1033,7 +1393,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1405,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1418,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -1165,7 +1525,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1537,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1550,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -1229,7 +1589,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1601,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1614,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -1307,7 +1667,7 @@ type StagedNet struct {
 
 func (x *StagedNet) Reset() {
 	*x = StagedNet{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1679,7 @@ func (x *StagedNet) String() string {
 func (*StagedNet) ProtoMessage() {}
 
 func (x *StagedNet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1692,7 @@ func (x *StagedNet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNet.ProtoReflect.Descriptor instead.
 func (*StagedNet) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StagedNet) GetSource() uint32 {
@@ -1390,7 +1750,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1762,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1775,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -1457,7 +1817,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1829,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1842,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -1509,17 +1869,24 @@ func (x *Inflow) GetLow() uint64 {
 // LedgerFiles describes one replica's durable files.
 type LedgerFiles struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One stream log per origin, the arrival log, then a backfill log and a net log per origin.
-	Logs          []*LogFile    `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
-	Index         []byte        `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
-	Image         *AccountImage `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// One stream log per origin, the arrival log, a backfill log and a net log per origin, and the catalog.
+	Logs                []*LogFile    `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
+	Index               []byte        `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
+	Image               *AccountImage `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
+	IndexRunLimits      []uint64      `protobuf:"varint,10,rep,packed,name=index_run_limits,json=indexRunLimits,proto3" json:"index_run_limits,omitempty"`
+	DeletedSegmentCount uint64        `protobuf:"varint,11,opt,name=deleted_segment_count,json=deletedSegmentCount,proto3" json:"deleted_segment_count,omitempty"`
+	Filter              []byte        `protobuf:"bytes,12,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The files of a snapshot transfer. They replace logs and image if the checkpoint's state has transfer_base.
+	TransferBase     *LocalBase `protobuf:"bytes,13,opt,name=transfer_base,json=transferBase,proto3" json:"transfer_base,omitempty"`
+	TransferLogs     []*LogFile `protobuf:"bytes,14,rep,name=transfer_logs,json=transferLogs,proto3" json:"transfer_logs,omitempty"`
+	HasTransferImage bool       `protobuf:"varint,15,opt,name=has_transfer_image,json=hasTransferImage,proto3" json:"has_transfer_image,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1898,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1911,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -1568,17 +1935,60 @@ func (x *LedgerFiles) GetImage() *AccountImage {
 	return nil
 }
 
+func (x *LedgerFiles) GetIndexRunLimits() []uint64 {
+	if x != nil {
+		return x.IndexRunLimits
+	}
+	return nil
+}
+
+func (x *LedgerFiles) GetDeletedSegmentCount() uint64 {
+	if x != nil {
+		return x.DeletedSegmentCount
+	}
+	return 0
+}
+
+func (x *LedgerFiles) GetFilter() []byte {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *LedgerFiles) GetTransferBase() *LocalBase {
+	if x != nil {
+		return x.TransferBase
+	}
+	return nil
+}
+
+func (x *LedgerFiles) GetTransferLogs() []*LogFile {
+	if x != nil {
+		return x.TransferLogs
+	}
+	return nil
+}
+
+func (x *LedgerFiles) GetHasTransferImage() bool {
+	if x != nil {
+		return x.HasTransferImage
+	}
+	return false
+}
+
 type LogFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Length        uint64                 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
 	Tail          []byte                 `protobuf:"bytes,2,opt,name=tail,proto3" json:"tail,omitempty"`
+	Start         uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +2000,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +2013,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -1620,20 +2030,29 @@ func (x *LogFile) GetTail() []byte {
 	return nil
 }
 
+func (x *LogFile) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 type AccountImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every posting that arrived before this index is included; later ones may be.
 	Start uint64   `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
 	File  *LogFile `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// By origin: the number of net changes that are included.
-	NetCounts     []uint64 `protobuf:"varint,3,rep,packed,name=net_counts,json=netCounts,proto3" json:"net_counts,omitempty"`
+	NetCounts []uint64 `protobuf:"varint,3,rep,packed,name=net_counts,json=netCounts,proto3" json:"net_counts,omitempty"`
+	// Identifies the content, which differs between replicas. It is 0 in the images of earlier releases.
+	Checksum      uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +2064,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +2077,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -1682,6 +2101,13 @@ func (x *AccountImage) GetNetCounts() []uint64 {
 	return nil
 }
 
+func (x *AccountImage) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // DiskPosition orders the states of a node's disk.
 type DiskPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1697,7 +2123,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +2135,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +2148,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -1778,7 +2204,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2216,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2229,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -1887,7 +2313,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2325,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2338,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -1942,7 +2368,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2380,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2393,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -2001,7 +2427,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2439,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2452,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -2046,7 +2472,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2484,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2497,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -2135,7 +2561,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\fR\x06region\"\xa2\x04\n" +
+	"\x06region\x18\x03 \x01(\fR\x06region\"\x87\x05\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -2148,7 +2574,34 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\fexpiry_clock\x18\f \x01(\v2\x1a.escrowdb.wire.ExpiryClockR\vexpiryClock\x12)\n" +
 	"\x05debts\x18\x0e \x03(\v2\x13.escrowdb.wire.DebtR\x05debts\x122\n" +
 	"\x06replay\x18\x14 \x01(\v2\x1a.escrowdb.wire.ReplayStateR\x06replay\x12\x18\n" +
-	"\aversion\x18\x15 \x01(\rR\aversion\"\xa6\x01\n" +
+	"\aversion\x18\x15 \x01(\rR\aversion\x125\n" +
+	"\aarchive\x18\x1e \x01(\v2\x1b.escrowdb.wire.ArchiveStateR\aarchive\x12,\n" +
+	"\x04base\x18\x1f \x01(\v2\x18.escrowdb.wire.LocalBaseR\x04base\"\xc3\x01\n" +
+	"\fArchiveState\x12.\n" +
+	"\x06sealed\x18\x01 \x03(\v2\x16.escrowdb.wire.SegmentR\x06sealed\x12%\n" +
+	"\x0ecatalog_length\x18\x02 \x01(\x04R\rcatalogLength\x12\x18\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12B\n" +
+	"\x0efreeze_changes\x18\x04 \x03(\v2\x1b.escrowdb.wire.FreezeChangeR\rfreezeChanges\"s\n" +
+	"\aSegment\x12\x19\n" +
+	"\blog_ends\x18\x01 \x03(\x04R\alogEnds\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\x04R\x05order\x127\n" +
+	"\aobjects\x18\x03 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\"\xb1\x01\n" +
+	"\x0eSegmentObjects\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1b\n" +
+	"\tupload_id\x18\x03 \x01(\x06R\buploadId\x12(\n" +
+	"\x10filter_key_count\x18\x04 \x01(\x04R\x0efilterKeyCount\x12*\n" +
+	"\x11index_entry_count\x18\x05 \x01(\x04R\x0findexEntryCount\"n\n" +
+	"\fFreezeChange\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x12\n" +
+	"\x04link\x18\x02 \x01(\x04R\x04link\x12\x16\n" +
+	"\x06origin\x18\x03 \x01(\rR\x06origin\x12\x18\n" +
+	"\aposting\x18\x04 \x01(\fR\aposting\"\x91\x01\n" +
+	"\tLocalBase\x122\n" +
+	"\x15deleted_segment_count\x18\x01 \x01(\x04R\x13deletedSegmentCount\x12\x1d\n" +
+	"\n" +
+	"log_starts\x18\x02 \x03(\x04R\tlogStarts\x121\n" +
+	"\x05image\x18\x03 \x01(\v2\x1b.escrowdb.wire.AccountImageR\x05image\"\xa6\x01\n" +
 	"\vReplayState\x12!\n" +
 	"\frestore_time\x18\x01 \x01(\x06R\vrestoreTime\x129\n" +
 	"\aperiods\x18\x02 \x03(\v2\x1f.escrowdb.wire.SummarizedPeriodR\aperiods\x129\n" +
@@ -2219,19 +2672,28 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06Inflow\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\rR\bcurrency\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x12R\x04high\x12\x10\n" +
-	"\x03low\x18\x03 \x01(\x04R\x03low\"\x82\x01\n" +
+	"\x03low\x18\x03 \x01(\x04R\x03low\"\xa2\x03\n" +
 	"\vLedgerFiles\x12*\n" +
 	"\x04logs\x18\x01 \x03(\v2\x16.escrowdb.wire.LogFileR\x04logs\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\fR\x05index\x121\n" +
-	"\x05image\x18\x03 \x01(\v2\x1b.escrowdb.wire.AccountImageR\x05image\"5\n" +
+	"\x05image\x18\x03 \x01(\v2\x1b.escrowdb.wire.AccountImageR\x05image\x12(\n" +
+	"\x10index_run_limits\x18\n" +
+	" \x03(\x04R\x0eindexRunLimits\x122\n" +
+	"\x15deleted_segment_count\x18\v \x01(\x04R\x13deletedSegmentCount\x12\x16\n" +
+	"\x06filter\x18\f \x01(\fR\x06filter\x12=\n" +
+	"\rtransfer_base\x18\r \x01(\v2\x18.escrowdb.wire.LocalBaseR\ftransferBase\x12;\n" +
+	"\rtransfer_logs\x18\x0e \x03(\v2\x16.escrowdb.wire.LogFileR\ftransferLogs\x12,\n" +
+	"\x12has_transfer_image\x18\x0f \x01(\bR\x10hasTransferImage\"K\n" +
 	"\aLogFile\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\x04R\x06length\x12\x12\n" +
-	"\x04tail\x18\x02 \x01(\fR\x04tail\"o\n" +
+	"\x04tail\x18\x02 \x01(\fR\x04tail\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x04R\x05start\"\x8b\x01\n" +
 	"\fAccountImage\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12*\n" +
 	"\x04file\x18\x02 \x01(\v2\x16.escrowdb.wire.LogFileR\x04file\x12\x1d\n" +
 	"\n" +
-	"net_counts\x18\x03 \x03(\x04R\tnetCounts\"\x8a\x01\n" +
+	"net_counts\x18\x03 \x03(\x04R\tnetCounts\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x8a\x01\n" +
 	"\fDiskPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fstart_number\x18\x02 \x01(\x04R\vstartNumber\x12\x19\n" +
@@ -2276,7 +2738,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),             // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),                // 1: escrowdb.wire.Cut
@@ -2286,27 +2748,32 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*CoordinatorState)(nil),   // 5: escrowdb.wire.CoordinatorState
 	(*Membership)(nil),         // 6: escrowdb.wire.Membership
 	(*LedgerState)(nil),        // 7: escrowdb.wire.LedgerState
-	(*ReplayState)(nil),        // 8: escrowdb.wire.ReplayState
-	(*ReconstructedDebit)(nil), // 9: escrowdb.wire.ReconstructedDebit
-	(*SummarizedPeriod)(nil),   // 10: escrowdb.wire.SummarizedPeriod
-	(*Debt)(nil),               // 11: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),        // 12: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),       // 13: escrowdb.wire.Postponement
-	(*OriginState)(nil),        // 14: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),        // 15: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),        // 16: escrowdb.wire.NettedRange
-	(*StagedNet)(nil),          // 17: escrowdb.wire.StagedNet
-	(*CreditStreamState)(nil),  // 18: escrowdb.wire.CreditStreamState
-	(*Inflow)(nil),             // 19: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),        // 20: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),            // 21: escrowdb.wire.LogFile
-	(*AccountImage)(nil),       // 22: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),       // 23: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),         // 24: escrowdb.wire.NodeRecord
-	(*Quarantine)(nil),         // 25: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),      // 26: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),       // 27: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),      // 28: escrowdb.wire.WitnessRecord
+	(*ArchiveState)(nil),       // 8: escrowdb.wire.ArchiveState
+	(*Segment)(nil),            // 9: escrowdb.wire.Segment
+	(*SegmentObjects)(nil),     // 10: escrowdb.wire.SegmentObjects
+	(*FreezeChange)(nil),       // 11: escrowdb.wire.FreezeChange
+	(*LocalBase)(nil),          // 12: escrowdb.wire.LocalBase
+	(*ReplayState)(nil),        // 13: escrowdb.wire.ReplayState
+	(*ReconstructedDebit)(nil), // 14: escrowdb.wire.ReconstructedDebit
+	(*SummarizedPeriod)(nil),   // 15: escrowdb.wire.SummarizedPeriod
+	(*Debt)(nil),               // 16: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),        // 17: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),       // 18: escrowdb.wire.Postponement
+	(*OriginState)(nil),        // 19: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),        // 20: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),        // 21: escrowdb.wire.NettedRange
+	(*StagedNet)(nil),          // 22: escrowdb.wire.StagedNet
+	(*CreditStreamState)(nil),  // 23: escrowdb.wire.CreditStreamState
+	(*Inflow)(nil),             // 24: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),        // 25: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),            // 26: escrowdb.wire.LogFile
+	(*AccountImage)(nil),       // 27: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),       // 28: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),         // 29: escrowdb.wire.NodeRecord
+	(*Quarantine)(nil),         // 30: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),      // 31: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),       // 32: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),      // 33: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
@@ -2315,40 +2782,48 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	1,  // 3: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	6,  // 4: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
 	1,  // 5: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	14, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	18, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	19, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	12, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	11, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	8,  // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
-	10, // 12: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
-	9,  // 13: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
-	13, // 14: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	13, // 15: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 16: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 17: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	16, // 18: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	17, // 19: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
-	15, // 20: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	0,  // 21: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 22: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 23: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 24: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
-	0,  // 25: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 26: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	21, // 27: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	22, // 28: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	21, // 29: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	23, // 30: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	26, // 31: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	25, // 32: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	28, // 33: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	23, // 34: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	19, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	23, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	24, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	17, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	16, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	13, // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
+	8,  // 12: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
+	12, // 13: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
+	9,  // 14: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
+	11, // 15: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
+	10, // 16: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
+	27, // 17: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
+	15, // 18: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
+	14, // 19: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
+	18, // 20: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	18, // 21: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 22: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 23: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	21, // 24: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	22, // 25: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
+	20, // 26: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	0,  // 27: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 28: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 29: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 30: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
+	0,  // 31: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 32: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	26, // 33: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	27, // 34: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	12, // 35: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
+	26, // 36: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
+	26, // 37: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	28, // 38: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	31, // 39: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	30, // 40: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	33, // 41: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	28, // 42: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -2362,7 +2837,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -153,7 +154,7 @@ func (b *Barrier) CheckAccount(key ledger.AccountKey, deadline time.Duration, us
 	arrivalCount := b.ledger.GetArrivalCount()
 	b.AwaitRound(deadline, func() {
 		hasCredit, err := b.ledger.MayHaveCreditSince(key, arrivalCount)
-		if b.turn.RecordFailure(err); hasCredit {
+		if b.turn.RecordFailure(archive.IgnoreMiss(err)); hasCredit {
 			b.readWatched(key, deadline, respond)
 		} else {
 			useCopy()

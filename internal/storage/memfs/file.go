@@ -126,6 +126,11 @@ func (f *file) Truncate(size int64) error {
 	return nil
 }
 
+func (f *file) PunchHole(offset, length int64) error {
+	_, err := f.WriteAt(make([]byte, max(0, min(length, int64(len(f.node.data))-offset))), offset)
+	return err
+}
+
 func (f *file) Sync() error {
 	if err := f.checkModification(0); err != nil {
 		return err

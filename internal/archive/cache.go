@@ -1,0 +1,201 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+const (
+	// A Cache holds at most twice the sum of these sizes.
+	pageGenerationSize    = 8 << 20
+	excerptGenerationSize = 4 << 20
+	// maxExcerptSize is the size of the largest read that is also cached by itself.
+	maxExcerptSize = 2 << 10
+	// entryOverhead approximates the memory of a map entry.
+	entryOverhead = 96
+
+	readAheadPageCount = 16
+	maxFetchCount      = 128
+)
+
+// Miss is the error of a read whose data is not in the Cache. The reader must not have changed any state, and may repeat the read.
+type Miss struct {
+	// Shard is that of the reader.
+	Shard int
+	fetch *fetch
+}
+
+func (m *Miss) Error() string {
+	return fmt.Sprintf("archived history of shard %d is not in the cache", m.Shard)
+}
+
+// Await calls done in a later turn: with nil if repeating the read may make progress, or with the error of the store. It must be
+// called in the turn of the read.
+func (m *Miss) Await(done func(err error)) { m.fetch.waiters = append(m.fetch.waiters, done) }
+
+// FindMiss returns the Miss that err wraps, or nil.
+func FindMiss(err error) *Miss {
+	miss, _ := errors.AsType[*Miss](err)
+	return miss
+}
+
+// IgnoreMiss returns err unless it is a Miss. It serves readers that poll.
+func IgnoreMiss(err error) error {
+	if FindMiss(err) != nil {
+		return nil
+	}
+	return err
+}
+
+type fetch struct{ waiters []func(err error) }
+
+func (f *fetch) notifyWaiters(err error) {
+	waiters := f.waiters
+	f.waiters = nil
+	for _, done := range waiters {
+		done(err)
+	}
+}
+
+// generations is a map of bounded size that evicts the entries that were not used during the last generation.
+type generations[K comparable] struct {
+	recent, older map[K][]byte
+	size, maxSize int
+}
+
+func (g *generations[K]) find(key K) []byte {
+	data := g.recent[key]
+	if data == nil {
+		if data = g.older[key]; data != nil {
+			g.add(key, data)
+		}
+	}
+	return data
+}
+
+func (g *generations[K]) add(key K, data []byte) {
+	if g.recent == nil || g.size >= g.maxSize {
+		g.recent, g.older, g.size = map[K][]byte{}, g.recent, 0
+	}
+	g.recent[key], g.size = data, g.size+len(data)+entryOverhead
+}
+
+type excerptID struct {
+	Location
+	offset uint64
+	length int
+}
+
+// Cache serves a node's reads of archived segments without blocking.
+//
+// A reader repeats all its reads after each Miss. The postings of an account are scattered, so their pages might evict each
+// other before it finishes. Short reads are therefore also cached by themselves, as excerpts.
+type Cache struct {
+	store    Store
+	onFetch  func(objectName string, err error)
+	pages    generations[pageID]
+	excerpts generations[excerptID]
+
+	// fetches has each page of the fetchCount requests in flight.
+	fetches    map[pageID]*fetch
+	fetchCount int
+	// failedPages are not requested again before retryTime.
+	failedPages map[pageID]bool
+	retryTime   time.Duration
+	// nextTick is the fetch of the reads that cannot start a request yet.
+	nextTick fetch
+}
+
+// NewCache returns an empty Cache, which calls onFetch with the result of each request.
+func NewCache(store Store, onFetch func(objectName string, err error)) *Cache {
+	c := &Cache{store: store, onFetch: onFetch, fetches: map[pageID]*fetch{}, failedPages: map[pageID]bool{}}
+	c.pages.maxSize, c.excerpts.maxSize = pageGenerationSize, excerptGenerationSize
+	return c
+}
+
+// GetStore returns the store that c reads.
+func (c *Cache) GetStore() Store { return c.store }
+
+// NewMiss returns a Miss that ends at the next Tick.
+func (c *Cache) NewMiss(shard int) *Miss { return &Miss{shard, &c.nextTick} }
+
+// Tick ends the waits that depend on no request.
+func (c *Cache) Tick(now time.Duration) {
+	if len(c.failedPages) == 0 || now >= c.retryTime {
+		clear(c.failedPages)
+		c.retryTime = now + retryDelay
+	}
+	c.nextTick.notifyWaiters(nil)
+}
+
+// Read returns a range of a segment, which stays valid and must not be modified, or a Miss.
+func (c *Cache) Read(location Location, offset uint64, length int) ([]byte, error) {
+	id := excerptID{location, offset, length}
+	if data := c.excerpts.find(id); data != nil || length == 0 {
+		return data, nil
+	}
+	first, last := offset/pagePayloadSize, (offset+uint64(length)-1)/pagePayloadSize
+	var miss *Miss
+	for page := (pageID{location, first}); page.index <= last; page.index++ {
+		if c.pages.find(page) == nil {
+			miss = &Miss{location.Shard, c.startFetch(page, last)}
+		}
+	}
+	if miss != nil {
+		return nil, miss
+	}
+	data := make([]byte, 0, length)
+	for page, start := (pageID{location, first}), int(offset%pagePayloadSize); page.index <= last; page.index, start = page.index+1, 0 {
+		payload := c.pages.find(page)
+		data = append(data, payload[min(start, len(payload)):min(start+length-len(data), len(payload))]...)
+	}
+	if len(data) < length {
+		return nil, fmt.Errorf("read of %d bytes at offset %d is outside segment %+v", length, offset, location)
+	}
+	if length <= maxExcerptSize {
+		c.excerpts.add(id, data)
+	}
+	return data, nil
+}
+
+// startFetch returns the fetch of page. A new one also covers the object's pages up to lastIndex, and more for a scan.
+func (c *Cache) startFetch(page pageID, lastIndex uint64) *fetch {
+	if running := c.fetches[page]; running != nil {
+		return running
+	}
+	if c.fetchCount >= maxFetchCount || c.failedPages[page] {
+		return &c.nextTick
+	}
+	if c.pages.find(pageID{page.Location, page.index - 1}) != nil {
+		lastIndex += readAheadPageCount
+	}
+	started, end := new(fetch), page
+	for ; end.index <= lastIndex && end.index/pagesPerObject == page.index/pagesPerObject && c.fetches[end] == nil; end.index++ {
+		c.fetches[end] = started
+	}
+	c.fetchCount++
+	name := page.getObjectName()
+	c.store.GetRange(name, int(page.index%pagesPerObject)*PageSize, int(end.index-page.index)*PageSize, func(data []byte, err error) {
+		c.fetchCount--
+		for next := page; next != end; next.index++ {
+			delete(c.fetches, next)
+			size := min(len(data), PageSize)
+			if payload := next.verifyPage(data[:size]); payload != nil {
+				c.pages.add(next, slices.Clone(payload))
+			} else if next == page && err == nil {
+				err = fmt.Errorf("page %d has a bad checksum: %w", page.index%pagesPerObject, storage.ErrCorrupt)
+			}
+			data = data[size:]
+		}
+		if err != nil {
+			c.failedPages[page], err = true, fmt.Errorf("read %s: %w", name, err)
+		}
+		c.onFetch(name, err)
+		started.notifyWaiters(err)
+	})
+	return started
+}

@@ -1,0 +1,140 @@
+package archiving
+
+import (
+	"fmt"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/archive"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/outbox"
+	"woodhaven.example/escrowdb/internal/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// failureAlarmDelay is how long an upload may fail without an alarm.
+	failureAlarmDelay = 5 * time.Second
+	// pinDuration is how long a replica keeps what a snapshot of it needs, after the last request for that.
+	pinDuration = 3 * time.Second
+	// A replica with unpacedSegmentCount waiting segments exceeds the background budget by one step per tick.
+	unpacedSegmentCount = 3
+)
+
+// Worker does one replica's part: it uploads the segments that the leader asks for, fills the filter, and deletes.
+type Worker struct {
+	turn   *turn.Context
+	outbox *outbox.Outbox
+	ledger *ledger.Ledger
+
+	// leader has asked for the segment requestedNumber, which stays requested until requestDeadline.
+	leader          config.NodeID
+	requestedNumber uint64
+	requestDeadline time.Duration
+	running         *runningUpload
+	pinnedUntil     time.Duration
+}
+
+type runningUpload struct {
+	builder *ledger.SegmentBuilder
+	upload  *archive.Upload
+	// isReported means that the leader has been told of the verification.
+	isReported bool
+}
+
+// NewWorker returns the idle Worker of a replica.
+func NewWorker(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger) *Worker {
+	return &Worker{turn: context, outbox: messages, ledger: state}
+}
+
+// PinBase is called for each request of a replica that fetches a snapshot's history.
+func (w *Worker) PinBase() {
+	w.pinnedUntil = w.turn.Now + pinDuration
+	w.ledger.SetBasePinned(true)
+}
+
+// ReceiveRequest starts or continues an upload. A replica that cannot do so yet does not reply.
+func (w *Worker) ReceiveRequest(leader config.NodeID, request *wire.SegmentUpload) {
+	w.leader, w.requestedNumber, w.requestDeadline = leader, request.Number, w.turn.Now+2*replyTimeout
+	if w.updateUpload(); w.running != nil {
+		w.sendReply()
+	}
+}
+
+func (w *Worker) sendReply() {
+	reply := &wire.SegmentUpload{Shard: uint32(w.ledger.GetShard()), Number: w.requestedNumber, IsReply: true}
+	if w.running.isReported = w.running.upload.IsVerified(); w.running.isReported {
+		reply.Objects = w.running.builder.Objects
+	}
+	sendMessage(w.outbox, w.leader, reply)
+}
+
+// updateUpload makes w.running the upload of the requested segment, or nil if that cannot be built.
+func (w *Worker) updateUpload() {
+	progress, cache := w.ledger.GetArchiveProgress(), w.ledger.GetArchive()
+	switch {
+	case cache == nil || w.turn.Now >= w.requestDeadline || !w.ledger.IsCurrent() ||
+		w.requestedNumber != uint64(progress.UploadedCount) || progress.UploadedCount == progress.SealedCount:
+		w.running = nil
+	case w.running == nil || w.running.builder.Objects.Number != w.requestedNumber:
+		location := archive.Location{Shard: w.ledger.GetShard(), Number: w.requestedNumber, UploadID: w.turn.Random.Uint64()}
+		w.running = &runningUpload{builder: w.ledger.NewSegmentBuilder(location.UploadID), upload: archive.NewUpload(cache.GetStore(), location)}
+	}
+}
+
+// Tick offers the steps of the upload and of the filter to the background budget, and deletes what it may.
+func (w *Worker) Tick() {
+	w.ledger.SetBasePinned(w.turn.Now < w.pinnedUntil)
+	if w.ledger.GetArchive() == nil {
+		if w.ledger.GetArchiveProgress().Horizon > 0 {
+			w.turn.RaiseAlarm(fmt.Sprintf("shard %d has archived history, but this node has no archive", w.ledger.GetShard()))
+		}
+		return
+	}
+	if w.updateUpload(); w.running != nil {
+		w.continueUpload()
+	}
+	if w.ledger.HasFilterStep() {
+		w.turn.Background.OfferStep(w.runFilterStep)
+	}
+	if count := w.ledger.DeleteSegments(); count > 0 {
+		w.turn.Counters["archive_segments_deleted"] += uint64(count)
+	}
+}
+
+func (w *Worker) continueUpload() {
+	upload := w.running.upload
+	if upload.Tick(w.turn.Now) >= failureAlarmDelay {
+		w.turn.RaiseAlarm("uploads to the archive are failing, so history stays on the disk")
+	}
+	if progress := w.ledger.GetArchiveProgress(); progress.SealedCount-progress.UploadedCount >= unpacedSegmentCount {
+		w.runUploadStep()
+	}
+	if upload.HasRoom() {
+		w.turn.Background.OfferStep(w.runUploadStep)
+	} else if upload.IsVerified() && !w.running.isReported {
+		w.sendReply()
+	}
+}
+
+func (w *Worker) runUploadStep() (hasMore bool) {
+	builder, upload := w.running.builder, w.running.upload
+	if !upload.HasRoom() {
+		return false
+	}
+	data, err := builder.RunStep()
+	if w.turn.RecordFailure(err); err != nil {
+		return false
+	}
+	w.turn.Counters["archive_bytes_uploaded"] += uint64(len(data))
+	if upload.Append(data); builder.IsFinished() {
+		upload.Close()
+	}
+	return upload.HasRoom()
+}
+
+func (w *Worker) runFilterStep() (hasMore bool) {
+	err := w.ledger.RunFilterStep()
+	w.turn.RecordFailure(archive.IgnoreMiss(err))
+	return err == nil && w.ledger.HasFilterStep()
+}

@@ -1,0 +1,59 @@
+package storage
+
+import (
+	"errors"
+	"os"
+)
+
+// The functions here delete the start of a Log. Its file becomes sparse, so every block keeps its position and checksum.
+
+// GetStart returns the offset of the first block that is not deleted.
+func (l *Log) GetStart() uint64 { return l.start }
+
+// IsBlockDeleted reports whether the block at a file offset precedes the log's start.
+func (s LogState) IsBlockDeleted(fileOffset int64) bool { return fileOffset < getLogFileSize(s.Start) }
+
+// DeletePrefix omits the whole blocks before offset, which is at most the log's length, from later states.
+func (l *Log) DeletePrefix(offset uint64) { l.start = max(l.start, offset-offset%logBlockPayloadSize) }
+
+// FreePrefix frees the disk space before start, which must be that of a durable state. It does nothing on a file system
+// without sparse files.
+func (l *Log) FreePrefix(start uint64) {
+	if start == 0 || l.isClosed {
+		return
+	}
+	l.scheduler.Schedule(LaneHistory, func() error {
+		if err := l.laneFile.PunchHole(0, getLogFileSize(start)); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		return nil
+	}, nil)
+}
+
+// OpenSuffix returns an empty log in the file of l that begins at start, the GetStart of another replica. Both logs stay usable,
+// since they write the same bytes where they overlap.
+func (l *Log) OpenSuffix(start uint64) *Log {
+	suffix := newLog(l.fs, l.scheduler, l.name, start, start)
+	l.scheduler.Schedule(LaneHistory, func() (err error) {
+		suffix.file, err = openOrCreate(suffix.fs, suffix.name)
+		suffix.laneFile = suffix.file
+		return err
+	}, nil)
+	return suffix
+}
+
+func openOrCreate(fs FS, name string) (File, error) {
+	file, err := fs.Open(name)
+	if errors.Is(err, os.ErrNotExist) {
+		return fs.Create(name)
+	}
+	return file, err
+}
+
+// limitDamage excludes the first deletedSize bytes of the file from the DamageError in err, if there is one.
+func limitDamage(err error, deletedSize int64) error {
+	if damage := FindDamage(err); damage != nil {
+		damage.Start = max(damage.Start, deletedSize)
+	}
+	return err
+}
