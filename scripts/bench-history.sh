@@ -2,6 +2,7 @@
 # Measures one of the history features on a new dev cluster.
 #
 #   [ESCROWDB=bin/escrowdb] scripts/bench-history.sh entries   # pages of an account with 10 million entries, in one region
+#   scripts/bench-history.sh readers                           # deposits beside 1 and 64 readers of history, in one region
 #   [RATE=60000] scripts/bench-history.sh feed                 # the change feed under the retail workload
 #   [ACCOUNTS=2000000] scripts/bench-history.sh import
 set -euo pipefail
@@ -9,9 +10,9 @@ set -euo pipefail
 source "$(dirname "$0")/lib.sh"
 cd "$(dirname "$0")/.."
 
-mode=${1:?expected entries, feed or import}
+mode=${1:?expected entries, readers, feed or import}
 export ESCROWDB_ENDPOINTS=$endpoints
-if [ "$mode" = entries ]; then
+if [ "$mode" = entries ] || [ "$mode" = readers ]; then
   echo '{"regions": ["us"]}' >"$directory/topology.json"
   dev_flags=(--topology "$directory/topology.json")
 fi
@@ -23,6 +24,7 @@ run_benchmark() { "$directory/e2e.test" -test.run '^$' -test.bench "$1" -test.be
 
 case $mode in
 entries) run_benchmark LongHistory ;;
+readers) run_benchmark HeavyReaders ;;
 feed)
   run_benchmark FollowFeed &
   follower_pid=$!
@@ -37,5 +39,5 @@ import)
   }' >"$directory/accounts.csv"
   "$escrowdb" import --json "$directory/accounts.csv"
   ;;
-*) echo "mode is $mode, expected entries, feed or import" >&2; exit 1 ;;
+*) echo "mode is $mode, expected entries, readers, feed or import" >&2; exit 1 ;;
 esac

@@ -3,12 +3,16 @@ package e2e
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -52,14 +56,14 @@ func measureCalls(b *testing.B, name string, call func() error) {
 	reportLatencies(b, name, latencies)
 }
 
-// BenchmarkLongHistory reads pages at random positions of an account with 10 million entries.
-func BenchmarkLongHistory(b *testing.B) {
-	const entryCount, batchSize = 10_000_000, 25_000
-	ledger, ctx, start := openBenchmarkClient(b), b.Context(), time.Now()
+// createLongHistory opens an account and makes depositCount deposits, a multiple of 25,000.
+func createLongHistory(b *testing.B, ledger *client.Client, depositCount int) string {
+	const batchSize = 25_000
+	ctx := b.Context()
 	accountID := ledger.MintID()
 	_, err := ledger.CreateAccount(ctx, accountID, "USD", 0)
 	require.NoError(b, err)
-	for range entryCount / batchSize {
+	for range depositCount / batchSize {
 		operations := make([]*pb.Operation, batchSize)
 		for index := range operations {
 			operations[index] = &pb.Operation{Request: &pb.Operation_Deposit{
@@ -69,6 +73,14 @@ func BenchmarkLongHistory(b *testing.B) {
 		_, errs := submitAll(ctx, ledger, operations)
 		require.NoError(b, errors.Join(errs...))
 	}
+	return accountID
+}
+
+// BenchmarkLongHistory reads pages at random positions of an account with 10 million entries.
+func BenchmarkLongHistory(b *testing.B) {
+	const entryCount = 10_000_000
+	ledger, ctx, start := openBenchmarkClient(b), b.Context(), time.Now()
+	accountID := createLongHistory(b, ledger, entryCount)
 	loadDuration := time.Since(start)
 
 	var pageTokens []string
@@ -130,4 +142,69 @@ func BenchmarkFollowFeed(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(changeCount)/time.Since(start).Seconds(), "reread-changes/s")
+}
+
+// BenchmarkHeavyReaders reports the latency of deposits while clients read the largest pages without a pause.
+func BenchmarkHeavyReaders(b *testing.B) {
+	ledger, ctx := openBenchmarkClient(b), b.Context()
+	accountIDs := make([]string, 16)
+	for index := range accountIDs {
+		accountIDs[index] = createLongHistory(b, ledger, 50_000)
+	}
+	readFeed := func(reader *client.Client, _ string) (int, error) {
+		page, err := reader.ListChanges(ctx, &pb.ListChangesRequest{PageSize: client.MaxFeedPageSize})
+		return len(page.GetChanges()), err
+	}
+	readStatement := func(reader *client.Client, accountID string) (int, error) {
+		page, err := reader.GetStatement(ctx, &pb.GetStatementRequest{AccountId: accountID, PageSize: client.MaxPageSize})
+		return len(page.GetEntries()), err
+	}
+	readEntries := func(reader *client.Client, accountID string) (int, error) {
+		page, err := reader.ListEntries(ctx, &pb.ListEntriesRequest{AccountId: accountID, PageSize: client.MaxPageSize})
+		return len(page.GetEntries()), err
+	}
+	b.Run("none", func(b *testing.B) { measureDeposits(b, accountIDs, 0, nil) })
+	for _, readerCount := range []int{1, 64} {
+		b.Run(fmt.Sprint("feed", readerCount), func(b *testing.B) { measureDeposits(b, accountIDs, readerCount, readFeed) })
+		b.Run(fmt.Sprint("statement", readerCount), func(b *testing.B) { measureDeposits(b, accountIDs, readerCount, readStatement) })
+		b.Run(fmt.Sprint("entries", readerCount), func(b *testing.B) { measureDeposits(b, accountIDs, readerCount, readEntries) })
+	}
+}
+
+// measureDeposits sends deposits in an open loop while each of readerCount clients repeats readPage.
+func measureDeposits(b *testing.B, accountIDs []string, readerCount int, readPage func(*client.Client, string) (rowCount int, err error)) {
+	const depositCount, depositInterval = 4000, time.Millisecond
+	ledger := openBenchmarkClient(b)
+	var readers, deposits sync.WaitGroup
+	var totalRowCount atomic.Int64
+	var isFinished atomic.Bool
+	for _, accountID := range accountIDs { // This opens the connections.
+		_, err := ledger.Deposit(b.Context(), accountID, 1)
+		require.NoError(b, err)
+	}
+	for index := range readerCount {
+		reader := openBenchmarkClient(b)
+		readers.Go(func() {
+			for !isFinished.Load() && !b.Failed() {
+				rowCount, err := readPage(reader, accountIDs[index%len(accountIDs)])
+				assert.NoError(b, err)
+				totalRowCount.Add(int64(rowCount))
+			}
+		})
+	}
+	latencies, start := make([]time.Duration, depositCount), time.Now()
+	for index := range latencies {
+		dueTime := start.Add(time.Duration(index) * depositInterval)
+		time.Sleep(time.Until(dueTime))
+		deposits.Go(func() {
+			_, err := ledger.Deposit(b.Context(), accountIDs[index%len(accountIDs)], 1)
+			latencies[index] = time.Since(dueTime)
+			assert.NoError(b, err)
+		})
+	}
+	deposits.Wait()
+	b.ReportMetric(float64(totalRowCount.Load())/time.Since(start).Seconds(), "rows/s")
+	isFinished.Store(true)
+	readers.Wait()
+	reportLatencies(b, "deposit", latencies)
 }
