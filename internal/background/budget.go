@@ -1,4 +1,4 @@
-// Package background paces the work that no payment waits for: audits, long history reads, index flushes and merges,
+// Package background paces the work that no payment waits for: audits, history reads, index flushes and merges,
 // account images, checkpoints, backfill and the scrub.
 package background
 
@@ -24,7 +24,7 @@ const (
 // run another step at once.
 type Step func() (hasMore bool)
 
-// Budget limits all background work of a node to one share of the elapsed time, in short slices.
+// Budget limits one class of a node's background work to one share of the elapsed time, in short slices.
 //
 // At each tick, every task that has work offers a Step, and RunSlice calls those in turn until the accrued time is spent. A
 // step is charged its own duration, and that of the disk work that it schedules. Offers last for one tick, so a task that
@@ -50,16 +50,25 @@ func (b *Budget) OfferStep(step Step) { b.offers = append(b.offers, step) }
 // RunSlice accrues share of the time since its last call, spends it on the offered steps, and drops the offers.
 func (b *Budget) RunSlice(now time.Duration, share float64) {
 	b.balance = min(b.balance+time.Duration(share*float64(now-b.accrualTime)), time.Duration(share*float64(accrualLimit)))
-	b.accrualTime, b.isInStep = now, true
+	b.accrualTime = now
 	for ; b.balance > 0 && len(b.offers) > 0; b.stepCount++ {
-		index, startTime := b.stepCount%len(b.offers), b.readClock()
-		if !b.offers[index]() {
+		if index := b.stepCount % len(b.offers); !b.runStep(b.offers[index]) {
 			b.offers = slices.Delete(b.offers, index, index+1)
 		}
-		b.chargeTime(max(b.readClock()-startTime, minStepCost))
 	}
-	b.isInStep = false
 	b.DropOffers()
+}
+
+// TryStep runs step between two slices, if the last one left time over. It reports whether the task still has work.
+func (b *Budget) TryStep(step Step) (hasMore bool) { return b.balance <= 0 || b.runStep(step) }
+
+func (b *Budget) runStep(step Step) (hasMore bool) {
+	startTime := b.readClock()
+	b.isInStep = true
+	hasMore = step()
+	b.isInStep = false
+	b.chargeTime(max(b.readClock()-startTime, minStepCost))
+	return hasMore
 }
 
 // DropOffers ends a tick without running its steps.

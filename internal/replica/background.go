@@ -7,6 +7,8 @@ const (
 	// time.
 	idleDelay           = 250 * time.Millisecond
 	idleBackgroundShare = 0.4
+	// History reads get the same share again, but at least minHistoryReadShare, since the feed must keep up with the payments.
+	minHistoryReadShare = 0.15
 )
 
 // postingActivity is the sum of the history digests of the node's shards, and when it last changed.
@@ -19,6 +21,7 @@ type postingActivity struct {
 func (h *Host) runBackgroundSlice() {
 	if h.Err != nil || len(h.Damages) > 0 {
 		h.Background.DropOffers()
+		h.HistoryReads.DropOffers()
 		return
 	}
 	h.directory.Tick()
@@ -34,5 +37,7 @@ func (h *Host) runBackgroundSlice() {
 	} else if h.Now-h.activity.changeTime >= idleDelay {
 		share = max(share, idleBackgroundShare)
 	}
+	h.HistoryReads.ReadClock = h.Background.ReadClock
+	h.HistoryReads.RunSlice(h.Now, max(share, minHistoryReadShare))
 	h.Background.RunSlice(h.Now, share)
 }

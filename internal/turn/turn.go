@@ -42,9 +42,9 @@ type Context struct {
 	// ObservedClock is the highest clock of another shard that this node's proposals must be past.
 	ObservedClock cut.Timestamp
 
-	// Background takes offers during a tick.
-	Background background.Budget
-	ApplyTimer ApplyTimer
+	// Background and HistoryReads take offers during a tick. They are separate, so that readers cannot starve the other work.
+	Background, HistoryReads background.Budget
+	ApplyTimer               ApplyTimer
 
 	// Load is from 0, for an idle node, to 1, for one that must save packets. It stays 0 without Tuning.LoadedRoundInterval.
 	Load float64

@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/shard/call"
@@ -9,7 +10,13 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const maxAuditCount = 16
+const (
+	maxAuditCount = 16
+	// An audit is behind if, at its rate so far, it would need more than auditTimeoutShare of its timeout.
+	auditTimeoutShare = 0.5
+	// maxUnpacedSteps is the number of steps per tick with which an audit that is behind bypasses the background budget.
+	maxUnpacedSteps = 4
+)
 
 // Auditor serves AUDIT_AT_CUT. The state at a cut is the same on all replicas, so it needs no leadership.
 type Auditor struct {
@@ -23,8 +30,9 @@ type Auditor struct {
 }
 
 type runningAudit struct {
-	longRead
-	audit *ledger.Audit
+	operation *call.Operation
+	startTime time.Duration
+	audit     *ledger.Audit
 }
 
 // NewAuditor returns an Auditor of state.
@@ -80,14 +88,15 @@ func (a *Auditor) startIfApplied(operation *call.Operation) bool {
 	if a.ledger.GetCut().Number < operation.Position.GetCutNumber() || a.ledger.GetArrivalCount() < operation.Position.GetArrivalCount() {
 		return false
 	}
-	a.running = append(a.running, runningAudit{longRead{operation, a.turn.Now}, a.ledger.StartAudit(getSnapshot(operation))})
+	a.running = append(a.running, runningAudit{operation, a.turn.Now, a.ledger.StartAudit(getSnapshot(operation))})
 	return true
 }
 
 // isBehind counts the audits before each one as its work too, since they run one at a time.
 func (a *Auditor) isBehind() bool {
 	for index, running := range a.running {
-		if running.getUsedTimeoutShare(a.turn.Now) > auditTimeoutShare*a.running[0].audit.GetProgress()/float64(index+1) {
+		usedShare := float64(a.turn.Now-running.startTime) / float64(max(1, running.operation.Deadline-running.startTime))
+		if usedShare > auditTimeoutShare*a.running[0].audit.GetProgress()/float64(index+1) {
 			return true
 		}
 	}

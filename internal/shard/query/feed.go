@@ -31,6 +31,13 @@ func (r *Reader) getFeedPosition(index uint64) feedPosition {
 
 // ReplyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
 func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
+	r.scheduleRead(operation, func() bool {
+		r.sendArrivals(operation)
+		return false
+	})
+}
+
+func (r *Reader) sendArrivals(operation *call.Operation) {
 	position, arrivalCount := operation.PageStart, r.ledger.GetArrivalCount()
 	if operation.PageSize == 0 {
 		position = r.getFeedPosition(arrivalCount)

@@ -2,44 +2,46 @@ package query
 
 import (
 	"slices"
-	"time"
 
+	"woodhaven.example/escrowdb/internal/background"
 	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const (
-	// An audit is behind if, at its rate so far, it would need more than auditTimeoutShare of its timeout.
-	auditTimeoutShare = 0.5
-	// A statement, whose size is not known, is behind once it has used statementTimeoutShare of its timeout.
-	statementTimeoutShare = 0.25
-	// maxUnpacedSteps is the number of steps per tick with which a read that is behind bypasses the background budget.
-	maxUnpacedSteps = 4
-)
+const maxQueuedReads = 256
 
-// longRead is an operation that takes many steps.
-type longRead struct {
+// historyRead is a page of entries, of a statement or of the feed that waits for turn.Context.HistoryReads.
+type historyRead struct {
 	operation *call.Operation
-	startTime time.Duration
+	runStep   background.Step
 }
 
-func (l longRead) getUsedTimeoutShare(now time.Duration) float64 {
-	return float64(now-l.startTime) / float64(max(1, l.operation.Deadline-l.startTime))
+// scheduleRead calls runStep until it has no more work or the operation expires. The first call is immediate if the budget allows.
+func (r *Reader) scheduleRead(operation *call.Operation, runStep background.Step) {
+	switch {
+	case slices.ContainsFunc(r.reads, func(read historyRead) bool { return read.operation.CallID == operation.CallID }):
+	case len(r.reads) >= maxQueuedReads:
+		r.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d history reads queued", r.shard, maxQueuedReads)
+	case len(r.reads) > 0 || r.turn.HistoryReads.TryStep(runStep):
+		r.turn.Counters["history_reads_queued"]++
+		r.reads = append(r.reads, historyRead{operation, runStep})
+	}
 }
 
-// Tick offers the steps of statements and audits to the background budget, and runs those that cannot wait for it.
+// Tick offers the steps of history reads and audits to their budgets.
 func (r *Reader) Tick() {
 	r.auditor.Tick()
-	for count := 0; count < maxUnpacedSteps && r.isStatementBehind(); count++ {
-		r.continueStatements()
-	}
-	if len(r.statements) > 0 {
-		r.turn.Background.OfferStep(func() bool {
-			r.continueStatements()
-			return len(r.statements) > 0
-		})
+	r.reads = slices.DeleteFunc(r.reads, func(read historyRead) bool { return read.operation.IsExpired(r.turn.Now) })
+	if len(r.reads) > 0 {
+		r.turn.HistoryReads.OfferStep(r.continueReads)
 	}
 }
 
-func (r *Reader) isStatementBehind() bool {
-	return slices.ContainsFunc(r.statements, func(s runningStatement) bool { return s.getUsedTimeoutShare(r.turn.Now) > statementTimeoutShare })
+// continueReads is a background.Step that serves the reads in round-robin order.
+func (r *Reader) continueReads() bool {
+	next := r.reads[0]
+	if r.reads = slices.Delete(r.reads, 0, 1); next.runStep() {
+		r.reads = append(r.reads, next)
+	}
+	return len(r.reads) > 0
 }

@@ -2,6 +2,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 
 	"woodhaven.example/escrowdb/internal/cut"
@@ -18,9 +19,9 @@ type Reader struct {
 	ledger *ledger.Ledger
 	reply  call.ReplyFunc
 
-	auditor    *Auditor
-	statements []runningStatement
-	summaries  ledger.SummaryCache
+	auditor   *Auditor
+	reads     []historyRead
+	summaries ledger.SummaryCache
 }
 
 // NewReader returns a Reader of state.
@@ -89,11 +90,23 @@ func (r *Reader) ReplyWithEntries(operation *call.Operation) {
 		return
 	}
 	key, _ := r.ledger.FindAccount([]byte(operation.Account))
-	response, pageSize := new(wire.Response), int(operation.PageSize)
-	cursor := r.ledger.NewPostingCursor(key, operation.PageStart, operation.NewestFirst)
+	// The read is linearizable now. Later postings may include a debit without an earlier credit.
+	lastOrdinal := r.ledger.GetPostingCount(key)
+	r.scheduleRead(operation, func() bool {
+		r.sendEntries(operation, key, lastOrdinal)
+		return false
+	})
+}
+
+func (r *Reader) sendEntries(operation *call.Operation, key ledger.AccountKey, lastOrdinal uint64) {
+	response, pageSize, startOrdinal := new(wire.Response), int(operation.PageSize), operation.PageStart
+	if operation.NewestFirst {
+		startOrdinal = min(cmp.Or(startOrdinal, lastOrdinal), lastOrdinal)
+	}
+	cursor := r.ledger.NewPostingCursor(key, startOrdinal, operation.NewestFirst)
 	for postingCount, byteCount := 0, 0; ; postingCount++ {
 		ordinal, record, err := cursor.ReadPosting(max(pageSize+1-len(response.Entries), 64))
-		if r.turn.RecordFailure(err); record == nil {
+		if r.turn.RecordFailure(err); record == nil || ordinal > lastOrdinal {
 			break
 		}
 		isFull := len(response.Entries) == pageSize || byteCount >= wire.MaxPageBytes

@@ -9,30 +9,22 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const (
-	// statementStepSize is the budget of a statement's step, which takes under a millisecond.
-	statementStepSize    = 4096
-	maxRunningStatements = 64
-)
+// statementStepSize is the budget of a statement's step, which takes under a millisecond.
+const statementStepSize = 4096
 
 type runningStatement struct {
 	*ledger.Statement
-	longRead
+	operation *call.Operation
 	// query has all its defaults filled in.
 	query *wire.StatementQuery
 }
 
-// StartStatement serves a statement or a past balance. Those that need more than one step take turns in the background.
+// StartStatement serves a statement or a past balance.
 func (r *Reader) StartStatement(operation *call.Operation) {
 	key, _ := r.ledger.FindAccount([]byte(operation.Account))
 	requested := operation.Statement
 	switch {
 	case !r.RequireHistory(operation):
-		return
-	case slices.ContainsFunc(r.statements, func(s runningStatement) bool { return s.operation.CallID == operation.CallID }):
-		return
-	case len(r.statements) >= maxRunningStatements:
-		r.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d is computing %d statements", r.shard, maxRunningStatements)
 		return
 	case requested.GetPostingCount() > r.ledger.GetPostingCount(key):
 		r.reply.SendFailure(operation, wire.Code_INVALID, "invalid page_token: it is past the history of account %q", operation.Account)
@@ -48,7 +40,14 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 		// One more entry tells where the next page starts.
 		query.Limit = int(operation.PageSize) + 1
 	}
-	r.runStep(runningStatement{r.ledger.StartStatement(query, &r.summaries), longRead{operation, r.turn.Now}, requested})
+	statement := runningStatement{r.ledger.StartStatement(query, &r.summaries), operation, requested}
+	r.scheduleRead(operation, func() bool {
+		isDone, err := statement.RunStep(statementStepSize)
+		if r.turn.RecordFailure(err); isDone {
+			r.reply(operation, &wire.Response{Statement: r.describeStatement(statement)})
+		}
+		return !isDone && err == nil
+	})
 }
 
 // fixPeriod returns the query of a statement's first page, with what must stay the same on later pages.
@@ -62,24 +61,6 @@ func (r *Reader) fixPeriod(key ledger.AccountKey, requested *wire.StatementQuery
 	}
 	query.Final = slices.Min(r.ledger.GetCut().Vector[:r.turn.RegionCount]) >= query.End-1
 	return query
-}
-
-func (r *Reader) continueStatements() {
-	r.statements = slices.DeleteFunc(r.statements, func(s runningStatement) bool { return s.operation.IsExpired(r.turn.Now) })
-	if len(r.statements) > 0 {
-		next := r.statements[0]
-		r.statements = slices.Delete(r.statements, 0, 1)
-		r.runStep(next)
-	}
-}
-
-func (r *Reader) runStep(statement runningStatement) {
-	done, err := statement.RunStep(statementStepSize)
-	if r.turn.RecordFailure(err); done {
-		r.reply(statement.operation, &wire.Response{Statement: r.describeStatement(statement)})
-	} else if err == nil {
-		r.statements = append(r.statements, statement)
-	}
 }
 
 func (r *Reader) describeStatement(statement runningStatement) *wire.StatementPage {
