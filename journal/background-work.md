@@ -72,5 +72,5 @@ disk with the other goroutines' time, so it says nothing about the scrub or the 
 ## Limits
 
 The effect on `on_time_share`, and the time for which a step holds the disk, were not measured here. Outside the budget are replay, the
-folding and summing of net changes, placement, the preparation of write-ahead log segments, and pages of entries. History reads and
+folding and summing of net changes, placement, the preparation of write-ahead log segments. Pages of history later got [their own budget](history-readers.md). History reads and
 lookups of random or old IDs still block the event loop if their pages are not cached. A new time-ordered ID reads no run.

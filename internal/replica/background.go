@@ -37,7 +37,6 @@ func (h *Host) runBackgroundSlice() {
 	} else if h.Now-h.activity.changeTime >= idleDelay {
 		share = max(share, idleBackgroundShare)
 	}
-	h.HistoryReads.ReadClock = h.Background.ReadClock
 	h.HistoryReads.RunSlice(h.Now, max(share, minHistoryReadShare))
 	h.Background.RunSlice(h.Now, share)
 }

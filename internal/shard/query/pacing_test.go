@@ -16,15 +16,19 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
+func appendOpening(entry []byte, index int) []byte {
+	return ledger.AppendWrite(entry, &ledger.Write{Posting: ledger.Posting{
+		Kind: ledger.KindOpening, AccountID: fmt.Append(nil, "us.", index), Amount: 1,
+		Detail: ledger.AppendOpeningDetail(nil, money.PackCurrency("USD"), []int64{1}),
+	}})
+}
+
 func TestAuditsBypassTheBudgetOnlyToMeetTheirDeadlines(t *testing.T) {
 	const accountCount, timeout = 10 * ledger.AuditStepSize, 30 * time.Second
 	f := shardtest.NewFixture(t, 1, 1)
 	var entry []byte
 	for index := range accountCount {
-		entry = ledger.AppendWrite(entry, &ledger.Write{Posting: ledger.Posting{
-			Kind: ledger.KindOpening, AccountID: fmt.Append(nil, "us.", index), Amount: 1,
-			Detail: ledger.AppendOpeningDetail(nil, money.PackCurrency("USD"), []int64{1}),
-		}})
+		entry = appendOpening(entry, index)
 	}
 	require.NoError(t, f.Ledger.Apply(entry))
 	runAudits := func(auditCount int, share float64) time.Duration {
@@ -59,4 +63,73 @@ func TestAuditStartsOnlyOnceItsPositionIsApplied(t *testing.T) {
 	auditor.Tick()
 	require.Len(t, auditor.ListRunning(), 1)
 	require.EqualValues(t, 2, auditor.ListRunning()[0].CallID)
+}
+
+// readerFixture is a Reader of one account, whose budget is empty until runTick.
+type readerFixture struct {
+	*shardtest.Fixture
+	reader    *Reader
+	responses []*wire.Response
+}
+
+func newReaderFixture(t *testing.T) *readerFixture {
+	f := &readerFixture{Fixture: shardtest.NewFixture(t, 1, 1)}
+	f.reader = NewReader(f.Turn, f.Ledger, func(_ *call.Operation, response *wire.Response) { f.responses = append(f.responses, response) })
+	require.NoError(t, f.Ledger.Apply(appendOpening(nil, 0)))
+	return f
+}
+
+func (f *readerFixture) newOperation(callID uint64) *call.Operation {
+	return &call.Operation{Request: &wire.Request{Account: "us.0", PageSize: 10}, CallID: callID, Deadline: f.Turn.Now + time.Second}
+}
+
+func (f *readerFixture) runTick() {
+	f.Turn.Now += turn.TickInterval
+	f.reader.Tick()
+	f.Turn.HistoryReads.RunSlice(f.Turn.Now, 0.2)
+}
+
+func TestQueuedReadsOfAnAccountOmitLaterPostings(t *testing.T) {
+	f := newReaderFixture(t)
+	newestFirst := f.newOperation(0)
+	newestFirst.NewestFirst = true
+	f.reader.ReplyWithEntries(newestFirst)
+	f.reader.ReplyWithEntries(f.newOperation(1))
+	f.reader.StartStatement(f.newOperation(2))
+	require.Empty(t, f.responses)
+	key, _ := f.Ledger.FindAccount([]byte("us.0"))
+	require.NoError(t, f.Ledger.Apply(ledger.AppendWrite(nil, &ledger.Write{Posting: ledger.Posting{
+		Kind: ledger.KindDeposit, AccountID: []byte("us.0"), PaymentName: ledger.NewName([]byte("later")), Amount: 1,
+	}})))
+	require.EqualValues(t, 2, f.Ledger.GetPostingCount(key))
+	f.runTick()
+	require.Len(t, f.responses, 3)
+	for _, response := range f.responses {
+		require.Len(t, append(response.Entries, response.Statement.GetStatement().GetEntries()...), 1)
+		require.Zero(t, response.NextPageStart)
+	}
+
+	f.reader.ReplyWithEntries(f.newOperation(3))
+	require.Len(t, f.responses, 4, "a read within the budget waits for no tick")
+	require.Len(t, f.responses[3].Entries, 2)
+}
+
+func TestHistoryReadQueueIsPacedAndBounded(t *testing.T) {
+	f := newReaderFixture(t)
+	for callID := range uint64(2 * maxQueuedReads) {
+		f.reader.ReplyWithArrivals(f.newOperation(callID / 2))
+	}
+	require.Empty(t, f.responses, "a repeated call is queued once")
+	f.reader.ReplyWithArrivals(f.newOperation(maxQueuedReads))
+	require.Equal(t, wire.Code_OVERLOADED, f.responses[0].Code)
+
+	f.responses = nil
+	f.runTick()
+	require.NotEmpty(t, f.responses)
+	require.LessOrEqual(t, len(f.responses), 20)
+
+	f.responses = nil
+	f.Turn.Now += time.Second
+	f.runTick()
+	require.Empty(t, f.responses, "expired reads are dropped")
 }
