@@ -20,6 +20,7 @@ type ShardReport struct {
 	Region string `json:"region"`
 	Shard  int    `json:"shard"`
 	Summary
+	ShardTimeline
 	// Leader is the node that led the shard in most samples during the load, or empty.
 	Leader string `json:"leader"`
 	// NodeRates is that of the whole leader, which may lead other shards too.
@@ -50,11 +51,12 @@ func newCoarseAccumulator() *accumulator {
 }
 
 // buildShardReports lists the shards, the highest local p99 first.
-func (r *run) buildShardReports(byShard *shardAccumulators) (reports []ShardReport) {
+func (r *run) buildShardReports(byShard *shardAccumulators, timelines []timelineBuilder) (reports []ShardReport) {
 	for index, payments := range byShard {
 		if payments != nil {
 			reports = append(reports, ShardReport{
 				Region: r.regions[index/r.shardCount], Shard: index % r.shardCount, Summary: payments.buildSummary(r.Duration), payments: payments,
+				ShardTimeline: timelines[index].buildTimeline(r.Duration),
 			})
 		}
 	}

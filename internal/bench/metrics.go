@@ -19,7 +19,9 @@ type paymentRecord struct {
 	latencyMicroseconds uint32
 	class               uint16
 	shard               shardIndex
-	flags               uint8
+	// startMillisecond is the scheduled start, from the beginning of the record's second.
+	startMillisecond uint16
+	flags            uint8
 }
 
 const (
@@ -74,6 +76,7 @@ func (m *loadMetrics) addPayment(item *request, sentAt time.Duration) recordInde
 	payments := &m.seconds[second].payments
 	*payments = append(*payments, paymentRecord{
 		latencyMicroseconds: convertToMicroseconds(lag), class: uint16(operation.Class), shard: item.shard,
+		startMillisecond: uint16(max(0, operation.At-time.Duration(second)*time.Second).Milliseconds()),
 	})
 	return recordIndex{int32(second), int32(len(*payments) - 1)}
 }

@@ -103,8 +103,9 @@ type measurements struct {
 
 // encodedSecond is a secondMetrics. A payment is packed as its latency, class and flags, from the high bits down.
 type encodedSecond struct {
-	Payments       []uint64
-	Shards         []shardIndex
+	Payments []uint64
+	// Shards has the startMillisecond of each payment above its shard.
+	Shards         []uint32
 	ConfirmedCount int
 }
 
@@ -180,12 +181,12 @@ func (p *peerConnection) sendMetrics(metrics *loadMetrics) error {
 		UnsentAttemptCount: metrics.unsentAttemptCount,
 	})
 	var packed []uint64
-	var shards []shardIndex
+	var shards []uint32
 	for index := 0; index < len(metrics.seconds) && err == nil; index++ {
 		packed, shards = packed[:0], shards[:0]
 		for _, payment := range metrics.seconds[index].payments {
 			packed = append(packed, uint64(payment.latencyMicroseconds)<<24|uint64(payment.class)<<8|uint64(payment.flags))
-			shards = append(shards, payment.shard)
+			shards = append(shards, uint32(payment.startMillisecond)<<16|uint32(payment.shard))
 		}
 		err = p.sendMessage(encodedSecond{packed, shards, metrics.seconds[index].confirmedCount})
 	}
@@ -213,7 +214,8 @@ func (p *peerConnection) receiveMetrics(duration time.Duration, importer *checke
 		}
 		payments := make([]paymentRecord, len(second.Payments))
 		for offset, packed := range second.Payments {
-			payments[offset] = paymentRecord{uint32(packed >> 24), uint16(packed >> 8), second.Shards[offset], uint8(packed)}
+			shard := second.Shards[offset]
+			payments[offset] = paymentRecord{uint32(packed >> 24), uint16(packed >> 8), shardIndex(shard), uint16(shard >> 16), uint8(packed)}
 		}
 		metrics.seconds[index] = secondMetrics{payments, second.ConfirmedCount}
 	}

@@ -200,6 +200,7 @@ func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
 		nextWrites[index] = part.firstWrite
 	}
 	window, byShard := newLatencyHistogram(), new(shardAccumulators)
+	timelines := make([]timelineBuilder, len(byShard))
 	for second, secondCount := 0, len(parts[0].seconds); second < secondCount; second++ {
 		current, confirmedCount := newAccumulator(), 0
 		for index, part := range parts {
@@ -214,6 +215,8 @@ func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
 				current.addPayment(class, payment.flags, latency)
 				byClass[payment.class].addPayment(class, payment.flags, latency)
 				byShard.getAccumulator(payment.shard).addPayment(class, payment.flags, latency)
+				start := time.Duration(second)*time.Second + time.Duration(payment.startMillisecond)*time.Millisecond
+				timelines[payment.shard].addPayment(class, payment.flags, start, latency)
 				nextWrites[index]++
 			}
 		}
@@ -231,7 +234,7 @@ func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
 		report.PerClass[name] = byClass[class].buildSummary(r.Duration)
 		total.merge(byClass[class])
 	}
-	report.Summary, report.PerShard = total.buildSummary(r.Duration), r.buildShardReports(byShard)
+	report.Summary, report.PerShard = total.buildSummary(r.Duration), r.buildShardReports(byShard, timelines)
 }
 
 // addCosts adds the increase of the nodes' counters, over the whole load and in each second.
