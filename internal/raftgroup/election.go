@@ -12,16 +12,18 @@ import (
 // clock ticks, and followers keep the timers below.
 const (
 	heartbeatInterval = 40 * time.Millisecond
+	// healthyStall is the longest stall of a healthy one-core machine.
+	healthyStall = 100 * time.Millisecond
 	// leaderTimeout is the silence after which a follower grants pre-votes. It campaigns one campaignStagger later for
-	// each replica up to its own in the placement, so that votes rarely split.
-	leaderTimeout   = 200 * time.Millisecond
+	// each follower up to itself in the placement, so that votes rarely split.
+	leaderTimeout   = heartbeatInterval + healthyStall
 	campaignStagger = 30 * time.Millisecond
 	// quorumTimeout is the silence of a majority after which a leader steps down. It also limits a handover.
 	quorumTimeout = 480 * time.Millisecond
 	// maxTickStep limits what one tick adds to the silence, so that a replica does not blame the leader for its own
 	// stall.
 	maxTickStep = 40 * time.Millisecond
-	// The timeout grows to twice the longest recent stall, which on a saturated machine can exceed leaderTimeout. A
+	// The timeout grows by twice the excess of the longest recent stall over healthyStall, as on a saturated machine. A
 	// stall is forgotten at the rate of 1/stallDecay. One above maxStall is a fault, not load, and does not count.
 	maxStall   = 800 * time.Millisecond
 	stallDecay = 64
@@ -54,7 +56,7 @@ func (t *timers) getExtraTimeout() time.Duration {
 	if t.isStallExpected {
 		stall = max(stall, expectedStall)
 	}
-	return max(0, 2*stall-leaderTimeout)
+	return max(0, 2*(stall-healthyStall))
 }
 
 // SetStallExpected lengthens the election timeout while the leader is known to have a burst of work.
@@ -64,6 +66,9 @@ func (g *Group) resetElectionTimer() {
 	rank := slices.Index(g.Placement, g.Self)
 	if rank < 0 {
 		rank = len(g.Placement)
+	}
+	if g.state.Lead != raft.None && slices.Contains(g.Placement[:rank], getNodeID(g.state.Lead)) {
+		rank--
 	}
 	g.timers.silence, g.timers.campaignSilence = 0, leaderTimeout+time.Duration(rank+1)*campaignStagger
 }

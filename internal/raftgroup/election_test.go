@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,5 +81,34 @@ func TestRestartedCandidateDoesNotLeadOneTermTwice(t *testing.T) {
 	c.runFor(5 * time.Second)
 	for _, node := range c.nodes {
 		require.Equal(t, "0XY", string(node.state), "node %d", node.id)
+	}
+}
+
+func TestSuccessorOfAnyLeaderIsElectedWithin200Milliseconds(t *testing.T) {
+	for rank := range testPlacement {
+		c := startCluster(t)
+		c.runFor(time.Second)
+		leader := c.nodes[rank]
+		c.nodes[0].group.raft.TransferLeader(leader.group.id)
+		c.runFor(500 * time.Millisecond)
+		c.commitEntry(leader, "a")
+		term := leader.group.GetTerm()
+		leader.isIsolated = true
+		c.runFor(200 * time.Millisecond)
+		require.True(t, slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.isLeading && node.group.GetTerm() > term }), "rank %d", rank)
+	}
+}
+
+func TestHealthyStallOfAnIdleLeaderCausesNoElection(t *testing.T) {
+	for offset := time.Duration(0); offset < heartbeatInterval; offset += testTickInterval {
+		c := startCluster(t)
+		c.runFor(time.Second + offset)
+		term := c.nodes[0].group.GetTerm()
+		for end := c.now + 120*time.Millisecond; c.now < end; c.now += testTickInterval {
+			c.nodes[1].runTurn()
+			c.nodes[2].runTurn()
+		}
+		c.runFor(time.Second)
+		require.Equal(t, term, c.nodes[1].group.GetTerm(), "offset %v", offset)
 	}
 }
