@@ -63,6 +63,8 @@ type Write struct {
 	OriginalAmount int64
 	// Answer is set for a replay.
 	Answer *Answer
+	// evidence is the command that CollectEvidence has produced, if any.
+	evidence []byte
 }
 
 // AppendClock appends the command that raises the shard's clock to the leader's wall time.
@@ -75,7 +77,7 @@ func AppendWrite(entry []byte, write *Write) []byte {
 	if write.Kind.changesFreezes() && len(write.Derived) == 0 {
 		write.Derived = encodeFreezeList(nil) // Without a list, it would be a command of the first release.
 	}
-	if write.Answer != nil {
+	if entry = append(entry, write.evidence...); write.Answer != nil {
 		entry = write.Answer.appendTo(entry)
 	} else {
 		entry = append(entry, commandWrite)

@@ -112,10 +112,11 @@ func (l *Ledger) applyEvidence(reader *codec.Reader) error {
 	return reader.Err()
 }
 
-// AppendWriteEvidence appends the command, if any, that must directly precede that of write. horizon is the last one that
-// was proposed. The error may be an archive.Miss.
-func (l *Ledger) AppendWriteEvidence(entry []byte, write *Write, horizon int) ([]byte, error) {
-	return l.appendEvidence(entry, horizon, func() error { return l.lookUpWrite(write) })
+// CollectEvidence adds to write what AppendWrite must include of the history below horizon, the last one that was proposed. The
+// error may be an archive.Miss.
+func (l *Ledger) CollectEvidence(write *Write, horizon int) (err error) {
+	write.evidence, err = l.appendEvidence(nil, horizon, func() error { return l.lookUpWrite(write) })
+	return err
 }
 
 // lookUpWrite makes every lookup that applyWrite or replayWrite may make for write.

@@ -154,7 +154,7 @@ func (l *Ledger) isHoldDue(hold OpenHold) bool {
 
 // AppendDueExpiries appends the commands to expire the holds of this region that are due at the expiry time now, at
 // most limit of them. Applying one has no result, and no effect if the hold has been closed meanwhile. horizon is
-// that of AppendWriteEvidence. After an archive.Miss, the result has the expiries of the other holds.
+// that of CollectEvidence. After an archive.Miss, the result has the expiries of the other holds.
 func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horizon int) (_ []byte, err error) {
 	l.visitDueHolds(now, limit, func(offset uint64) bool {
 		extended, lookupErr := l.appendEvidence(entry, horizon, func() error {

@@ -2,13 +2,11 @@ package ledger
 
 import "slices"
 
-// PostingCursor reads the postings of one account in their order of arrival, or in reverse. It omits those that
-// arrive after its creation.
+// PostingCursor reads the postings of one account in their order of arrival, or in reverse. It is valid until the next Apply.
 type PostingCursor struct {
-	ledger       *Ledger
-	key          AccountKey
-	newestFirst  bool
-	postingCount uint64
+	ledger      *Ledger
+	key         AccountKey
+	newestFirst bool
 	// nextOrdinal is the ordinal of buffered[0]. It is 0 after the oldest posting if newestFirst is set.
 	nextOrdinal uint64
 	buffered    []Record
@@ -19,7 +17,7 @@ func (l *Ledger) NewPostingCursor(key AccountKey, startOrdinal uint64, newestFir
 	if count := l.GetPostingCount(key); newestFirst && (startOrdinal == 0 || startOrdinal > count) {
 		startOrdinal = count
 	}
-	return &PostingCursor{ledger: l, key: key, newestFirst: newestFirst, postingCount: l.GetPostingCount(key), nextOrdinal: max(startOrdinal, 1)}
+	return &PostingCursor{ledger: l, key: key, newestFirst: newestFirst, nextOrdinal: max(startOrdinal, 1)}
 }
 
 // ReadPosting returns the next posting and its ordinal, or nil after the last. It reads batchSize postings at a time.
@@ -28,8 +26,8 @@ func (c *PostingCursor) ReadPosting(batchSize int) (ordinal uint64, record *Reco
 		count := min(uint64(batchSize), c.nextOrdinal)
 		c.buffered, err = c.ledger.ListPostings(c.key, c.nextOrdinal+1-count, int(count))
 		slices.Reverse(c.buffered)
-	} else if len(c.buffered) == 0 && c.nextOrdinal <= c.postingCount {
-		c.buffered, err = c.ledger.ListPostings(c.key, c.nextOrdinal, int(min(uint64(batchSize), c.postingCount+1-c.nextOrdinal)))
+	} else if len(c.buffered) == 0 {
+		c.buffered, err = c.ledger.ListPostings(c.key, c.nextOrdinal, batchSize)
 	}
 	if len(c.buffered) == 0 {
 		return 0, nil, err

@@ -142,7 +142,7 @@ func AppendCatalog(entry []byte, objects *wire.SegmentObjects) []byte {
 }
 
 // AppendHorizon appends the command after which the state machine does not read the first segmentCount segments, which must
-// be in the catalog. Every later write and expiry needs AppendWriteEvidence or AppendDueExpiries with that horizon.
+// be in the catalog. Every later write and expiry needs CollectEvidence or AppendDueExpiries with that horizon.
 func AppendHorizon(entry []byte, segmentCount int) []byte {
 	return binary.AppendUvarint(append(entry, commandHorizon), uint64(segmentCount))
 }

@@ -211,7 +211,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/freeze.go", "return freeze.Origin != named.Origin || freeze.Name != named.Name", "return named.Name == \"\""},
 	}},
 	{"unfreeze_skips_barrier", "partition", []substitution{
-		{"shard/freeze.go", `if freezeID == "" ||`, "if true ||"},
+		{"shard/freeze.go", `if freezeID != "" {`, "if false {"},
 	}},
 	{"image_drops_freezes", "kill,power_loss", []substitution{
 		{"ledger/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, encodeFreezeList(nil))"},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/coordinator"
 	"woodhaven.example/escrowdb/internal/outbox"
@@ -39,6 +40,8 @@ type Host struct {
 	fragments  outbox.Assembler
 	router     *router.Router
 	directory  *shard.Directory
+	// archive is nil if the region has none.
+	archive *archive.Cache
 
 	// replicas lists this node's replicas, and shards indexes those of shards by number.
 	replicas    []groupReplica
@@ -82,7 +85,7 @@ func NewHost(options Options) (*Host, error) {
 	h.HistoryReads.ReadClock = options.Clock.Elapsed
 	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
 	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed}
-	h.supportedVersions = version.GetSupported()
+	h.supportedVersions, h.archive = version.GetSupported(), newArchiveCache(h.Context, options.Archive)
 	h.router, h.repair = router.New(h.Context, h.outbox), h.newRepairState()
 	var records map[uint32][][]byte
 	var err error
@@ -188,6 +191,9 @@ func (h *Host) Tick() {
 		replica.GetGroup().Tick(h.Now)
 		replica.Tick()
 	}
+	if h.archive != nil {
+		h.archive.Tick(h.Now)
+	}
 	h.updatePace()
 	h.offerScrubStep()
 	h.runBackgroundSlice()
@@ -261,7 +267,7 @@ func (h *Host) canLead() bool {
 	return h.startup.running && !h.stopping && h.Now >= h.disk.unfitUntil &&
 		!slices.ContainsFunc(h.replicas, func(replica groupReplica) bool {
 			hosted, isShard := replica.(*shard.Replica)
-			return isShard && !hosted.IsCurrent()
+			return isShard && (!hosted.IsCurrent() || !hosted.HasCompleteFilter())
 		})
 }
 

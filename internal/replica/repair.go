@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/diskrepair"
 	"woodhaven.example/escrowdb/internal/ledger"
@@ -153,6 +154,11 @@ func (h *Host) suspendForRepair(damage *storage.DamageError) {
 	case kind == ledger.FileImage:
 		h.Counters["image_rebuilds"]++
 		suspended.damaged.Image = true
+	case kind == ledger.FileFilter && !suspended.damaged.Filter:
+		h.Counters["index_rebuilds"]++
+		suspended.damaged.Filter = true
+	case kind == ledger.FileArchive:
+		h.Counters["archive_unhandled_misses"]++
 	}
 }
 
@@ -176,7 +182,7 @@ func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, e
 	state, files := stored.GetCheckpoint()
 	opened, err := ledger.OpenWithoutReplay(options, state, files, suspended.damaged)
 	if err == nil && !h.startup.running && opened.CountUnreplayed() <= maxBlockingReplay {
-		err = opened.FinishReplay()
+		err = archive.IgnoreMiss(opened.FinishReplay())
 	}
 	if damage := turn.FindShardDamage(err); damage != nil {
 		h.closeSuspended(shard, suspended)
@@ -188,7 +194,7 @@ func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, e
 
 func (h *Host) getLedgerOptions(shard int) ledger.Options {
 	return ledger.Options{
-		Region: h.Region, RegionCount: h.RegionCount, Shard: shard, ShardCount: h.ShardCount, FS: h.options.FS,
+		Region: h.Region, RegionCount: h.RegionCount, Shard: shard, ShardCount: h.ShardCount, FS: h.options.FS, Archive: h.archive,
 		IsPaced: true, ImageArrivals: h.Tuning.ImageArrivals, Index: storage.IndexOptions{MemtableEntries: h.Tuning.MemtableEntries},
 	}
 }

@@ -65,6 +65,8 @@ func (s *SalvagedShard) applyRecords(options ledger.Options, records [][]byte) e
 			damaged.Index = true
 		case kind == ledger.FileImage && !damaged.Image:
 			damaged.Image = true
+		case kind == ledger.FileFilter && !damaged.Filter:
+			damaged.Filter = true
 		case appliedCount < entryLimit:
 			entryLimit, loss = appliedCount, fmt.Errorf("its newest writes are lost: %w", err)
 		default:

@@ -4,16 +4,18 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // serveForeignID serves a write or a payment lookup whose ID another region owns. It answers from this region's copy of
-// the history if that has the ID, and otherwise asks the owner. It never executes the write.
+// the history if that has the ID at hand, and otherwise asks the owner. It never executes the write.
 func (l *Leader) serveForeignID(operation *call.Operation) {
 	operation.CrossRegion = true
-	if outcome := l.findOutcome(operation); outcome != nil {
+	outcome, err := l.findOutcome(operation)
+	if l.turn.RecordFailure(archive.IgnoreMiss(err)); outcome != nil {
 		l.turn.Counters["answers_from_copy"]++
 		l.replyWithOutcome(operation, outcome)
 	} else {

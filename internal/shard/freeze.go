@@ -20,24 +20,24 @@ const freezeReplyMargin = 100 * time.Millisecond
 // first waits for the owner of a freeze_id that is unknown here, since a refusal is final.
 func (l *Leader) proposeUnfreeze(operation *call.Operation) {
 	freezeID := operation.Terms.GetRelatedId()
-	if outcome := l.findOutcome(operation); outcome != nil {
-		l.replyWithOutcome(operation, outcome)
-	} else if freezeID == "" || l.findPayment(operation.Account, freezeID) != nil {
+	if l.replyFromHistory(operation) {
+		return
+	}
+	isKnown, err := true, error(nil)
+	if freezeID != "" {
+		isKnown, err = l.findPayment(operation.Account, freezeID, new(ledger.Record))
+	}
+	if isKnown {
 		l.proposeFirstAttempt(operation)
-	} else {
+	} else if !l.handleReadError(operation, err) {
 		l.barrier.AwaitOwner(operation, freezeID, func() { l.proposeFirstAttempt(operation) })
 	}
 }
 
-// findPayment returns the posting of a write from this replica's history, or nil.
-func (l *Leader) findPayment(accountID, paymentID string) *ledger.Record {
-	record := new(ledger.Record)
+// findPayment reads into record the posting of a write from this replica's history.
+func (l *Leader) findPayment(accountID, paymentID string, record *ledger.Record) (bool, error) {
 	_, name := ids.Split(paymentID)
-	found, err := l.ledger.FindPayment([]byte(accountID), l.turn.GetOwner(paymentID), []byte(name), record)
-	if l.turn.RecordFailure(err); !found {
-		return nil
-	}
-	return record
+	return l.ledger.FindPayment([]byte(accountID), l.turn.GetOwner(paymentID), []byte(name), record)
 }
 
 func confirmsFreezeChange(operation *call.Operation, response *wire.Response) bool {
@@ -46,13 +46,16 @@ func confirmsFreezeChange(operation *call.Operation, response *wire.Response) bo
 }
 
 // addLiftedFreezes lists, in the confirmation of a freeze or unfreeze, the freezes that it lifted.
-func (l *Leader) addLiftedFreezes(operation *call.Operation, response *wire.Response) {
+func (l *Leader) addLiftedFreezes(operation *call.Operation, response *wire.Response) error {
 	if !confirmsFreezeChange(operation, response) {
-		return
+		return nil
 	}
-	if record := l.findPayment(operation.Account, operation.PaymentId); record != nil {
-		response.LiftedFreezeIds = l.reader.DescribePayment(record).LiftedFreezeIds
+	var record ledger.Record
+	found, err := l.findPayment(operation.Account, operation.PaymentId, &record)
+	if found {
+		response.LiftedFreezeIds = l.reader.DescribePayment(&record).LiftedFreezeIds
 	}
+	return err
 }
 
 // freezeTracker withholds the confirmation of a freeze or unfreeze until every reachable region has applied it, and

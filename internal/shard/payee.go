@@ -48,9 +48,7 @@ func (l *Leader) resolvePayees(operation *call.Operation) {
 
 // replyAfterFailedLookup answers with the stored outcome of operation's ID if it has one, and otherwise with failure.
 func (l *Leader) replyAfterFailedLookup(operation *call.Operation, failure *wire.Response) {
-	if outcome := l.findOutcome(operation); outcome != nil {
-		l.replyWithOutcome(operation, outcome)
-	} else {
+	if !l.replyFromHistory(operation) {
 		l.reply(operation, failure)
 	}
 }

@@ -22,9 +22,15 @@ func (l *Leader) serveReplay(operation *call.Operation) {
 		l.proposeFirstAttempt(operation)
 	case operation.Operation == wire.Operation_REFUND:
 		l.resolveOriginal(operation)
-	case operation.Operation == wire.Operation_CAPTURE && l.findHold(operation, &hold):
-		operation.Request = proto.CloneOf(operation.Request)
-		operation.Payees = hold.GetPayees()
+	case operation.Operation == wire.Operation_CAPTURE:
+		found, err := l.findHold(operation, &hold)
+		if l.handleReadError(operation, err) {
+			return
+		}
+		if found {
+			operation.Request = proto.CloneOf(operation.Request)
+			operation.Payees = hold.GetPayees()
+		}
 		fallthrough
 	default:
 		l.resolvePayees(operation)

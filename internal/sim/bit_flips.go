@@ -69,12 +69,17 @@ func (i *injector) isRepairable(flip flippedBit) bool {
 			return false
 		}
 	}
-	return len(copies) >= config.ReplicaCount && len(slices.CompactFunc(copies, bytes.Equal)) == 1
+	return len(copies) >= config.ReplicaCount && len(slices.CompactFunc(copies, bytes.Equal)) == 1 && !flip.isDeleted()
+}
+
+// isDeleted reports whether the block is in a hole, as archived history leaves it.
+func (f flippedBit) isDeleted() bool {
+	return bytes.HasPrefix(f.target.disk.GetContent(f.name)[f.offset/diskBlockSize*diskBlockSize:], make([]byte, diskBlockSize))
 }
 
 func (f flippedBit) isPresent() bool {
 	content := f.target.disk.GetContent(f.name)
-	return !f.target.isAbsent && f.offset < len(content) && content[f.offset] != f.original
+	return !f.target.isAbsent && f.offset < len(content) && content[f.offset] != f.original && !f.isDeleted()
 }
 
 // verifyRepairs requires that every flipped bit of history is restored, whether or not a client has read it. With the

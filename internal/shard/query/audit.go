@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -111,6 +112,7 @@ func (a *Auditor) runStep() {
 		return
 	}
 	result, err := running.audit.RunStep(ledger.AuditStepSize)
+	err = archive.IgnoreMiss(err)
 	if a.turn.RecordFailure(err); result != nil {
 		a.reply(running.operation, &wire.Response{ShardAudit: result})
 	}

@@ -65,7 +65,7 @@ func (r *Reader) getPaymentID(record *ledger.Record) string {
 	}
 }
 
-func (r *Reader) describeAccount(accountID string, account *ledger.Account) *wire.AccountState {
+func (r *Reader) describeAccount(accountID string, account *ledger.Account) (_ *wire.AccountState, err error) {
 	// The sums are substrings of one allocation.
 	const typicalSumLength = 8
 	var text strings.Builder
@@ -87,15 +87,14 @@ func (r *Reader) describeAccount(accountID string, account *ledger.Account) *wir
 		state.Shares[region] = formatSum(account.Shares[region])
 	}
 	if account.Frozen {
-		state.Freezes = r.describeFreezes(accountID)
+		state.Freezes, err = r.describeFreezes(accountID)
 	}
-	if account.IsAnnotated {
+	if account.IsAnnotated && err == nil {
 		var opening ledger.Record
-		_, err := r.ledger.FindPayment([]byte(accountID), r.turn.GetOwner(accountID), nil, &opening)
-		r.turn.RecordFailure(err)
+		_, err = r.ledger.FindPayment([]byte(accountID), r.turn.GetOwner(accountID), nil, &opening)
 		state.Annotation = opening.Annotation
 	}
-	return state
+	return state, err
 }
 
 // DescribePayment converts a requested posting or an expiry.

@@ -17,7 +17,9 @@ func TestAccountSumsAreDecimalBeyondInt64(t *testing.T) {
 	reader := Reader{turn: &turn.Context{RegionCount: 3}}
 	account := ledger.Account{Currency: money.PackCurrency("USD"), Held: money.NewSum(100)}
 	account.Shares[0], account.Shares[2] = money.NewSum(math.MaxInt64).AddAmount(1), money.NewSum(2)
-	state := reader.NewAccountResponse(&call.Operation{Request: &wire.Request{Account: "us.a"}}, &account).Accounts[0]
+	response, err := reader.NewAccountResponse(&call.Operation{Request: &wire.Request{Account: "us.a"}}, &account)
+	require.NoError(t, err)
+	state := response.Accounts[0]
 	require.Equal(t, []string{"9223372036854775808", "0", "2"}, state.Shares)
 	require.Equal(t, []string{"us.a", "USD", "9223372036854775910", "100", "9223372036854775810"},
 		[]string{state.Id, state.Currency, state.Balance, state.Held, state.Available})

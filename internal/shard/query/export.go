@@ -22,14 +22,16 @@ func readExportChunk(shard *ledger.Ledger, request *pb.ReadStreamRequest) (data 
 }
 
 // ReplyWithStream answers READ_STREAM, whose origin must be in range and has a stream that ends at endOffset.
-func (r *Reader) ReplyWithStream(operation *call.Operation, endOffset uint64) {
+// With an error it does not answer.
+func (r *Reader) ReplyWithStream(operation *call.Operation, endOffset uint64) error {
 	origin := int(operation.Stream.GetOrigin())
 	data, isNetted, err := readExportChunk(r.ledger, operation.Stream)
 	_, isStaged := r.ledger.GetStagedNet(origin)
-	if r.turn.RecordFailure(err); err == nil {
+	if err == nil {
 		r.reply(operation, &wire.Response{Stream: &pb.ReadStreamResponse{
 			Data: data, EndOffset: endOffset, IsNetted: isNetted, HasStagedNetChange: isStaged,
 			ConfigurationVersion: r.turn.Cluster.Regions[origin].Restore.Version,
 		}})
 	}
+	return err
 }

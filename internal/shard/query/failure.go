@@ -3,8 +3,10 @@ package query
 import (
 	"fmt"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -21,3 +23,36 @@ func NewNotFoundFailure(shard *ledger.Ledger, origin int, id, message string) *w
 	}
 	return wire.NewFailure(wire.Code_NOT_FOUND, message)
 }
+
+// HandleError reports whether err, the result of a read of the history, has ended this attempt of operation. After a miss in
+// the archive's cache it later calls repeat, or fails the operation if the store does.
+func (r *Reader) HandleError(operation *call.Operation, err error, repeat func(operation *call.Operation)) bool {
+	if err == nil {
+		return false
+	}
+	r.AwaitArchive(err, func(err error) {
+		switch {
+		case operation.IsExpired(r.turn.Now):
+		case err != nil:
+			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the request needs archived history of shard %d, which cannot be read now", r.shard)
+		default:
+			repeat(operation)
+		}
+	})
+	r.turn.RecordFailure(archive.IgnoreMiss(err))
+	return true
+}
+
+// AwaitArchive is archive.Miss.Await if err is a miss. It does not call done after Close.
+func (r *Reader) AwaitArchive(err error, done func(err error)) {
+	if miss := archive.FindMiss(err); miss != nil {
+		miss.Await(func(err error) {
+			if !r.isClosed {
+				done(err)
+			}
+		})
+	}
+}
+
+// Close drops the operations that wait for the archive.
+func (r *Reader) Close() { r.isClosed = true }

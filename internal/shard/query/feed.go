@@ -21,37 +21,37 @@ func newFeedPosition(index uint64, previous *ledger.Record) feedPosition {
 }
 
 // getFeedPosition returns the position of an index that is at most the arrival count.
-func (r *Reader) getFeedPosition(index uint64) feedPosition {
+func (r *Reader) getFeedPosition(index uint64) (_ feedPosition, err error) {
 	var previous ledger.Record
 	if index > 0 {
-		r.turn.RecordFailure(r.ledger.ReadArrival(index-1, &previous))
+		err = r.ledger.ReadArrival(index-1, &previous)
 	}
-	return newFeedPosition(index, &previous)
+	return newFeedPosition(index, &previous), err
 }
 
 // ReplyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
 func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
-	r.scheduleRead(operation, func() bool {
-		r.sendArrivals(operation)
-		return false
-	})
+	r.scheduleRead(operation, func() (bool, error) { return false, r.sendArrivals(operation) })
 }
 
-func (r *Reader) sendArrivals(operation *call.Operation) {
-	position, arrivalCount := operation.PageStart, r.ledger.GetArrivalCount()
-	if operation.PageSize == 0 {
-		position = r.getFeedPosition(arrivalCount)
+func (r *Reader) sendArrivals(operation *call.Operation) error {
+	index, arrivalCount := operation.PageStart>>feedChecksumBits, r.ledger.GetArrivalCount()
+	if operation.PageSize == 0 || index > arrivalCount {
+		index = arrivalCount
 	}
-	index := position >> feedChecksumBits
-	if index > arrivalCount || position != r.getFeedPosition(index) {
+	position, err := r.getFeedPosition(index)
+	if err != nil {
+		return err
+	}
+	if operation.PageSize > 0 && position != operation.PageStart {
 		r.reply.SendFailure(operation, wire.Code_RESTORED, "the history of shard %d has been replaced since cursor was issued; "+
 			"discard what the feed gave, and rebuild it from the empty cursor", r.shard)
-		return
+		return nil
 	}
 	// A token promises that the client's payments are listed, which netted ones are not yet.
 	for origin, timestamp := range operation.Token[:min(len(operation.Token), r.turn.RegionCount)] {
 		if missing := r.ledger.GetMissingHistory(origin); missing.Size > 0 && timestamp > missing.Timestamp && !r.RequireHistory(operation) {
-			return
+			return nil
 		}
 	}
 	page, remainingBytes := new(wire.FeedPage), wire.MaxPageBytes/r.turn.ShardCount
@@ -59,8 +59,7 @@ func (r *Reader) sendArrivals(operation *call.Operation) {
 	for end := min(arrivalCount, index+maxArrivalsPerFeedRead); index < end && len(page.Payments) < int(operation.PageSize) &&
 		remainingBytes > 0; {
 		if err := r.ledger.ReadArrival(index, &record); err != nil {
-			r.turn.RecordFailure(err)
-			return
+			return err
 		}
 		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindRecorded &&
 			(record.Kind != ledger.KindGrant || record.GetFeedCorrection() != 0) {
@@ -74,4 +73,5 @@ func (r *Reader) sendArrivals(operation *call.Operation) {
 	_, isIncomplete := r.ledger.FindIncompleteOrigin()
 	page.Positions, page.HasMore = append(page.Positions, position), index < arrivalCount || isIncomplete
 	r.reply(operation, &wire.Response{Feed: page})
+	return nil
 }

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/annotation"
 	"woodhaven.example/escrowdb/internal/ledger"
@@ -14,18 +16,17 @@ func (r *Reader) formatFreezeID(freeze ledger.Freeze) string {
 }
 
 // describeFreezes returns the freezes that nothing has lifted from an account, which must exist.
-func (r *Reader) describeFreezes(accountID string) (described []*pb.Freeze) {
+func (r *Reader) describeFreezes(accountID string) (described []*pb.Freeze, _ error) {
 	key, _ := r.ledger.FindAccount([]byte(accountID))
 	freezes, err := r.ledger.ListFreezes(key)
-	r.turn.RecordFailure(err)
 	for _, freeze := range freezes {
 		var record ledger.Record
-		_, err := r.ledger.FindPayment([]byte(accountID), freeze.Origin, []byte(freeze.Name), &record)
-		r.turn.RecordFailure(err)
+		_, lookupErr := r.ledger.FindPayment([]byte(accountID), freeze.Origin, []byte(freeze.Name), &record)
+		err = cmp.Or(err, lookupErr)
 		reference, _ := annotation.Decode(record.Annotation)
 		described = append(described, &pb.Freeze{Id: r.formatFreezeID(freeze), Time: describeTime(freeze.Timestamp), Reference: reference})
 	}
-	return described
+	return described, err
 }
 
 // describeFreezeChange sets the fields of payment that only a freeze or unfreeze has.

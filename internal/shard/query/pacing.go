@@ -16,11 +16,22 @@ type historyRead struct {
 	runStep   background.Step
 }
 
-// scheduleRead calls runStep until it has no more work or the operation expires. The first call is immediate if the budget allows.
-func (r *Reader) scheduleRead(operation *call.Operation, runStep background.Step) {
+// scheduleRead calls tryStep until it has no more work or the operation expires. The first call is immediate if the budget allows.
+// A step that misses the archive's cache is repeated.
+func (r *Reader) scheduleRead(operation *call.Operation, tryStep func() (hasMore bool, err error)) {
+	isRepeat := func(other *call.Operation) bool { return other.CallID == operation.CallID }
+	runStep := func() bool {
+		hasMore, err := tryStep()
+		if err != nil {
+			r.waitingReads = append(r.waitingReads, operation)
+			r.AwaitArchive(err, func(error) { r.waitingReads = slices.DeleteFunc(r.waitingReads, isRepeat) })
+			r.HandleError(operation, err, func(*call.Operation) { r.scheduleRead(operation, tryStep) })
+		}
+		return hasMore && err == nil
+	}
 	switch {
-	case slices.ContainsFunc(r.reads, func(read historyRead) bool { return read.operation.CallID == operation.CallID }):
-	case len(r.reads) >= maxQueuedReads:
+	case slices.ContainsFunc(r.reads, func(read historyRead) bool { return isRepeat(read.operation) }), slices.ContainsFunc(r.waitingReads, isRepeat):
+	case len(r.reads)+len(r.waitingReads) >= maxQueuedReads:
 		r.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d history reads queued", r.shard, maxQueuedReads)
 	case len(r.reads) > 0 || r.turn.HistoryReads.TryStep(runStep):
 		r.turn.Counters["history_reads_queued"]++

@@ -22,6 +22,9 @@ type Reader struct {
 	auditor   *Auditor
 	reads     []historyRead
 	summaries ledger.SummaryCache
+	// waitingReads wait for the archive.
+	waitingReads []*call.Operation
+	isClosed     bool
 }
 
 // NewReader returns a Reader of state.
@@ -33,8 +36,9 @@ func NewReader(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc
 func (r *Reader) StartAudit(operation *call.Operation) { r.auditor.StartAudit(operation) }
 
 // NewAccountResponse returns the answer to GET_ACCOUNT for account.
-func (r *Reader) NewAccountResponse(operation *call.Operation, account *ledger.Account) *wire.Response {
-	return &wire.Response{Accounts: []*wire.AccountState{r.describeAccount(operation.Account, account)}}
+func (r *Reader) NewAccountResponse(operation *call.Operation, account *ledger.Account) (*wire.Response, error) {
+	state, err := r.describeAccount(operation.Account, account)
+	return &wire.Response{Accounts: []*wire.AccountState{state}}, err
 }
 
 // ReplyWithPosition answers with the shard's applied cut and the end of its history.
@@ -62,14 +66,18 @@ func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
 		var account ledger.Account
 		if exists {
 			var err error
-			account, exists, err = r.ledger.GetAccountAt(key, &snapshot)
-			r.turn.RecordFailure(err)
+			if account, exists, err = r.ledger.GetAccountAt(key, &snapshot); r.HandleError(operation, err, r.ReplyWithSnapshot) {
+				return
+			}
 		}
 		if !exists {
 			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "account %q is not in the snapshot", accountID)
 			return
 		}
-		state := r.describeAccount(accountID, &account)
+		state, err := r.describeAccount(accountID, &account)
+		if r.HandleError(operation, err, r.ReplyWithSnapshot) {
+			return
+		}
 		if freezeCount += len(state.Freezes); freezeCount > maxFreezesPerSnapshot {
 			r.reply.SendFailure(operation, wire.Code_INVALID, "ids: the accounts on shard %d have over %d freezes; request fewer accounts",
 				r.shard, maxFreezesPerSnapshot)
@@ -92,13 +100,10 @@ func (r *Reader) ReplyWithEntries(operation *call.Operation) {
 	key, _ := r.ledger.FindAccount([]byte(operation.Account))
 	// The read is linearizable now. Later postings may include a debit without an earlier credit.
 	lastOrdinal := r.ledger.GetPostingCount(key)
-	r.scheduleRead(operation, func() bool {
-		r.sendEntries(operation, key, lastOrdinal)
-		return false
-	})
+	r.scheduleRead(operation, func() (bool, error) { return false, r.sendEntries(operation, key, lastOrdinal) })
 }
 
-func (r *Reader) sendEntries(operation *call.Operation, key ledger.AccountKey, lastOrdinal uint64) {
+func (r *Reader) sendEntries(operation *call.Operation, key ledger.AccountKey, lastOrdinal uint64) error {
 	response, pageSize, startOrdinal := new(wire.Response), int(operation.PageSize), operation.PageStart
 	if operation.NewestFirst {
 		startOrdinal = min(cmp.Or(startOrdinal, lastOrdinal), lastOrdinal)
@@ -106,7 +111,10 @@ func (r *Reader) sendEntries(operation *call.Operation, key ledger.AccountKey, l
 	cursor := r.ledger.NewPostingCursor(key, startOrdinal, operation.NewestFirst)
 	for postingCount, byteCount := 0, 0; ; postingCount++ {
 		ordinal, record, err := cursor.ReadPosting(max(pageSize+1-len(response.Entries), 64))
-		if r.turn.RecordFailure(err); record == nil || ordinal > lastOrdinal {
+		if err != nil {
+			return err
+		}
+		if record == nil || ordinal > lastOrdinal {
 			break
 		}
 		isFull := len(response.Entries) == pageSize || byteCount >= wire.MaxPageBytes
@@ -120,6 +128,7 @@ func (r *Reader) sendEntries(operation *call.Operation, key ledger.AccountKey, l
 		}
 	}
 	r.reply(operation, response)
+	return nil
 }
 
 // RequireHistory reports whether the shard's history has every posting that its balances include. If not, it fails

@@ -41,12 +41,12 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 		query.Limit = int(operation.PageSize) + 1
 	}
 	statement := runningStatement{r.ledger.StartStatement(query, &r.summaries), operation, requested}
-	r.scheduleRead(operation, func() bool {
+	r.scheduleRead(operation, func() (bool, error) {
 		isDone, err := statement.RunStep(statementStepSize)
-		if r.turn.RecordFailure(err); isDone {
+		if isDone {
 			r.reply(operation, &wire.Response{Statement: r.describeStatement(statement)})
 		}
-		return !isDone && err == nil
+		return !isDone, err
 	})
 }
 

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/archive"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/turn"
+)
+
+// failureLogInterval is the least time between two log lines about failed requests to the archive.
+const failureLogInterval = 10 * time.Second
+
+// observedStore counts and logs the requests of a node to its archive.
+type observedStore struct {
+	store   archive.Store
+	turn    *turn.Context
+	logTime time.Duration
+}
+
+// newArchiveCache returns nil if store is nil.
+func newArchiveCache(context *turn.Context, store archive.Store) *archive.Cache {
+	if store == nil {
+		return nil
+	}
+	context.Counters["archive_failures"], context.Counters["archive_damages"] = 0, 0
+	return archive.NewCache(&observedStore{store: store, turn: context}, func(objectName string, err error) {
+		if context.Counters["archive_reads"]++; errors.Is(err, storage.ErrCorrupt) || errors.Is(err, os.ErrNotExist) {
+			context.Counters["archive_damages"]++
+			context.RaiseAlarm(fmt.Sprintf("object %s of the archive is damaged or missing", objectName))
+		} else if err != nil {
+			context.RaiseAlarm("reads from the archive are failing")
+		}
+	})
+}
+
+func (s *observedStore) PutObject(name string, data []byte, done func(err error)) {
+	s.store.PutObject(name, data, func(err error) { done(s.observeResult(name, err)) })
+}
+
+func (s *observedStore) GetRange(name string, offset, length int, done func(data []byte, err error)) {
+	s.store.GetRange(name, offset, length, func(data []byte, err error) { done(data, s.observeResult(name, err)) })
+}
+
+func (s *observedStore) observeResult(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if s.turn.Counters["archive_failures"]++; s.turn.Now >= s.logTime {
+		s.turn.Logger.Warn("a request to the archive failed", "object", name, "error", err)
+		s.logTime = s.turn.Now + failureLogInterval
+	}
+	return err
+}
