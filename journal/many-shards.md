@@ -52,6 +52,21 @@ With 4 shards on 5 regions of 12 nodes, at 60,000/s, three seeds gave 0.982, 0.9
 With 65 shards on 5 regions of 200 nodes, at 600,000/s, the median leader had 760 messages and 57% of a core, and the median follower 1,358 and 48%.
 The busiest leader was saturated. That run timed out before its latencies were computed.
 
+## On the machines again
+
+`b35fdd3`, with one 8-core generator, in two consecutive runs on one cluster. Neither had a violation. Packets are per second.
+
+| Run | On time | Read p50, p99, ms | Leader's packets out, in | Follower's | Fallbacks | Suspensions | Handovers for speed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 s, while the payee tables filled | 0.955 | 251, 578 | 1,141, 894 | 1,478, 1,274 | 17,173 | 19 | 8 |
+| 15 s | 0.978 | 248, 507 | 1,191, 928 | 1,517, 1,299 | 7,304 | 12 | 3 |
+
+Reads miss the target of 300 ms. A watched read takes two rounds, and even the model watches about 3% of the reads. So the target needs about
+half the interval, which the followers cannot afford in a mesh, or under 1% of watched reads. The model's p99 of 280 ms was too optimistic.
+
+In the first run the coordinator's leader lost its leadership, and the node that leads shard 0 had both groups for 10 s. That shard had 0.749 on time.
+Passing the second group to a replica that leads none would avoid that.
+
 ## Not done
 
 - **A grid.** By estimate, 14 links that send every 15 ms take 1,870 messages per shard and second. The mesh takes 1,440, and its period grows with the
