@@ -28,6 +28,9 @@ type transferState struct {
 	files []byte
 }
 
+// IsTransferring reports whether the replica is fetching the history of a snapshot.
+func (g *Group) IsTransferring() bool { return g.transfer.snapshot != nil }
+
 // beginTransfer reports whether it has taken over message. A running transfer from the same leader keeps its
 // snapshot, since it might never finish if it followed each newer one.
 func (g *Group) beginTransfer(message *raftpb.Message) bool {
@@ -70,7 +73,7 @@ func (g *Group) ServeHistory(from config.NodeID, request *wire.LogChunk) {
 	var err error
 	if request.Data, err = g.machine.ReadHistory(request, historyChunkSize); err != nil {
 		g.Node.Fail(fmt.Errorf("read history of group %d: %w", g.Group, err))
-	} else if len(request.Data) > 0 {
+	} else if len(request.Data) > 0 || request.IsDeleted {
 		envelope := g.Node.GetEnvelope(from, true)
 		envelope.LogChunks = append(envelope.LogChunks, request)
 	}
@@ -78,6 +81,9 @@ func (g *Group) ServeHistory(from config.NodeID, request *wire.LogChunk) {
 
 // ReceiveHistory processes the answer to a request for history.
 func (g *Group) ReceiveHistory(chunk *wire.LogChunk) {
+	if chunk.IsDeleted && !g.transfer.syncing {
+		g.transfer.snapshot = nil // The leader sends a newer one.
+	}
 	if g.transfer.snapshot != nil && g.machine.ExtendHistory(chunk) {
 		g.transfer.requestTime = 0
 		g.continueTransfer()

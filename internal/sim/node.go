@@ -35,6 +35,8 @@ type region struct {
 	// damagedNode lost data, and has not been seen to recover since.
 	damagedNode *node
 	triggers    []*trigger
+	// store is nil unless the run archives.
+	store *objectStore
 }
 
 // node is a machine. It outlives its processes and its disks.
@@ -128,7 +130,7 @@ func (n *node) startProcess() {
 	host, err := replica.NewHost(replica.Options{
 		Cluster: n.cluster, OnCluster: n.storeCluster, Node: n.id, FS: n.disk, Scheduler: p, Network: p, Clock: p,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.logger.With("node", n.name),
-		Tuning: s.scenario.tuning, Pacer: &p.pacer, SkipWitnessCheck: s.options.SkipWitnessCheck,
+		Tuning: s.scenario.tuning, Archive: p.getArchive(), Pacer: &p.pacer, SkipWitnessCheck: s.options.SkipWitnessCheck,
 	})
 	if err != nil {
 		p.handleError(err)

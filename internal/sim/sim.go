@@ -157,6 +157,7 @@ func (s *simulation) runPhases() {
 	s.logger.Info("scenario", "value", s.scenario.String())
 	injector := newInjector(s)
 	s.startCluster()
+	s.drawArchive()
 	traffic := s.newTraffic()
 	s.checker = checker.New(checker.Options{
 		Regions: s.scenario.topology.Regions, GetAccountID: traffic.getAccountID,
@@ -188,6 +189,9 @@ func (s *simulation) runPhases() {
 	}
 	for _, node := range s.nodes {
 		node.collectCounters()
+	}
+	if count := s.counters["archive_unhandled_misses"]; count > 0 {
+		failRun("%d reads of the archive came from code that cannot wait for it", count)
 	}
 	if count := s.counters["replica_differences"]; count > 0 {
 		failRun("%d comparisons found replicas that differ at the same applied index", count)
