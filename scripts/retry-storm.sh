@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Sends deposits from thousands of JSON clients that retry without back-off to one node of a new dev cluster.
+# Sends deposits from thousands of clients that retry without back-off to one node of a new dev cluster.
 #
-#   [ESCROWDB=bin/escrowdb] scripts/retry-storm.sh CLIENT_COUNT
+#   [ESCROWDB=bin/escrowdb] scripts/retry-storm.sh CLIENT_COUNT [json|grpc]
 #
 # `ulimit -Hn` must exceed CLIENT_COUNT. Each node gets two threads.
 set -euo pipefail
@@ -12,4 +12,5 @@ cd "$(dirname "$0")/.."
 client_count=${1:?expected CLIENT_COUNT}
 go test -c -o "$directory/e2e.test" ./internal/e2e
 start_cluster env GOMAXPROCS=2
-ESCROWDB_ENDPOINTS=$endpoints ESCROWDB_CLIENT_COUNT=$client_count "$directory/e2e.test" -test.run '^$' -test.bench RetryStorm -test.benchtime 1x
+ESCROWDB_ENDPOINTS=$endpoints ESCROWDB_CLIENT_COUNT=$client_count ESCROWDB_INTERFACE=${2:-json} \
+  "$directory/e2e.test" -test.run '^$' -test.bench RetryStorm -test.benchtime 1x
