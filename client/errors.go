@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -81,11 +83,19 @@ type attemptError struct {
 	node    string
 	code    codes.Code
 	message string
+	// retryDelay is the least wait before a retry that the node asked for.
+	retryDelay time.Duration
 }
 
 func newAttemptError(node string, err error) *attemptError {
 	converted := status.Convert(err)
-	return &attemptError{node: node, code: converted.Code(), message: converted.Message()}
+	failure := &attemptError{node: node, code: converted.Code(), message: converted.Message()}
+	for _, detail := range converted.Details() {
+		if info, isRetryInfo := detail.(*errdetails.RetryInfo); isRetryInfo {
+			failure.retryDelay = info.GetRetryDelay().AsDuration()
+		}
+	}
+	return failure
 }
 
 func (e *attemptError) Error() string {

@@ -168,7 +168,10 @@ func (n *node) getFailure(result *pb.Result) *attemptError {
 	case nil:
 		return &attemptError{node: n.name, code: codes.Internal, message: "result has no response"}
 	case *pb.Result_Error:
-		return &attemptError{node: n.name, code: codes.Code(response.Error.GetCode()), message: response.Error.GetMessage()}
+		return &attemptError{
+			node: n.name, code: codes.Code(response.Error.GetCode()), message: response.Error.GetMessage(),
+			retryDelay: time.Duration(response.Error.GetRetryAfterMs()) * time.Millisecond,
+		}
 	default:
 		return nil
 	}

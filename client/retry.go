@@ -87,7 +87,7 @@ func (c *Client) retryOperations(operations []*operation, source *node, failure 
 		if failure.code == codes.ResourceExhausted && c.leaders.Load() != nil {
 			pending.lastNode = nil // Another node would only forward the operation to the same leader.
 		}
-		pending.dueTime = now.Add(computeBackoff(pending.failureCount, failure.code) + time.Duration(index)*spacing)
+		pending.dueTime = now.Add(max(failure.retryDelay, computeBackoff(pending.failureCount, failure.code)) + time.Duration(index)*spacing)
 	}
 	if failure.code != codes.ResourceExhausted {
 		c.staleLeaders.notify()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +18,7 @@ import (
 // confirmingBackend confirms every request at timestamp 7, except for one conflicting payment ID.
 type confirmingBackend struct{}
 
-func (confirmingBackend) Submit(requests []*wire.Request, done func(int, *wire.Response)) {
+func (confirmingBackend) Submit(requests []*wire.Request, _ time.Time, done func(int, *wire.Response)) {
 	for index, request := range requests {
 		if request.GetPaymentId() == "us.used" {
 			done(index, &wire.Response{Code: wire.Code_CONFLICT})

@@ -128,6 +128,6 @@ func callUnary[Request proto.Message, Response any](
 			return nil, lastError
 		}
 		failureCount++
-		waitFor(ctx, computeBackoff(failureCount, lastError.code))
+		waitFor(ctx, max(lastError.retryDelay, computeBackoff(failureCount, lastError.code)))
 	}
 }

@@ -50,7 +50,7 @@ func (a *auditor) auditContinuously(ctx context.Context, backend server.Backend,
 func callBackend(ctx context.Context, backend server.Backend, operation wire.Operation) *wire.Response {
 	responses := make(chan *wire.Response, 1)
 	backend.Submit([]*wire.Request{{Operation: operation, RequireLeader: true, TimeoutMs: uint32(server.MaxTimeout.Milliseconds())}},
-		func(_ int, response *wire.Response) { responses <- response })
+		time.Now(), func(_ int, response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:
 		return response

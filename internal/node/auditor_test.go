@@ -16,7 +16,7 @@ import (
 // scriptedBackend answers every request with its current response.
 type scriptedBackend struct{ response atomic.Pointer[wire.Response] }
 
-func (b *scriptedBackend) Submit(_ []*wire.Request, done func(int, *wire.Response)) {
+func (b *scriptedBackend) Submit(_ []*wire.Request, _ time.Time, done func(int, *wire.Response)) {
 	done(0, b.response.Load())
 }
 

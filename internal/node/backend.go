@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -12,15 +13,8 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const (
-	// expiryInterval is the longest that a TIMEOUT answer is late while the event loop is blocked.
-	expiryInterval = 20 * time.Millisecond
-	// Each pending submission makes requests time out earlier by marginPerSubmission, up to their timeout over
-	// maxMarginDivisor. An answer waits for a CPU behind the other callers' goroutines, and behind the garbage
-	// collector's scan of their stacks (journal/retry-storms.md).
-	marginPerSubmission = 100 * time.Microsecond
-	maxMarginDivisor    = 4
-)
+// expiryInterval is the longest that a TIMEOUT answer is late while the event loop is blocked.
+const expiryInterval = 20 * time.Millisecond
 
 // backend implements server.Backend. It queues requests for the event loop, and answers them itself when the queue
 // is full, there is no host, or the host misses a deadline, as it does while it opens or reads from a stalled disk.
@@ -43,20 +37,14 @@ type backend struct {
 
 // submission is one call of Submit. The event loop and the expiry goroutine race to answer each of its requests.
 type submission struct {
-	backend         *backend
-	requests        []*wire.Request
-	states          []requestState
-	done            func(index int, response *wire.Response)
-	startTime       time.Time
-	shortestTimeout time.Duration
-	unansweredCount atomic.Int32
-}
-
-type requestState struct {
-	timeout time.Duration
-	// isMarginExempt marks a freeze or unfreeze, whose confirmation the host withholds until shortly before the timeout.
-	isMarginExempt bool
-	answered       atomic.Bool
+	backend  *backend
+	requests []*wire.Request
+	answered []atomic.Bool
+	done     func(index int, response *wire.Response)
+	// startTime is the time of the call.
+	startTime, deadline time.Time
+	timeout             time.Duration
+	unansweredCount     atomic.Int32
 }
 
 // GetLeaderVersion implements server.LeaderTracker.
@@ -65,23 +53,16 @@ func (b *backend) GetLeaderVersion() uint32 { return b.leaderVersion.Load() }
 var _ server.LeaderTracker = (*backend)(nil)
 
 // Submit implements server.Backend.
-func (b *backend) Submit(requests []*wire.Request, done func(index int, response *wire.Response)) {
+func (b *backend) Submit(requests []*wire.Request, receiveTime time.Time, done func(index int, response *wire.Response)) {
 	if len(requests) == 0 {
 		return
 	}
+	timeout := cmp.Or(time.Duration(requests[0].TimeoutMs)*time.Millisecond, server.DefaultTimeout)
 	s := &submission{
-		backend: b, requests: requests, states: make([]requestState, len(requests)), done: done,
-		startTime: time.Now(), shortestTimeout: server.MaxTimeout,
+		backend: b, requests: requests, answered: make([]atomic.Bool, len(requests)), done: done,
+		startTime: time.Now(), deadline: receiveTime.Add(timeout), timeout: timeout,
 	}
 	s.unansweredCount.Store(int32(len(requests)))
-	for index, request := range requests {
-		timeout := time.Duration(request.TimeoutMs) * time.Millisecond
-		if timeout == 0 {
-			timeout = server.DefaultTimeout
-		}
-		s.states[index].timeout, s.shortestTimeout = timeout, min(s.shortestTimeout, timeout)
-		s.states[index].isMarginExempt = request.Operation == wire.Operation_FREEZE || request.Operation == wire.Operation_UNFREEZE
-	}
 	if reason := b.unavailableReason.Load(); reason != nil {
 		s.rejectAll(wire.Code_UNAVAILABLE, *reason)
 		return
@@ -97,7 +78,7 @@ func (b *backend) Submit(requests []*wire.Request, done func(index int, response
 
 // answerRequest passes the first response for a request to the caller of Submit, and ignores later ones.
 func (s *submission) answerRequest(index int, response *wire.Response) {
-	if s.states[index].answered.Swap(true) {
+	if s.answered[index].Swap(true) {
 		return
 	}
 	s.unansweredCount.Add(-1)
@@ -127,29 +108,24 @@ func (b *backend) completeStatus(status *pb.NodeStatus) {
 
 func (s *submission) rejectAll(code wire.Code, message string) {
 	response := &wire.Response{Code: code, Message: message}
-	for index := range s.states {
+	for index := range s.answered {
 		s.answerRequest(index, response)
 	}
 }
 
-// expireRequests answers the requests whose timeout ends within margin, and reports whether all requests are answered.
-func (s *submission) expireRequests(now time.Time, margin time.Duration) bool {
-	elapsed := now.Sub(s.startTime)
-	isExpired := func(timeout time.Duration) bool { return elapsed >= timeout-min(margin, timeout/maxMarginDivisor) }
-	if isExpired(s.shortestTimeout) {
-		for index := range s.states {
-			state := &s.states[index]
-			if !isExpired(state.timeout) || state.answered.Load() || state.isMarginExempt && elapsed < state.timeout {
-				continue
-			}
-			message := "no outcome after " + elapsed.Truncate(time.Millisecond).String() + ", with a timeout of " + state.timeout.String()
-			s.answerRequest(index, wire.NewFailure(wire.Code_TIMEOUT, message))
-		}
+// expireRequests answers the remaining requests if the deadline has passed, and reports whether all are answered.
+func (s *submission) expireRequests(now time.Time) bool {
+	if s.unansweredCount.Load() == 0 {
+		return true
 	}
-	return s.unansweredCount.Load() == 0
+	if now.Before(s.deadline) {
+		return false
+	}
+	s.rejectAll(wire.Code_TIMEOUT, "no response within the timeout of "+s.timeout.String()+"; the outcome is unknown, retry with the same ID")
+	return true
 }
 
-// expireRequests enforces timeouts until ctx ends. A periodic scan is cheaper than a timer per request.
+// expireRequests enforces deadlines until ctx ends. A periodic scan is cheaper than a timer per request.
 func (b *backend) expireRequests(ctx context.Context) {
 	ticker := time.NewTicker(expiryInterval)
 	defer ticker.Stop()
@@ -165,7 +141,7 @@ func (b *backend) expireRequests(ctx context.Context) {
 		clear(b.accepted)
 		b.accepted = b.accepted[:0]
 		b.mutex.Unlock()
-		now, margin := time.Now(), time.Duration(len(pending))*marginPerSubmission
-		pending = slices.DeleteFunc(pending, func(s *submission) bool { return s.expireRequests(now, margin) })
+		now := time.Now()
+		pending = slices.DeleteFunc(pending, func(s *submission) bool { return s.expireRequests(now) })
 	}
 }

@@ -15,8 +15,6 @@ const (
 	// maxRequestsPerIteration keeps a backlog of client requests from delaying Raft messages and ticks. On a
 	// saturated node, iterations grow until they reach it, so it must keep them well below the election timeout.
 	maxRequestsPerIteration = 1 << 9
-	// maxQueueDelay is the wait after which a request is turned away, if more are queued than one iteration takes.
-	maxQueueDelay = 200 * time.Millisecond
 )
 
 type frame struct {
@@ -35,8 +33,8 @@ type inputs struct {
 	completions []completion
 	frames      []frame
 	submissions []*submission
-	// isBacklogged means that submissions were left in the queue.
-	isBacklogged bool
+	// backlogDelay is the age of the oldest submission that was left in the queue, or 0.
+	backlogDelay time.Duration
 }
 
 // reset keeps the slices' capacity and releases their elements.
@@ -122,7 +120,7 @@ func (i *inbox) takeInputs(batch *inputs) {
 		if takenCount >= maxRequestsPerIteration {
 			i.queued.submissions = append(i.queued.submissions, batch.submissions[index:]...)
 			clear(batch.submissions[index:])
-			batch.submissions, batch.isBacklogged = batch.submissions[:index], true
+			batch.submissions, batch.backlogDelay = batch.submissions[:index], time.Since(submission.startTime)
 			i.signalLocked()
 			break
 		}

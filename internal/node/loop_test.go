@@ -53,6 +53,8 @@ func (h *fakeHost) BeginShutdown()                     { h.follower = true }
 func (h *fakeHost) GetLeaderVersion() uint32           { return 0 }
 func (h *fakeHost) IsLeading() bool                    { return !h.follower }
 
+func (*fakeHost) UpdateAdmission(time.Duration) (int, time.Duration) { return 0, 0 }
+
 func succeed() error { return nil }
 
 // startLoop runs an event loop on path whose hosts call open when they open, and work for each request.
@@ -78,6 +80,7 @@ func startLoop(t *testing.T, path string, open, work func() error) (*eventLoop, 
 			return recoverByReopening
 		},
 		flushNetwork: func() {},
+		setAdmission: func(int, time.Duration) {},
 		tickInterval: time.Millisecond,
 		reopenDelay:  time.Millisecond,
 		handedOver:   make(chan struct{}),
@@ -112,7 +115,7 @@ func submitRequests(backend *backend, count int, timeout time.Duration) chan *wi
 	for index := range requests {
 		requests[index] = &wire.Request{TimeoutMs: uint32(timeout.Milliseconds())}
 	}
-	backend.Submit(requests, func(_ int, response *wire.Response) { responses <- response })
+	backend.Submit(requests, time.Now(), func(_ int, response *wire.Response) { responses <- response })
 	return responses
 }
 

@@ -1,6 +1,10 @@
 package router
 
-import "time"
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/wire"
+)
 
 const (
 	// maxPendingCalls bounds the memory of the calls that a node has in flight.
@@ -39,6 +43,17 @@ type admission struct {
 	// usualLatency is the mean latency of the periods outside an overload.
 	usualLatency, overloadEnd time.Duration
 	usesOverloadLatency       bool
+	// queueDelay is the current wait of requests for the event loop. It counts toward the latency of each write.
+	queueDelay time.Duration
+	// meanLatency is that of the last period, or 0 if it had no writes.
+	meanLatency time.Duration
+}
+
+// UpdateAdmission takes the age of the oldest request that the driver has yet to submit. It returns the current limit on
+// requests in flight, and the recent latency of local writes.
+func (r *Router) UpdateAdmission(queueDelay time.Duration) (limit int, writeLatency time.Duration) {
+	r.admission.queueDelay = queueDelay
+	return r.admission.limit + r.admission.blockedCount, r.admission.meanLatency
 }
 
 // admitRequest reports whether a request may join pendingCount calls in flight.
@@ -52,6 +67,11 @@ func (a *admission) admitRequest(pendingCount int) bool {
 	return isAdmitted
 }
 
+// hasPriority reports whether request may exceed the limit. A freeze must take effect during an overload too.
+func hasPriority(request *wire.Request, pendingCount int) bool {
+	return request.IsFreezeChange() && pendingCount < maxPendingCalls
+}
+
 func (a *admission) getTarget() time.Duration {
 	if a.usesOverloadLatency {
 		return overloadLatency
@@ -60,6 +80,7 @@ func (a *admission) getTarget() time.Duration {
 }
 
 func (a *admission) observeWrite(latency time.Duration) {
+	latency += a.queueDelay
 	if a.writeCount == 0 || latency < a.leastLatency {
 		a.leastLatency = latency
 	}
@@ -84,8 +105,9 @@ func (a *admission) updateLimit(now time.Duration) {
 		factor := min(max(float64(target)*float64(a.writeCount)/float64(a.latencySum+1), 1.1), 2)
 		a.limit = min(maxPendingCalls, int(factor*float64(a.limit)))
 	}
+	a.meanLatency = a.latencySum / time.Duration(max(1, a.writeCount))
 	if now >= a.overloadEnd && a.writeCount > 0 {
-		a.usualLatency += (a.latencySum/time.Duration(a.writeCount) - a.usualLatency) / usualLatencyPeriods
+		a.usualLatency += (a.meanLatency - a.usualLatency) / usualLatencyPeriods
 	}
 	a.usesOverloadLatency = now < a.overloadEnd && a.usualLatency < overloadLatency
 	a.periodEnd, a.writeCount, a.fastCount, a.peakCount, a.latencySum = now+admissionPeriod, 0, 0, 0, 0

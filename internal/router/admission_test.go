@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // runPeriod ends a period of 100 writes, slowCount of them slow.
@@ -86,4 +88,22 @@ func TestAdmissionLetsLightLoadThroughSlowDisk(t *testing.T) {
 		a.runPeriod(a.limit, 0)
 	}
 	require.Equal(t, maxPendingCalls, a.limit)
+}
+
+func TestOnlyALongWaitForTheEventLoopLowersTheLimit(t *testing.T) {
+	for queueDelay, expectedLimit := range map[time.Duration]int{100 * time.Millisecond: maxPendingCalls, time.Second: 2500} {
+		r := Router{admission: admission{limit: maxPendingCalls}}
+		r.UpdateAdmission(queueDelay)
+		r.admission.runPeriod(5000, 0)
+		limit, writeLatency := r.UpdateAdmission(0)
+		require.Equal(t, expectedLimit, limit)
+		require.Equal(t, queueDelay+time.Millisecond, writeLatency)
+	}
+}
+
+func TestFreezeHasPriorityUpToTheMemoryBound(t *testing.T) {
+	freeze := &wire.Request{Operation: wire.Operation_FREEZE}
+	require.True(t, hasPriority(freeze, maxPendingCalls-1))
+	require.False(t, hasPriority(freeze, maxPendingCalls))
+	require.False(t, hasPriority(&wire.Request{Operation: wire.Operation_DEPOSIT}, 0))
 }

@@ -19,7 +19,7 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	switch {
 	case lostToken != nil:
 		done(index, lostToken)
-	case !r.admission.admitRequest(r.countPending()):
+	case !hasPriority(request, r.countPending()) && !r.admission.admitRequest(r.countPending()):
 		r.turn.Counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -123,6 +124,8 @@ type resultRenderer struct {
 	converter *Converter
 	message   pb.ResultBatch
 	slots     []resultSlot
+	// retryDelay is sent with each RESOURCE_EXHAUSTED.
+	retryDelay time.Duration
 }
 
 type resultSlot struct {
@@ -156,7 +159,7 @@ func (r *resultRenderer) renderResult(c *completion, slot *resultSlot) {
 	}
 	switch {
 	case err != nil:
-		slot.result.Response = &pb.Result_Error{Error: newOperationError(err)}
+		slot.result.Response = &pb.Result_Error{Error: newOperationError(err, r.retryDelay)}
 	case c.request.Operation == wire.Operation_GET_ACCOUNT:
 		slot.accountVariant.Account = r.converter.fillAccount(c.response.Accounts[0], &slot.account)
 		slot.result.Response = &slot.accountVariant

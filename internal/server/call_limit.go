@@ -14,6 +14,8 @@ const (
 	// above those waits in the client or in the accept queue, where no deadline of the node applies.
 	maxStreamsPerConnection = 2 * maxUnaryCalls
 	maxConnections          = 2 * maxUnaryCalls
+	// maxAcceptedCalls bounds the calls in flight plus those in the callQueue. It leaves connections for health probes.
+	maxAcceptedCalls = maxConnections * 63 / 64
 	// rejectionInterval is the delay of a rejection for each one that is being delayed.
 	rejectionInterval = 500 * time.Microsecond
 	// maxRejectionDelayShare leaves the rest of a call's timeout for its waits in the socket and the run queue. A timeout
@@ -26,13 +28,25 @@ const (
 
 var callLimitFailure = wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of calls in flight; retry with the same ID")
 
-// submitWithinLimit is submitAndWait, unless maxUnaryCalls are in flight.
-func (s *service) submitWithinLimit(ctx context.Context, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
+// submitWithinLimit is executeRequest after a wait in the callQueue, unless maxUnaryCalls are in flight. The wait leaves
+// a quarter of the timeout for the execution. A status or a freeze does not wait, since the backend always admits it.
+func (s *service) submitWithinLimit(
+	ctx context.Context, request *wire.Request, receiveTime time.Time, timeout time.Duration,
+) (*wire.Response, error) {
+	limit := int64(maxUnaryCalls)
+	if request.IsFreezeChange() {
+		limit = maxAcceptedCalls
+	} else if request.Operation != wire.Operation_STATUS {
+		if !s.queue.acquireSlot(ctx, receiveTime.Add(timeout*3/4)) {
+			return callLimitFailure, ConvertError(callLimitFailure)
+		}
+		defer s.queue.releaseSlot()
+	}
 	defer s.callCount.Add(-1)
-	if s.callCount.Add(1) > maxUnaryCalls {
+	if s.callCount.Add(1) > limit {
 		return callLimitFailure, ConvertError(callLimitFailure)
 	}
-	return s.submitAndWait(ctx, request, timeout)
+	return s.executeRequest(ctx, request, receiveTime, timeout)
 }
 
 // delayRejection blocks so that the node sends about one rejection per rejectionInterval, but not beyond

@@ -2,9 +2,12 @@ package server
 
 import (
 	"fmt"
+	"time"
 
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -63,7 +66,20 @@ func ConvertError(response *wire.Response) error {
 	return status.Error(code, response.Message)
 }
 
-func newOperationError(err error) *pb.OperationError {
+func newOperationError(err error, retryDelay time.Duration) *pb.OperationError {
 	errorStatus := status.Convert(err)
-	return &pb.OperationError{Code: int32(errorStatus.Code()), Message: errorStatus.Message()}
+	result := &pb.OperationError{Code: int32(errorStatus.Code()), Message: errorStatus.Message()}
+	if errorStatus.Code() == codes.ResourceExhausted {
+		result.RetryAfterMs = roundUpToMilliseconds(retryDelay)
+	}
+	return result
+}
+
+// addRetryInfo returns the status err with a RetryInfo detail.
+func addRetryInfo(err error, retryDelay time.Duration) error {
+	detailed, detailErr := status.Convert(err).WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)})
+	if detailErr != nil {
+		return err
+	}
+	return detailed.Err()
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -36,7 +37,7 @@ type fixedBackend struct {
 	lastRequest *wire.Request
 }
 
-func (b *fixedBackend) Submit(requests []*wire.Request, done func(int, *wire.Response)) {
+func (b *fixedBackend) Submit(requests []*wire.Request, _ time.Time, done func(int, *wire.Response)) {
 	b.mutex.Lock()
 	b.lastRequest = requests[len(requests)-1]
 	response := b.response
@@ -62,12 +63,13 @@ func (b *fixedBackend) getLastRequest() *wire.Request {
 type manualBackend chan submission
 
 type submission struct {
-	requests []*wire.Request
-	done     func(int, *wire.Response)
+	requests    []*wire.Request
+	receiveTime time.Time
+	done        func(int, *wire.Response)
 }
 
-func (b manualBackend) Submit(requests []*wire.Request, done func(int, *wire.Response)) {
-	b <- submission{requests, done}
+func (b manualBackend) Submit(requests []*wire.Request, receiveTime time.Time, done func(int, *wire.Response)) {
+	b <- submission{requests, receiveTime, done}
 }
 
 func (s submission) confirmAll() {

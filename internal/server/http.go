@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -156,6 +157,12 @@ func writeError(writer http.ResponseWriter, err error) {
 func writeErrorWithStatus(writer http.ResponseWriter, httpStatus int, err error) {
 	if httpStatus == http.StatusUnauthorized {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	for _, detail := range status.Convert(err).Details() {
+		if info, isRetryInfo := detail.(*errdetails.RetryInfo); isRetryInfo {
+			seconds := (info.GetRetryDelay().AsDuration() + time.Second - 1) / time.Second
+			writer.Header().Set("Retry-After", strconv.Itoa(max(1, int(seconds))))
+		}
 	}
 	writeJSON(writer, httpStatus, marshalError(err))
 }

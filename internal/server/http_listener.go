@@ -20,7 +20,7 @@ const (
 //
 // Goroutines have no priorities. If thousands of connections become readable at once, answers, the event loop and gRPC
 // all wait in the run queue behind the parsing of their requests. So on a busy listener, a request waits for a semaphore
-// instead, and that wait is deducted from its timeout (journal/retry-storms.md).
+// instead, and that wait counts toward its timeout (journal/retry-storms.md).
 type queueingListener struct {
 	net.Listener
 	connectionCount atomic.Int64
@@ -79,11 +79,11 @@ type connectionAddress struct {
 
 func (c *queueingConnection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
 
-// deductReadDelay returns timeout less the age of the request of ctx on a busy listener, but at least a quarter of it.
-func deductReadDelay(ctx context.Context, timeout time.Duration) time.Duration {
+// getReceiveTime returns when the request of ctx reached its socket. Unless the listener is busy, that is about now.
+func getReceiveTime(ctx context.Context) time.Time {
 	address, found := ctx.Value(http.LocalAddrContextKey).(connectionAddress)
 	if !found || !address.connection.listener.isBusy() {
-		return timeout
+		return time.Now()
 	}
-	return max(timeout-measureTimeSinceReceive(address.connection.Conn), timeout/4)
+	return time.Now().Add(-measureTimeSinceReceive(address.connection.Conn))
 }

@@ -201,13 +201,6 @@ func TestHeadersReachBackendAndResponseToken(t *testing.T) {
 	}
 }
 
-func TestStalledBackendTimesOut(t *testing.T) {
-	f := startFixture(t, make(manualBackend, 1), nil)
-	httpStatus, body := f.sendHTTP(t, depositRoute, depositBody, timeoutHeader, "1ms")
-	require.Equal(t, http.StatusGatewayTimeout, httpStatus)
-	require.Contains(t, body, "retry with the same ID")
-}
-
 func TestOperationalEndpointsNeedNoToken(t *testing.T) {
 	backend := &fixedBackend{response: &wire.Response{Status: &pb.NodeStatus{
 		Ready:    true,

@@ -26,9 +26,10 @@ import (
 
 // Backend executes validated requests.
 type Backend interface {
-	// Submit never blocks. It calls done exactly once per request, by that request's timeout_ms, usually on the node's
-	// event loop, so done must be very cheap and never block. Requests and responses must not be modified afterwards.
-	Submit(requests []*wire.Request, done func(index int, response *wire.Response))
+	// Submit never blocks. It calls done exactly once per request, by their deadline: receiveTime plus the timeout_ms that
+	// they share. That is usually on the node's event loop, so done must be very cheap and never block. The caller must not
+	// modify requests and responses afterwards, nor read timeout_ms.
+	Submit(requests []*wire.Request, receiveTime time.Time, done func(index int, response *wire.Response))
 }
 
 // Options configures a Server.
@@ -118,6 +119,11 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 func (s *Server) SetCluster(cluster *config.Cluster) {
 	s.service.cluster.Store(cluster)
 	s.service.announceReload()
+}
+
+// SetAdmission reports how many requests the Backend admits at once, and how long its writes take. It is cheap.
+func (s *Server) SetAdmission(limit int, writeLatency time.Duration) {
+	s.service.queue.setAdmission(limit, writeLatency)
 }
 
 // Stop refuses new requests and waits for the responses to those in flight. When ctx ends, it closes every connection.

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -14,9 +13,6 @@ import (
 	"woodhaven.example/escrowdb/internal/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
-
-// backendGracePeriod is how long past its timeout a unary call waits for the backend's more specific error.
-const backendGracePeriod = 100 * time.Millisecond
 
 // service implements the Ledger service, for gRPC and for the JSON routes.
 type service struct {
@@ -36,6 +32,7 @@ type service struct {
 	pacer        *pace.Pacer
 	reportClient *http.Client
 
+	queue                            callQueue
 	callCount, delayedRejectionCount atomic.Int64
 }
 
@@ -96,14 +93,17 @@ func executeUnary[Message, Result any](
 	if err := convert(message, request); err != nil {
 		return nil, s.metrics.countRejection(err)
 	}
-	startTime, timeout := time.Now(), deductReadDelay(ctx, options.selectTimeout(ctx))
-	response, err := s.submitWithinLimit(ctx, request, timeout)
+	startTime, timeout := getReceiveTime(ctx), options.selectTimeout(ctx)
+	response, err := s.submitWithinLimit(ctx, request, startTime, timeout)
 	class := requestClass{operation: request.Operation, code: wire.Code_TIMEOUT}
 	if response != nil {
 		class = classifyRequest(request, response)
 	}
 	if class.code == wire.Code_OVERLOADED || class.code == wire.Code_UNAVAILABLE {
 		s.delayRejection(ctx, startTime, timeout)
+	}
+	if class.code == wire.Code_OVERLOADED {
+		err = addRetryInfo(err, s.queue.getRetryDelay())
 	}
 	s.metrics.observeRequests(class, time.Since(startTime), 1)
 	if err != nil {
@@ -112,21 +112,21 @@ func executeUnary[Message, Result any](
 	return render(request, response), nil
 }
 
-// submitAndWait returns a response with code OK, or a gRPC status. It returns on time even if the backend is stalled.
-func (s *service) submitAndWait(
-	ctx context.Context, request *wire.Request, timeout time.Duration,
+// submitAndWait is executeRequest with a timeout that starts now.
+func (s *service) submitAndWait(ctx context.Context, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
+	return s.executeRequest(ctx, request, time.Now(), timeout)
+}
+
+// executeRequest returns a response with code OK, or a gRPC status.
+func (s *service) executeRequest(
+	ctx context.Context, request *wire.Request, receiveTime time.Time, timeout time.Duration,
 ) (*wire.Response, error) {
 	request.TimeoutMs = roundUpToMilliseconds(timeout)
-	timer := time.NewTimer(timeout + backendGracePeriod)
-	defer timer.Stop()
 	responses := make(chan *wire.Response, 1)
-	s.backend.Submit([]*wire.Request{request}, func(_ int, response *wire.Response) { responses <- response })
+	s.backend.Submit([]*wire.Request{request}, receiveTime, func(_ int, response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:
 		return response, ConvertError(response)
-	case <-timer.C:
-		return nil, status.Errorf(codes.DeadlineExceeded,
-			"no response within the timeout of %v; the outcome is unknown, retry with the same ID", timeout)
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}

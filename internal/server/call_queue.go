@@ -1,0 +1,103 @@
+package server
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// callQueue holds the JSON requests and unary gRPC calls that exceed the backend's admission limit, in order of arrival.
+// The zero value has no limit.
+//
+// Rejecting such a call costs most of the CPU time of executing it, and its client may retry at once. A waiting call
+// costs none, and keeps its client from sending (journal/retry-storms.md).
+type callQueue struct {
+	// limit and writeLatency are set by setAdmission.
+	limit, writeLatency atomic.Int64
+
+	mutex       sync.Mutex
+	activeCount int64
+	waiters     list.List
+}
+
+type callWaiter struct {
+	enqueueTime time.Time
+	// admitted is closed when the waiter gets a slot.
+	admitted chan struct{}
+}
+
+func (q *callQueue) setAdmission(limit int, writeLatency time.Duration) {
+	q.writeLatency.Store(int64(writeLatency))
+	// Without completed writes, the calls in flight may be blocked for long, so those beyond maxUnaryCalls do not wait.
+	if writeLatency > 0 {
+		limit = min(limit, maxUnaryCalls)
+	}
+	if q.limit.Swap(int64(limit)) < int64(limit) {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.admitWaitersLocked()
+	}
+}
+
+func (q *callQueue) hasSlotLocked() bool {
+	limit := q.limit.Load()
+	return limit == 0 || q.activeCount < limit
+}
+
+func (q *callQueue) admitWaitersLocked() {
+	// A waiter that took a slot beyond maxUnaryCalls would be rejected.
+	for q.waiters.Len() > 0 && q.hasSlotLocked() && q.activeCount < maxUnaryCalls {
+		q.activeCount++
+		close(q.waiters.Remove(q.waiters.Front()).(*callWaiter).admitted)
+	}
+}
+
+// acquireSlot returns false if the queue is full, or if endTime or the end of ctx comes first. Otherwise the caller must
+// call releaseSlot.
+func (q *callQueue) acquireSlot(ctx context.Context, endTime time.Time) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.waiters.Len() == 0 && q.hasSlotLocked() {
+		q.activeCount++
+		return true
+	}
+	if q.activeCount+int64(q.waiters.Len()) >= maxAcceptedCalls {
+		return false
+	}
+	waiter := &callWaiter{enqueueTime: time.Now(), admitted: make(chan struct{})}
+	element := q.waiters.PushBack(waiter)
+	q.mutex.Unlock()
+	select {
+	case <-waiter.admitted:
+	case <-time.After(time.Until(endTime)):
+	case <-ctx.Done():
+	}
+	q.mutex.Lock()
+	select {
+	case <-waiter.admitted:
+		return true
+	default:
+		q.waiters.Remove(element)
+		return false
+	}
+}
+
+func (q *callQueue) releaseSlot() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.activeCount--
+	q.admitWaitersLocked()
+}
+
+// getRetryDelay estimates the time until the node has finished the calls that it has now.
+func (q *callQueue) getRetryDelay() time.Duration {
+	delay := time.Duration(q.writeLatency.Load())
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if oldest := q.waiters.Front(); oldest != nil {
+		delay += time.Since(oldest.Value.(*callWaiter).enqueueTime)
+	}
+	return min(delay, DefaultTimeout)
+}
