@@ -133,11 +133,49 @@ A model that did not write the change reviewed it against mock servers. It found
 regressions, all fixed: reads were sent up to five times, an oversized answer was no longer a violation, and the violations of a part with the old record format were dropped.
 Two differences remain. A request on an idle connection that the node has closed fails and is retried, where `net/http` dialed again. A restarted node is dialed up to 10 ms later.
 
+## A queue at the admission limit, and one deadline
+
+Above 12,288 open calls, rejections left at once and took the CPU. But 16,000 clients on a node that confirms 20,000/s need no rejection: each
+can wait 0.8 s. So calls above the admission limit now wait in a FIFO queue. A rejection carries the write latency plus the age of the oldest waiter
+as its retry delay. The controller also counts the inbox's backlog as latency, which replaces the delay limits of the inbox and the proposer.
+
+The deadline is now the arrival plus the timeout. The margin, its exemption for freezes, the floor of a quarter of the timeout, and the timer
+of each unary call are gone. The core gets the remaining time; before, a wait in the inbox moved its deadline. Six constants were deleted, and one added.
+These changes were measured only together.
+
+`scripts/retry-storm.sh`, alternately on an idle machine, with each cluster on 11 cores and its clients on 6 (JSON) or 4 others:
+
+| Clients | Confirmed/s before | After | Retries/s before | After |
+| --- | --- | --- | --- | --- |
+| 2,000 JSON | 19,068; 22,309; 22,776 | 21,793; 22,589; 21,406 | 0 | 0 |
+| 16,000 JSON | 7,577; 6,719; 5,223 | 19,952; 19,784; 17,606 | 10,923 to 14,900 | 148 to 370 |
+| 4,000 gRPC | 48,489; 54,638; 56,992 | 58,548; 60,838; 56,605 | 0 | 0 |
+| 16,000 gRPC | 45,890; 47,398; 48,386 | 56,910; 58,223; 52,155 | 7,829 to 9,686 | 0 |
+
+An earlier comparison ran four clusters at once on that kind of machine, and all but `overload.sh` shared their cores with their clients. In its first
+round, the cores waited 68 s (before) and 14 s (after) for the host, and the generator of `majority` lagged by 280 and 26 ms at p99.
+
+| Load | Before | After |
+| --- | --- | --- |
+| 16,000 JSON clients on six cores, confirmed/s | 3,896; 8,413; 7,763 | 3,581; 10,865; 10,642 |
+| Their slowest answer, s | 7.5, 3.1, 4.0 | 3.6, 2.6, 2.9 |
+| 16,000 gRPC clients on six cores, confirmed/s | 4,354; 24,320; 23,669 | 19,916; 29,114; 29,472 |
+| `overload.sh 48000` on three cores, confirmed/s | unfinished after 62 s; 31,406; 39,031 | 32,286; 33,681; 34,809 |
+| Its local p99 from 2 s after, ms | 2,396; 1,528 | 854; 524; 2,388 |
+| `bench-faults.sh majority` at 8,000 JSON payments/s, `deadline` violations | 8,099; 0; 0 | 521; 0; 0 |
+
+Three mechanisms stayed:
+
+- **The SDK's window.** With the retry delay alone, `overload.sh 45000` on three shared cores confirmed 44,550/s, against 59,290 with both and 58,062 before (one run each).
+- **Paced rejections**, for outages, in which no call completes and a queue would not move.
+- **The listener's semaphore**, on the evidence above. Removing these last two was not tried.
+
 ## Open
 
-- Above about 12,000 clients that retry at once, a node's throughput still collapses until they stop. Rejecting before the body is decoded was not tried.
+- 16,000 JSON clients keep 82 to 92% of the throughput. The loss was not profiled; the collector's scan of their stacks is a suspect.
+- More than 16,128 clients were not measured, nor was `majority` above 8,000/s without the margin.
+- `overload.sh` on three cores counts 36 to 54 elections, before and after the queue. It had none at `7901c6f` on four. The cause was not isolated.
 - The generator saturates at 25,000 unary gRPC payments/s with this fault (lag p99 23 s). It then reports `deadline` violations that are its own.
 - The wait of a unary gRPC call to be read is not deducted.
-- With 5,000 calls waiting, the default timeout ends at 1.5 s, just before a refusal for a silent peer. The refusal still commits, and the retry returns it.
 - The call limit applies to each page of a CSV statement, so an overload can break a download, as admission already could.
 - Unit tests cover the computation of the headroom, but only the runs above show that it is applied.
