@@ -19,6 +19,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} reports an alarm; `escrowdb status` prints it."
+      - alert: EscrowDBDiskFilling
+        expr: escrowdb_disk_seconds_left < 7 * 86400 or escrowdb_disk_available_bytes < escrowdb_disk_used_bytes / 4
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a week."
       - alert: EscrowDBDiskDamaged
         expr: escrowdb_disk_damages_total > 0
         labels: {severity: ticket}

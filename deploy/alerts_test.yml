@@ -12,6 +12,8 @@ tests:
       - {series: 'escrowdb_conservation_failed{region="bad"}', values: 1x90}
       - {series: 'escrowdb_replica_mismatches{region="good"}', values: 0x90}
       - {series: 'escrowdb_replica_mismatches{region="bad"}', values: 2x90}
+      - {series: 'escrowdb_disk_seconds_left{region="good"}', values: 700000x90}
+      - {series: 'escrowdb_disk_seconds_left{region="bad"}', values: 600000x90}
       - {series: 'escrowdb_disk_damages_total{region="good"}', values: 0x90}
       - {series: 'escrowdb_disk_damages_total{region="bad"}', values: 1x90}
       - {series: 'escrowdb_quarantined_disks{region="good"}', values: 0x90}
@@ -57,6 +59,7 @@ tests:
           - {labels: '{alertname="EscrowDBConservationFailed", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBReplicasDiffer", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBAlarm", region="bad"}', value: 1}
+          - {labels: '{alertname="EscrowDBDiskFilling", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBDiskDamaged", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBDiskQuarantined", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBAuditMissing", region="bad"}', value: 1}

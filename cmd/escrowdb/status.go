@@ -58,12 +58,12 @@ func fetchNodeStatuses(ctx context.Context, ledger *client.Client) (results []no
 
 // reportNodeStatuses prints results, and returns an error if no node answered.
 func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusResult) error {
-	nodes := outputTable{{"NODE", "REGION", "STATE", "REPLICAS", "LEADS", "PEER REGIONS", "VERSION"}}
+	nodes := outputTable{{"NODE", "REGION", "STATE", "REPLICAS", "LEADS", "PEER REGIONS", "VERSION", "DISK"}}
 	problems := outputTable{{"NODE", "PROBLEM"}}
 	failure := errors.New("no node answered")
 	for _, result := range results {
 		if !result.Reachable {
-			nodes.addRow(result.Name, result.Region, "unreachable", "", "", "", "")
+			nodes.addRow(result.Name, result.Region, "unreachable", "", "", "", "", "")
 			problems.addRow(result.Name, result.Error)
 			continue
 		}
@@ -87,7 +87,8 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 			}
 		}
 		nodes.addRow(result.Name, result.Region, state, len(result.status.GetReplicas()), strings.Join(ledGroups, ","),
-			formatPeerRegions(result.status.GetPeers()), formatNodeVersion(result.status.GetVersion()))
+			formatPeerRegions(result.status.GetPeers()), formatNodeVersion(result.status.GetVersion()),
+			formatDiskUsage(result.status.GetCounters()))
 		for _, alarm := range result.status.GetAlarms() {
 			problems.addRow(result.Name, alarm)
 		}
