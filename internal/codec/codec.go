@@ -28,6 +28,9 @@ func NewReader(data []byte) Reader { return Reader{data: data} }
 // HasMore reports whether unread input remains.
 func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
 
+// GetUnread returns the unread input, without consuming it.
+func (r *Reader) GetUnread() []byte { return r.data[r.offset:] }
+
 // Err returns the cause of the first failure, or nil.
 func (r *Reader) Err() error { return r.err }
 
@@ -128,7 +131,7 @@ func (r *Reader) ReadRaw(length int) []byte {
 }
 
 // ReadVarint reads a signed varint.
-func (r *Reader) ReadVarint() int64 {
-	zigzag := r.ReadUvarint(1<<64 - 1)
-	return int64(zigzag>>1) ^ -int64(zigzag&1)
-}
+func (r *Reader) ReadVarint() int64 { return DecodeZigzag(r.ReadUvarint(1<<64 - 1)) }
+
+// DecodeZigzag returns the signed value of a varint's bits.
+func DecodeZigzag(zigzag uint64) int64 { return int64(zigzag>>1) ^ -int64(zigzag&1) }

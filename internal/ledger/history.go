@@ -60,10 +60,25 @@ type arrival struct {
 // An arrival is previous in 40 bits, and then offset with origin in 48.
 const arrivalSize = 11
 
-func (a arrival) encode(buffer *[arrivalSize + 2]byte) []byte {
+func (a *arrival) encode(buffer *[arrivalSize]byte) []byte {
+	position := a.offset<<ownerBits | uint64(a.origin)
 	binary.LittleEndian.PutUint64(buffer[0:], uint64(a.previous))
-	binary.LittleEndian.PutUint64(buffer[5:], a.offset<<ownerBits|uint64(a.origin))
-	return buffer[:arrivalSize]
+	binary.LittleEndian.PutUint32(buffer[5:], uint32(position))
+	binary.LittleEndian.PutUint16(buffer[9:], uint16(position>>32))
+	return buffer[:]
+}
+
+// appendArrival encodes into the log's memory if it can. A copy right after the encoding defeats store forwarding, and so waits
+// for the cache misses of all earlier stores.
+func (l *Ledger) appendArrival(next *arrival) {
+	if log := &l.arrivals; log.file.GetLength() == log.length {
+		if buffer := log.file.TryExtend(arrivalSize); buffer != nil {
+			next.encode((*[arrivalSize]byte)(buffer))
+			log.length += arrivalSize
+			return
+		}
+	}
+	l.arrivals.append(next.encode(&l.arrivalBuffer))
 }
 
 // decodeArrival decodes the arrival target from the start of data.

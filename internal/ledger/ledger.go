@@ -98,7 +98,7 @@ type Ledger struct {
 	payloadBuffer []byte
 	recordBuffer  []byte
 	derivedBuffer []byte
-	arrivalBuffer [arrivalSize + 2]byte
+	arrivalBuffer [arrivalSize]byte
 }
 
 // creditStream is both directions between this shard and one other shard of the region.
@@ -258,7 +258,7 @@ func (l *Ledger) applyRecord(record *Record) error {
 			l.archive.retainFreezeChange(record, link(l.GetArrivalCount()+1))
 		}
 	}
-	l.arrivals.append(record.encode(&l.arrivalBuffer))
+	l.appendArrival(&record.arrival)
 	if l.observer != nil && !isBackfilled {
 		l.notifyObserver(record)
 	}

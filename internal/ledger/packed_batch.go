@@ -78,6 +78,7 @@ func (l *Ledger) readPackedBatch(reader *codec.Reader, senderCount int) (sender 
 	// The first hashedSize bytes of records have their running hashes, and end at hashed.
 	hashed, hashedSize := batch.Start, 0
 	for {
+		records, timestamp, previousName = unpackShortRecords(reader, records, timestamp, previousName)
 		size := int(reader.ReadUvarint(stream.MaxPayloadSize))
 		if size == 0 {
 			break
@@ -107,4 +108,40 @@ func (l *Ledger) readPackedBatch(reader *codec.Reader, senderCount int) (sender 
 		batch.Records = records
 	}
 	return sender, batch
+}
+
+// unpackShortRecords is the loop of readPackedBatch for as long as each part of a record fits a copy of constant size, which needs no
+// call and no branch. The next part overwrites the excess. The running hashes are left undefined.
+func unpackShortRecords(reader *codec.Reader, records []byte, timestamp uint64, previousName []byte) ([]byte, uint64, []byte) {
+	const windowSize, partSize, matchSize = 96, 32, maxMatchLength + 1
+	packed := reader.GetUnread()
+	for len(packed) >= windowSize && cap(records)-len(records) >= windowSize && cap(previousName) >= matchSize {
+		source, target := (*[windowSize]byte)(packed), (*[windowSize]byte)(records[len(records):cap(records)])
+		size, word := int(source[0]), binary.LittleEndian.Uint64(source[2:])
+		ends := ^word & codec.ContinuationBits
+		matchIndex := 3 + bits.TrailingZeros64(ends)/8
+		match := int(source[matchIndex])
+		position, length := matchBase+match>>4, min(match&maxMatchLength, len(previousName))
+		tailIndex, tailSize := matchIndex+1+position-headerSize, size-position-length
+		// A size of more than one byte exceeds the limit on tailSize.
+		if size <= matchBase || uint(tailSize) > partSize || ends == 0 || source[1]&declaredHashBit != 0 {
+			break
+		}
+		timestamp += uint64(codec.DecodeZigzag(codec.PackVarintBits(word & (ends ^ (ends - 1)))))
+		target[0], target[1] = source[0], source[1]
+		binary.LittleEndian.PutUint64(target[2:], timestamp)
+		copyPart(target[1+headerSize:], source[matchIndex+1:])
+		*(*[matchSize]byte)(target[1+position:]) = [matchSize]byte(previousName[:matchSize])
+		copyPart(target[1+position+length:], source[tailIndex:])
+		previousName = records[len(records)+1+position : len(records)+1+size]
+		records, packed = records[:len(records)+1+size+stream.HashSize], packed[tailIndex+tailSize:]
+	}
+	reader.ReadRaw(len(reader.GetUnread()) - len(packed))
+	return records, timestamp, previousName
+}
+
+// copyPart copies 32 bytes. The compiler calls memmove for more than 16 at once.
+func copyPart(target, source []byte) {
+	*(*[16]byte)(target) = [16]byte(source)
+	*(*[16]byte)(target[16:32]) = [16]byte(source[16:32])
 }

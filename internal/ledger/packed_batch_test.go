@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -14,7 +16,9 @@ import (
 
 func unpackRecords(packed []byte) (string, error) {
 	reader := codec.NewReader(packed)
-	_, batch := new(Ledger).readPackedBatch(&reader, 1)
+	// The buffer has stale content, and a long batch outgrows it.
+	state := &Ledger{batchBuffer: bytes.Repeat([]byte{0xa5}, 1<<10)}
+	_, batch := state.readPackedBatch(&reader, 1)
 	return string(batch.Records), reader.Err()
 }
 
@@ -57,4 +61,23 @@ func TestPackedTransferOmitsHashTimestampAndAccountPrefix(t *testing.T) {
 	}
 	require.Equal(t, 45, len(backlog.Records)/recordCount)
 	require.Equal(t, 25, len(appendPackedBatch(nil, 0, backlog.Batch))/recordCount)
+}
+
+func TestPackedBatchRestoresShortRecordsWithCloseTimestamps(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var backlog stream.Backlog
+		names := rapid.SliceOfN(rapid.SampledFrom([]byte("aaaaaaaaaaaab.")), 70, 70)
+		for range 40 {
+			payload := binary.LittleEndian.AppendUint64([]byte{plainFirstByte}, rapid.Uint64Max(1<<57).Draw(t, "timestamp"))
+			payload = append(payload, rapid.SliceOfN(rapid.Byte(), matchBase-headerSize, matchBase-headerSize).Draw(t, "fields")...)
+			backlog.Append(append(payload, names.Draw(t, "name")[:rapid.IntRange(0, 70).Draw(t, "length")]...))
+		}
+		packed := appendPackedBatch(nil, 0, backlog.Batch)
+		records, err := unpackRecords(packed)
+		require.NoError(t, err)
+		require.Equal(t, string(backlog.Records), records)
+
+		packed[rapid.IntRange(0, len(packed)-1).Draw(t, "index")] = rapid.Byte().Draw(t, "value")
+		require.NotPanics(t, func() { _, _ = unpackRecords(packed) })
+	})
 }

@@ -59,6 +59,10 @@ func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
 // Codec is the standard protobuf codec, except that it uses a message's vtprotobuf methods if it has them.
 type Codec struct{}
 
+// messagePool has more size classes than gRPC's default pool, which clears 1 MiB for each message above 32 KiB. The constructor
+// fails only for an exponent above the word size.
+var messagePool, _ = mem.NewBinaryTieredBufferPool(8, 12, 14, 15, 16, 17, 18, 19, 20)
+
 // Name implements encoding.CodecV2.
 func (Codec) Name() string { return protocodec.Name }
 
@@ -77,13 +81,12 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(data)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	data := pool.Get(size)
+	data := messagePool.Get(size)
 	if _, err := message.MarshalToSizedBufferVT(*data); err != nil {
-		pool.Put(data)
+		messagePool.Put(data)
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(data, pool)}, nil
+	return mem.BufferSlice{mem.NewBuffer(data, messagePool)}, nil
 }
 
 // Unmarshal implements encoding.CodecV2.
@@ -92,7 +95,7 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !ok {
 		return encoding.GetCodecV2(protocodec.Name).Unmarshal(data, value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(messagePool)
 	defer buffer.Free()
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }

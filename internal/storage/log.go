@@ -124,6 +124,17 @@ func (l *Log) Append(data []byte) {
 	l.active.data = append(l.active.data, data...)
 }
 
+// TryExtend appends size bytes, which the caller must fill before its next call. It returns nil, and appends nothing, if they
+// would not be contiguous in memory.
+func (l *Log) TryExtend(size int) []byte {
+	start := len(l.active.data)
+	if size > cap(l.active.data)-start {
+		return nil
+	}
+	l.active.data = l.active.data[:start+size]
+	return l.active.data[start:]
+}
+
 // growActiveChunk makes room in a full active chunk: it doubles a small chunk, and seals one of the largest size.
 func (l *Log) growActiveChunk() {
 	if size := len(l.active.data); size < maxChunkSize {
