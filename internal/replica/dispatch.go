@@ -84,6 +84,10 @@ func (h *Host) dispatchRaft(from config.NodeID, envelope *wire.Envelope) {
 }
 
 func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
+	if notice.Term == 0 {
+		h.answerNoticeRequest(node, notice.Group)
+		return
+	}
 	if int(notice.Group) >= len(h.Leaders) || notice.Term < h.Leaders[notice.Group].Term {
 		return
 	}

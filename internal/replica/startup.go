@@ -116,8 +116,30 @@ func (h *Host) startReplicas() (err error) {
 	}
 	h.startup.running, h.startup.sendTime = err == nil, 0
 	clear(h.startup.stored)
+	h.requestLeaderNotices()
 	h.Logger.Info("disk is vouched for", "incarnation", h.disk.record.Starts[0].Incarnation)
 	return err
+}
+
+// requestLeaderNotices sends a notice of term 0 to the replicas of each group whose leader is unknown. The leader answers with its
+// own, so that the calls which this node has accepted do not wait for a periodic one.
+func (h *Host) requestLeaderNotices() {
+	for group, placement := range h.Placement[h.Region] {
+		for _, node := range placement {
+			if h.Leaders[group].Term == 0 && node != h.Node {
+				envelope := h.outbox.GetEnvelope(node, false)
+				envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: uint32(group)})
+			}
+		}
+	}
+}
+
+// answerNoticeRequest sends a notice to node if this node leads group.
+func (h *Host) answerNoticeRequest(node config.NodeID, group uint32) {
+	if local := h.findGroup(group); local != nil && local.IsRaftLeader() && h.Leaders[group].Term == local.GetTerm() {
+		envelope := h.outbox.GetEnvelope(node, false)
+		envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: group, Term: local.GetTerm()})
+	}
 }
 
 func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(leading bool)) (*raftgroup.Group, error) {
