@@ -12,6 +12,10 @@ import (
 	"woodhaven.example/escrowdb/internal/walltime"
 )
 
+// urgentReplayStepCount is the number of replay steps per tick while the shard has no leader. It fills the tick, of which one
+// step takes a fifth.
+const urgentReplayStepCount = 8
+
 // Services is what a replica uses of its node.
 type Services struct {
 	Turn      *turn.Context
@@ -111,6 +115,9 @@ func (s *Replica) ObserveNewLeader(group int) {
 
 // Tick runs timers and background work.
 func (s *Replica) Tick() {
+	for count := 1; count < urgentReplayStepCount && s.turn.Err == nil && !s.IsCurrent() && !s.turn.HasLeader(s.shard); count++ {
+		s.turn.RecordFailure(s.RunBackgroundWork())
+	}
 	if s.turn.RecordFailure(s.RunBackgroundWork()); s.HasFileStep() {
 		s.turn.Background.OfferStep(func() bool {
 			s.turn.RecordFailure(s.RunFileStep())
