@@ -50,6 +50,27 @@ timeline showed no delay before the election.
 With pacing also at a region's first election, `TestIncompleteHistoryNeverLooksComplete` failed: two regions applied their net changes
 in the same 10 ms poll, and the test sees only the first. That election has no backlog, so it is not paced.
 
+## The limit of 300 ms
+
+The silence was 200 ms plus 30 ms per rank, and the lost leader had a rank too. It is now a heartbeat interval plus the 100 ms that a healthy
+one-core machine stalls, plus 30 ms per follower. One run at 5,000/s on a shared machine confirmed again 170 to 175 ms after a kill and 180 to
+183 ms after a pause. Other shards had a p99 of 3 to 7.4 ms.
+
+The cost shows with 15 nodes and the generator on two cores, overloaded at 30,000/s for 20 s. The 25 groups won 5 and 11 more terms than they
+had handovers, against 0 and 2 before, in two runs each. All four runs also had 49 to 80 handovers, whose cause was not isolated.
+Stall learning therefore stays: bounded turns cannot bound the wait for a shared core.
+
+## The second stall after a restart
+
+A restarted node accepted calls, but knew no leader until its periodic notice. It now asks when its replicas start. In the simulator a read
+was answered 279 ms after the start before, and 131 ms now. The start waits for the witnesses in other regions.
+
+## Start-up
+
+`BenchmarkShard` with 10 million accounts, 10 million postings after the image, a cold page cache and one thread opens in 4.0 s, in one run.
+Of its CPU time, 1.2 s decode the image, 1.2 s index the keys, and 1.1 s replay. But a node replayed 8,192 postings per 5 ms tick, which makes
+6.1 s. It now takes eight such steps per tick while the shard has no leader. A whole region's restart was not timed.
+
 ## Open
 
 - A page that the virtual machine has never used costs about 30 µs to touch. In the first run on a new machine, the first two faults had
