@@ -48,10 +48,15 @@ The first was not what `scripts/bench-catch-up.sh` had shown in the second and t
 a million accounts on four cores, the heal was really 3.7, 5.6 and 9.1 s later in the per-second figures than it assumed. It now
 uses the load's start time. The two of those runs whose load outlasted the heal had no false refusal after the second of the heal.
 
+### One failure detector
+
+These rules were five limits in two packages. `link.failureDetector` now has two deadlines per peer, which five events postpone, and four
+limits. The decisions are the same: 60 simulator seeds gave identical counters, and no existing scenario file changed.
+
 ### The rule cannot affect safety
 
-An argument from the code, by a model that did not write it. Assume that `linkUnreachable` and `isStalled` return arbitrary values.
-These are all their uses:
+An argument from the code, by a model that did not write it. Assume that the failure detector returns arbitrary values.
+These are all its uses:
 
 | Use | Effect of a wrong "unreachable" |
 | --- | --- |

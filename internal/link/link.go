@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -16,12 +17,6 @@ const (
 	StatusInterval = 100 * time.Millisecond
 	// searchTimeout is the silence after which statuses go to every replica of the peer's shard, not just its leader.
 	searchTimeout = 250 * time.Millisecond
-	// directTimeout is the silence after which traffic goes through a third region, if one can relay it.
-	directTimeout = 600 * time.Millisecond
-	// UnreachableTimeout is how long a peer may give no answer before debits that need it are refused.
-	UnreachableTimeout = 1500 * time.Millisecond
-	// leaderChangeTimeout replaces UnreachableTimeout while a follower of the peer's shard answers.
-	leaderChangeTimeout = 5 * time.Second
 )
 
 // State is how a peer can be reached.
@@ -59,19 +54,18 @@ type Table struct {
 type peerLink struct {
 	// status is the newest one received, or nil.
 	status *wire.LinkStatus
-	// lastReceiveTime is when status arrived, and routeTime when there last was a route. Both start at the beginning of the
-	// term, since a link is not known to be down until it has been silent.
-	lastReceiveTime, routeTime time.Duration
-	// The peer is reachable until graceEndTime even without a route, because there is evidence that one is coming.
-	graceEndTime   time.Duration
-	nextStatusTime time.Duration
+	// lastReceiveTime is when status arrived. It starts at the beginning of the term, since a link is not known to be down until
+	// it has been silent.
+	lastReceiveTime time.Duration
+	detector        failureDetector
+	nextStatusTime  time.Duration
 	// message gathers this turn's requests and answers for the peer.
 	message *wire.RegionMessage
 }
 
 // NewTable returns the links of the leader of shard in term.
 func NewTable(context *turn.Context, messages *outbox.Outbox, shard int, term uint64) *Table {
-	peers := slices.Repeat([]peerLink{{lastReceiveTime: context.Now, routeTime: context.Now}}, context.RegionCount)
+	peers := slices.Repeat([]peerLink{{lastReceiveTime: context.Now, detector: newFailureDetector(context.Now)}}, context.RegionCount)
 	return &Table{turn: context, outbox: messages, shard: shard, term: term, peers: peers}
 }
 
@@ -105,16 +99,30 @@ func (t *Table) FindRoute(region int) (int, bool) {
 	return region, false
 }
 
-// isRouteExpired reports whether UnreachableTimeout has passed since region was last heard on any route.
-func (t *Table) isRouteExpired(region int) bool {
-	return t.turn.Now-t.peers[region].routeTime >= UnreachableTimeout-directTimeout
+// IsUnreachable reports whether a request that has waited for region's postings since startTime should stop waiting.
+func (t *Table) IsUnreachable(region int, startTime time.Duration) bool {
+	_, found := t.FindRoute(region)
+	health := t.peers[region].detector.getHealth(t.turn.Now, found)
+	return health == peerSilent || health == peerStalled && t.turn.Now-startTime >= UnreachableTimeout
+}
+
+// ObserveCut takes region's component of the applied cut.
+func (t *Table) ObserveCut(region int, timestamp cut.Timestamp) {
+	t.peers[region].detector.observeCut(t.turn.Now, timestamp)
+}
+
+// ObserveCatchUp applies to all peers, since their cuts depend on the one that was cut off.
+func (t *Table) ObserveCatchUp() {
+	for region := range t.peers {
+		t.peers[region].detector.observeCatchUp(t.turn.Now)
+	}
 }
 
 // GetState returns how region can be reached.
 func (t *Table) GetState(region int) State {
 	hop, found := t.FindRoute(region)
 	switch {
-	case !found && t.isRouteExpired(region) && t.turn.Now >= t.peers[region].graceEndTime:
+	case t.peers[region].detector.getHealth(t.turn.Now, found) == peerSilent:
 		return Unreachable
 	case hop != region:
 		return Relayed
@@ -167,9 +175,9 @@ func (t *Table) Flush() {
 // Tick sends the statuses that are due, which fillStatus completes. It reports whether an expired route has returned.
 func (t *Table) Tick(fillStatus func(region int, status *wire.LinkStatus)) (isHealed bool) {
 	for region := range t.peers {
-		if _, found := t.FindRoute(region); found {
-			isHealed = isHealed || t.isRouteExpired(region)
-			t.peers[region].routeTime = t.turn.Now
+		if _, found := t.FindRoute(region); found && t.peers[region].detector.observeRoute(t.turn.Now) {
+			isHealed = true
+			t.ObserveCatchUp()
 		}
 		if region != t.turn.Region && t.turn.Now >= t.peers[region].nextStatusTime {
 			t.sendStatus(region, fillStatus)
@@ -204,8 +212,7 @@ func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.
 
 // ReceiveFollowerAck notes that the link works although the peer has no leader.
 func (t *Table) ReceiveFollowerAck(region int) {
-	peer := &t.peers[region]
-	peer.graceEndTime = max(peer.graceEndTime, min(t.turn.Now+UnreachableTimeout, peer.routeTime-directTimeout+leaderChangeTimeout))
+	t.peers[region].detector.observeFollowerAck(t.turn.Now)
 }
 
 // Update describes the replacement of a peer's status.
@@ -225,8 +232,7 @@ func (t *Table) ReceiveStatus(region int, status *wire.LinkStatus) (Update, bool
 	}
 	wasHeard, wasDirect := t.IsReceiving(region), t.IsDirect(region)
 	if !wasHeard || status.Term != previous.GetTerm() {
-		// The peer confirms the other direction one round trip from now.
-		peer.graceEndTime = t.turn.Now + UnreachableTimeout
+		peer.detector.observeFirstStatus(t.turn.Now)
 	}
 	peer.status, peer.lastReceiveTime = status, t.turn.Now
 	isNewLink := status.Term != previous.GetTerm() || wasDirect != t.IsDirect(region)
