@@ -111,3 +111,48 @@ The rows overlap.
 At `peak`, a leader with several threads spends more on system calls and scheduling than on postings. Removing all of the remote apply
 would save it under 5%. In `bulk`, growing the write-ahead log's pending buffer takes 1.1%, and marshalling a record before it is
 copied into that buffer 1.7%. Neither was changed.
+
+## What limits `bulk`
+
+`92b6db5` has 1.18 times the rate of `99caaee`, at 1.90 µs per payment per replica, so **both targets are still missed**. The
+target of 699,000/s is above two limits, and removing either alone would not reach it.
+
+| Resource | Observed | Limit |
+| --- | --- | --- |
+| Disk bandwidth | 1.6 to 1.9 GB/s in the faster runs, at 2,800 to 3,100 B per payment; syncs take up to 7 ms | about 600,000/s |
+| The busiest event loop (inferred) | In tmpfs, three times the concurrency gains 3%, and the mean wait for the loop triples | about 680,000/s |
+
+| `b35fdd3`, in turn on one machine | Thousand payments/s | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Defaults | 479 (the machine's first run), 596 | 33, 47 | 989, 241 |
+| Data in tmpfs | 647, 660 | 29, 33 | 409, 433 |
+| `--concurrency 120000` | 612, 538 | 76, 56 | 2,808, 2,830 |
+| Both | 672, 679 | 52, 40 | 2,253, 2,922 |
+
+The added concurrency goes mostly to the tail, which suggests a queue at a few nodes, and not at the generator. The generator was not
+profiled. Every node applies all four shards on one goroutine, and `Ledger.Apply` is 68% of the busier loops.
+
+Each change's share of the nodes' CPU, from one 10 s profile of all 15 nodes before and one after, in tmpfs on 16 shared cores:
+
+| Change | Function | Before, % | After, % | Kept |
+| --- | --- | --- | --- | --- |
+| Unpack short records with copies of constant size | `readPackedBatch` | 9.0 | 6.5 | Yes |
+| Size classes between 32 KiB and 1 MiB for gRPC messages | the pool's `Get` | 1.0 | 0.2 | Yes |
+| Encode arrivals into the log's memory | the append | 3.6 | 1.4 | Yes, but its caller `applyRecord` went from 17.5 to 17.9, so the stall may only have moved |
+| Store an `Activity` field by field | `notifyObserver` | 4.3 | 4.0 | No: within the noise |
+
+**Together they gave no measurable gain** in rate or total CPU. The rows below ran in turn, with the same three seeds:
+
+| Variant | Thousand payments/s | CPU, µs | p99, ms | `speed_handovers` |
+| --- | --- | --- | --- | --- |
+| `e018bb0` | 548, 563, 526 | 31.3, 27.8, 29.0 | 301, 202, 362 | 8, 5, 4 |
+| The four changes | 530, 514, 533 | 28.8, 29.9, 29.4 | 304, 560, 247 | 8, 8, 4 |
+| The same, and no leader moves for speed | 578, 538, 564 | 26.1, 30.0, 27.8 | 148, 142, 140 | 0 |
+
+The last variant was also that machine's warm-up, with 460,000/s and a p99 of 2,109 ms.
+
+**Leaders [move for speed](leader-choice.md) between equal nodes under this load**, which costs about 6% and doubles the p99. The likely cause
+is that a replica's cost grows with the lateness of its ticks, which a leader's own long turns also cause. It is not fixed: the rule was
+tuned on one-core machines, and a change needs measurements there.
+
+Not tried: applying shards on several goroutines, storing remote postings once, and compressing frames of the write-ahead log.
