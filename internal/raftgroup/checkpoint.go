@@ -57,7 +57,7 @@ func (g *Group) storeCheckpoint(snapshot *raftpb.Snapshot, files []byte) {
 	}
 	if err == nil {
 		// The entries since the previous checkpoint stay in memory for slow followers.
-		err = g.log.Compact(g.checkpoints.index)
+		err = g.compactLog(index)
 	}
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		g.Node.Fail(fmt.Errorf("checkpoint group %d: %w", g.Group, err))

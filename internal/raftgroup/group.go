@@ -113,15 +113,18 @@ type Group struct {
 	membership    membershipState
 	announcements announcements
 	speed         speedTracker
+
+	snapshotReceivers snapshotReceivers
 }
 
 // Start returns a running replica whose machine is in the state of stored's checkpoint.
 func Start(options Options, stored *Stored, machine StateMachine, now time.Duration) (*Group, error) {
 	g := &Group{
 		Options: options, machine: machine, now: now, applied: stored.checkpoint.GetIndex(),
-		id:            newRaftID(options.Self, options.Node.GetIncarnation(options.Self), options.JoinVersion+options.RebuildCount),
-		announcements: announcements{ids: map[config.NodeID]uint64{}},
-		speed:         speedTracker{period: options.SpeedPeriod, periodStart: now},
+		id:                newRaftID(options.Self, options.Node.GetIncarnation(options.Self), options.JoinVersion+options.RebuildCount),
+		announcements:     announcements{ids: map[config.NodeID]uint64{}},
+		speed:             speedTracker{period: options.SpeedPeriod, periodStart: now},
+		snapshotReceivers: snapshotReceivers{},
 	}
 	var err error
 	if g.log, err = newLogStore(g, stored); err != nil {
@@ -198,6 +201,7 @@ func (g *Group) setState(state raft.SoftState) {
 		g.Node.IncrementCounter("terms_won")
 	}
 	g.state, g.heartbeats, g.speed.isReportDue = state, heartbeatFilter{}, true
+	clear(g.snapshotReceivers)
 }
 
 func (g *Group) dispatchMessages(messages []*raftpb.Message) {
@@ -251,6 +255,7 @@ func (g *Group) sendMessage(message *raftpb.Message) {
 	}
 	if message.GetType() == raftpb.MsgSnap {
 		g.Node.IncrementCounter("snapshots_sent")
+		g.snapshotReceivers.recordSnapshot(message.GetTo(), message.Snapshot.GetMetadata().GetIndex())
 	}
 	envelope := g.Node.GetEnvelope(getNodeID(message.GetTo()), false)
 	if g.isDuplicateAppend(message, envelope) {

@@ -3,6 +3,11 @@ package raftgroup
 import (
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // On a slow disk, the next regular checkpoint is due before the last one has ended.
@@ -15,4 +20,65 @@ func TestRegularCheckpointsDoNotStarveATransfer(t *testing.T) {
 	}
 	follower.isIsolated, follower.group.CheckpointBytes = false, 0
 	c.runUntil(func() bool { return follower.counters["snapshots_installed"] > 0 })
+}
+
+// commitCheckpoints commits entries until leader has stored checkpointCount more checkpoints.
+func (c *testCluster) commitCheckpoints(leader *testNode, checkpointCount int) {
+	for end := leader.counters["checkpoints"] + checkpointCount; leader.counters["checkpoints"] < end; {
+		c.commitEntry(leader, "x")
+	}
+}
+
+// startStalledTransfer returns a cluster in which follower has received a snapshot, and its disk is stalled.
+func startStalledTransfer(t *testing.T) (c *testCluster, leader, follower *testNode) {
+	c = startCluster(t)
+	leader, follower = c.nodes[0], c.nodes[2]
+	follower.isIsolated = true
+	c.commitCheckpoints(leader, 3)
+	follower.isIsolated = false
+	c.observeMessage = func(_ *testNode, message *wire.RaftMessage) {
+		if message.Type == int32(raftpb.MsgSnap) {
+			follower.isStalled, c.observeMessage = true, nil
+			follower.group.StartCheckpoint() // The transfer waits for it.
+		}
+	}
+	c.runUntil(follower.group.IsTransferring)
+	return c, leader, follower
+}
+
+func (n *testNode) getFirstLogIndex() uint64 {
+	index, err := n.group.log.FirstIndex()
+	require.NoError(n.cluster.t, err)
+	return index
+}
+
+func TestTransferThatSpansCheckpointsNeedsOneSnapshot(t *testing.T) {
+	c, leader, follower := startStalledTransfer(t)
+	for range 3 {
+		c.commitCheckpoints(leader, 3)
+		c.runFor(snapshotResendInterval)
+	}
+	require.Greater(t, leader.counters["snapshots_sent"], 1)
+	follower.isStalled = false
+	c.runUntil(func() bool { return string(follower.state) == string(leader.state) })
+	require.Equal(t, 1, follower.counters["snapshots_installed"])
+
+	// After it has caught up, the follower no longer delays compaction.
+	c.commitCheckpoints(leader, 2)
+	follower.isIsolated = true
+	c.commitCheckpoints(leader, 3)
+	require.Greater(t, leader.getFirstLogIndex(), leader.group.raft.Status().Progress[follower.group.id].Match+1)
+}
+
+func TestRetentionForATransferEndsAtMaxRetainedBytes(t *testing.T) {
+	const entryCount = 8
+	c, leader, _ := startStalledTransfer(t)
+	snapshotIndex, entry := leader.group.applied, strings.Repeat("x", maxRetainedBytes/entryCount)
+	for range entryCount {
+		c.commitEntry(leader, entry)
+		leader.state, c.nodes[1].state = nil, nil // Keeps the checkpoints small.
+	}
+	require.Equal(t, snapshotIndex+1, leader.getFirstLogIndex())
+	c.commitCheckpoints(leader, 3)
+	require.Greater(t, leader.getFirstLogIndex(), snapshotIndex+entryCount)
 }
