@@ -65,3 +65,26 @@ A catalog record names the shard that uploaded its segment. Two children can eac
 continue its logs from the same offsets. Account keys and links stay valid, since each child keeps the parent's counters and only
 stops serving the other's rows. Index keys hash the account's ID or key, not the shard. No object is rewritten or deleted, so sharing
 needs no reference counts. A child's feed must skip the other child's accounts before the split.
+
+## State
+
+No setting enables the archive, so no node deletes history. Main has the formats, the commands, the cache, the readers' retries and the
+simulator's store. A replica does not run `archiving.Worker` yet, so the simulator's `archive` fault only seals segments. The branch
+`archive-core` adds that and two planted bugs, which have not been run. The branch `store-wiring` adds the settings.
+
+An earlier revision with the worker passed 200 seeds with all faults, half of which archive. Its first sweep failed 52 of 160 seeds, all on
+misses that a reader did not handle: a read-ahead past the end of a backfilled range into older, deleted records, and the replay at start-up.
+Disk use, memory, latency and recovery times were not measured.
+
+What remains:
+
+- Open holds do not stay local. Below the horizon, their captures, voids and expiries need the store.
+- UUIDv7 and ULID enter the filter like random IDs. Its lookups grow with the logarithm of its size.
+- While the store is down, a retry of an archived ID gets a retryable error. It does not ask another region.
+- A damaged object is detected only when it is read, and is not repaired.
+- An account's first statement reads its whole chain, at up to one dependent request per posting.
+- Net change logs and the catalog stay local, and the objects of abandoned uploads stay in the store.
+- Space is freed only on Linux file systems that can punch holes.
+- `backup` and `restore` read archived streams, but are otherwise unchanged: no encryption, and a restore replays all history.
+- `salvage` of a disk with deleted history has no test.
+- Arrivals hold stream offsets in 43 bits, which limits a stream to 8 TiB.
