@@ -578,3 +578,27 @@ The review was independent of the changes, and read each test's history.
 At `af98bb8` all 46 planted bugs of the simulator and all 12 of the scenarios were caught, and the fault suite passed.
 
 `escrowdb demo` passed 24 of 24 runs with two clusters per two cores, and 8 of 24 with six. All 16 failures were timeouts, 11 of them at the start.
+
+## The check at `20c9a7c`
+
+A model that wrote none of the product checked the [promises](../docs/guarantees.md#promises) with the unchanged scripts. Three clusters ran at a time, on 4 cores each
+and on tmpfs. **No run had a wrong answer or lost a write. Unary gRPC and JSON missed deadlines with the `payee` workload.** Every run is listed, and none was repeated.
+
+| Seed | Run | Result |
+| --- | --- | --- |
+| 160001, 160002, 160003 | `record.py`: `mixed`, 40 s; `catch-up`, 70 s; `maintenance`, 50 s | No violation in 219,946 calls |
+| 160004 | `features.py` | 15 `scope`: the script expects scope `write` for `writes:replay`, and the nodes require `admin` |
+| 160005, 160007 | `mixed` and `pauses`, `payee`, SDK, 2,000/s | No violation |
+| 160006, 160009 | `majority`, `peak` with 100,000 accounts, JSON and unary gRPC, 2,000/s | No violation; the JSON generator's lag p99 was 13 ms |
+| 160008 | `mixed`, `payee`, unary gRPC, 1,000/s | **211 `deadline`** |
+| 160010 | The same with JSON | **154 `deadline`** |
+| 160011 | As 160005, on 12 cores, with a launcher that pins each of the 15 nodes to one of them | No violation |
+
+- **The missed deadlines are not fixed, and their cause is not isolated.** The sampled attempts took 2.50 to 2.52 s, which is the generator's own timeout. Most went to `eu`
+  at about the time when it had no majority, and some to other regions. The generator's lag was at most 22 ms.
+- **The tests of `005510f`.** `TestRequestTimesOutAtItsDeadline` requires the exact deadline, also with 8,000 pending requests, as documented. `TestStalledBackendTimesOut` was removed:
+  the backend's timeout and the status 504 are now tested only separately. The read-delay test keeps its 100 ms, and drops the case of a wait longer than the timeout.
+- **The simulator's check of expiries after a restore** now accepts a late one without a majority of right clocks, as the guarantees do, and is stricter for a hold that is overdue at the restore.
+  It is milder than the guarantees for a hold that a wrong majority dated ahead: it accepts any delay, where they allow only the clocks' lead. The same change added that limit to the guarantees.
+
+`full_disk`, the relayed catch-up, `majority` above 2,000/s and the fault suite were not repeated.
