@@ -35,3 +35,8 @@ Encoding a page, and decoding it at the router, are not charged. A router that s
 
 Backfill has the budget and a window that its receiver grants. Summing and staging a net change keep their own rates: the 5 s of convergence wait
 for them, so they would bypass a budget of 5% whenever they matter. The pacing of cuts and of resent calls after an election also remains. None was tried.
+
+## A page of several steps
+
+To bound a step, a page of the feed had been cut from 4,096 to 1,024 arrivals per shard. Each page also waits for a round of the credit barrier, so one
+consumer got at most 1,024 arrivals per shard and round. In seed 4053 of `e018bb0`, with rounds of 100 ms, it could not read 220,000 in 30 s. A page now takes up to 16 steps.

@@ -32,6 +32,6 @@ func BenchmarkNewAccountResponse(b *testing.B) {
 		account.Shares[region] = money.NewSum(25000)
 	}
 	for b.Loop() {
-		reader.NewAccountResponse(operation, &account)
+		_, _ = reader.NewAccountResponse(operation, &account)
 	}
 }

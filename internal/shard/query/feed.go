@@ -6,8 +6,21 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// maxArrivalsPerFeedRead bounds one shard's work for one page of the feed to about a millisecond.
-const maxArrivalsPerFeedRead = 1024
+const (
+	// maxArrivalsPerFeedStep bounds one step to about a millisecond.
+	maxArrivalsPerFeedStep = 1024
+	// Each page waits for a round of the credit barrier, so it must be able to hold many rounds' arrivals.
+	maxArrivalsPerFeedPage = 16 * maxArrivalsPerFeedStep
+)
+
+// feedScan is a page of the feed under construction.
+type feedScan struct {
+	page *wire.FeedPage
+	// position is that of the next arrival, and endIndex the index at which the scan stops.
+	position       feedPosition
+	endIndex       uint64
+	remainingBytes int
+}
 
 // feedPosition is an index into a shard's arrival log, above a checksum of the arrival before it. The checksum
 // exposes a cursor from before the region was restored or rebuilt, which would otherwise skip or repeat payments.
@@ -31,47 +44,67 @@ func (r *Reader) getFeedPosition(index uint64) (_ feedPosition, err error) {
 
 // ReplyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
 func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
-	r.scheduleRead(operation, func() (bool, error) { return false, r.sendArrivals(operation) })
+	var scan *feedScan
+	r.scheduleRead(operation, func() (hasMore bool, err error) {
+		if scan == nil {
+			if scan, err = r.startFeedScan(operation); scan == nil {
+				return false, err
+			}
+		}
+		return r.continueFeedScan(operation, scan)
+	})
 }
 
-func (r *Reader) sendArrivals(operation *call.Operation) error {
+// startFeedScan returns nil after an error, or if it has rejected operation.
+func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 	index, arrivalCount := operation.PageStart>>feedChecksumBits, r.ledger.GetArrivalCount()
 	if operation.PageSize == 0 || index > arrivalCount {
 		index = arrivalCount
 	}
 	position, err := r.getFeedPosition(index)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if operation.PageSize > 0 && position != operation.PageStart {
 		r.reply.SendFailure(operation, wire.Code_RESTORED, "the history of shard %d has been replaced since cursor was issued; "+
 			"discard what the feed gave, and rebuild it from the empty cursor", r.shard)
-		return nil
+		return nil, nil
 	}
 	// A token promises that the client's payments are listed, which netted ones are not yet.
 	for origin, timestamp := range operation.Token[:min(len(operation.Token), r.turn.RegionCount)] {
 		if missing := r.ledger.GetMissingHistory(origin); missing.Size > 0 && timestamp > missing.Timestamp && !r.RequireHistory(operation) {
-			return nil
+			return nil, nil
 		}
 	}
-	page, remainingBytes := new(wire.FeedPage), wire.MaxPageBytes/r.turn.ShardCount
+	_, isIncomplete := r.ledger.FindIncompleteOrigin()
+	endIndex := min(arrivalCount, index+maxArrivalsPerFeedPage)
+	return &feedScan{
+		page: &wire.FeedPage{HasMore: endIndex < arrivalCount || isIncomplete}, position: position, endIndex: endIndex,
+		remainingBytes: wire.MaxPageBytes / r.turn.ShardCount,
+	}, nil
+}
+
+func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (hasMore bool, err error) {
+	page, index := scan.page, scan.position>>feedChecksumBits
 	var record ledger.Record
-	for end := min(arrivalCount, index+maxArrivalsPerFeedRead); index < end && len(page.Payments) < int(operation.PageSize) &&
-		remainingBytes > 0; {
+	for stepEnd := index + maxArrivalsPerFeedStep; index < scan.endIndex && len(page.Payments) < int(operation.PageSize) &&
+		scan.remainingBytes > 0; {
+		if index == stepEnd {
+			return true, nil
+		}
 		if err := r.ledger.ReadArrival(index, &record); err != nil {
-			return err
+			return false, err
 		}
 		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindRecorded &&
 			(record.Kind != ledger.KindGrant || record.GetFeedCorrection() != 0) {
 			payment := r.DescribePayment(&record)
-			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, position)
-			remainingBytes -= payment.SizeVT()
+			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, scan.position)
+			scan.remainingBytes -= payment.SizeVT()
 		}
 		index++
-		position = newFeedPosition(index, &record)
+		scan.position = newFeedPosition(index, &record)
 	}
-	_, isIncomplete := r.ledger.FindIncompleteOrigin()
-	page.Positions, page.HasMore = append(page.Positions, position), index < arrivalCount || isIncomplete
+	page.Positions, page.HasMore = append(page.Positions, scan.position), page.HasMore || index < scan.endIndex
 	r.reply(operation, &wire.Response{Feed: page})
-	return nil
+	return false, nil
 }

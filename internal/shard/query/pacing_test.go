@@ -133,3 +133,22 @@ func TestHistoryReadQueueIsPacedAndBounded(t *testing.T) {
 	f.runTick()
 	require.Empty(t, f.responses, "expired reads are dropped")
 }
+
+func TestFeedPageSpansSeveralSteps(t *testing.T) {
+	const arrivalCount = 3 * maxArrivalsPerFeedStep
+	f := newReaderFixture(t)
+	var entry []byte
+	for index := 1; index < arrivalCount; index++ {
+		entry = appendOpening(entry, index)
+	}
+	require.NoError(t, f.Ledger.Apply(entry))
+	operation := f.newOperation(0)
+	operation.PageSize = 2 * arrivalCount
+	f.reader.ReplyWithArrivals(operation)
+	require.True(t, f.reader.continueReads())
+	require.Empty(t, f.responses)
+	require.NoError(t, f.Ledger.Apply(appendOpening(nil, arrivalCount)))
+	f.runTick()
+	require.Len(t, f.responses[0].Feed.Payments, arrivalCount)
+	require.False(t, f.responses[0].Feed.HasMore, "an arrival after the first step belongs to the next page")
+}
