@@ -18,7 +18,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"server transport console credentials statementcsv",
 		"replica",
 		"shard coordinator",
-		"shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",
+		"shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",
 		"link router shard/call shard/proposal",
 		"outbox turn",
 		"diskrepair raftgroup rights witness",
