@@ -70,7 +70,7 @@ func newOperationError(err error, retryDelay time.Duration) *pb.OperationError {
 	errorStatus := status.Convert(err)
 	result := &pb.OperationError{Code: int32(errorStatus.Code()), Message: errorStatus.Message()}
 	if errorStatus.Code() == codes.ResourceExhausted {
-		result.RetryAfterMs = roundUpToMilliseconds(retryDelay)
+		result.RetryAfterMs = new(roundUpToMilliseconds(retryDelay))
 	}
 	return result
 }

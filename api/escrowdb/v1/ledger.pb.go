@@ -4609,7 +4609,7 @@ type OperationError struct {
 	Code    int32  `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With RESOURCE_EXHAUSTED: the time to wait before a retry.
-	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs  *uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3,oneof" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4659,8 +4659,8 @@ func (x *OperationError) GetMessage() string {
 }
 
 func (x *OperationError) GetRetryAfterMs() uint32 {
-	if x != nil {
-		return x.RetryAfterMs
+	if x != nil && x.RetryAfterMs != nil {
+		return *x.RetryAfterMs
 	}
 	return 0
 }
@@ -5297,11 +5297,12 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"operations\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"d\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"|\n" +
 	"\x0eOperationError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xf3\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rH\x00R\fretryAfterMs\x88\x01\x01B\x11\n" +
+	"\x0f_retry_after_ms\"\xf3\x01\n" +
 	"\x06Result\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x122\n" +
 	"\x05write\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseH\x00R\x05write\x120\n" +
@@ -5661,6 +5662,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_FreezeAccount)(nil),
 		(*Operation_UnfreezeAccount)(nil),
 	}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),

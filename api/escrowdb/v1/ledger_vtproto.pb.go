@@ -4124,8 +4124,8 @@ func (m *OperationError) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RetryAfterMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
+	if m.RetryAfterMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RetryAfterMs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -6078,8 +6078,8 @@ func (m *OperationError) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RetryAfterMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
+	if m.RetryAfterMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RetryAfterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17981,7 +17981,7 @@ func (m *OperationError) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMs", wireType)
 			}
-			m.RetryAfterMs = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -17991,11 +17991,12 @@ func (m *OperationError) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RetryAfterMs |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.RetryAfterMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30790,7 +30791,7 @@ func (m *OperationError) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMs", wireType)
 			}
-			m.RetryAfterMs = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -30800,11 +30801,12 @@ func (m *OperationError) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RetryAfterMs |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.RetryAfterMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
