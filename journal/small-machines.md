@@ -91,3 +91,56 @@ With 40,000,000 accounts, three things appeared that no small run had shown.
   one gave 10.5 and 8.7 s for 650 s partitions, but the load had stopped. With fourfold encoding steps and window, and the
   load running, balances had not agreed after 13 s. [catch-up.md](catch-up.md) has the causes and the fix.
 - **The audit took up to 19 s.** Summing unchanged accounts in place gave 5 to 14 s; the first figure included a catch-up.
+
+## Real clusters before the one-commit confirmation
+
+Each node is a virtual machine with one AMD EPYC core and 4 GiB, in five regions with the default round trips, and with TLS.
+The network is tunnelled in user space, so a packet costs a machine 140 to 200 µs, and the machines' speeds differ by up to
+2x. Generators have 8 cores and no added delay to any region. All runs are `peak` with its reads and 40,000,000 accounts:
+
+```sh
+escrowdb init --hosts hosts.txt --shards 4    # then format and start the nodes, as in deployment.md
+escrowdb bench --endpoints cluster/endpoints.json --workload peak --accounts 40000000 --rate 60000 --duration 10m \
+  --batch-interval 3ms --audit-interval 4m --settle-timeout 6m --json
+```
+
+**These machines hold the rate, and miss every latency target.** No run in the table had a violation or an unknown outcome.
+
+![Throughput and latency against machine count](../docs/scale.svg)
+
+| Nodes, shards | Commit | Offered/s | Confirmed/s | `on_time_share` | `local_p50_ms` | `local_p99_ms` | Worst 5 s p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Target | | | | 0.985 | | 15 | 30 |
+| 30, 2 | `f4e0086` | 60,000 | 58,376 | 0.40 | 38 | 451 | 3,885 |
+| 60, 4 | `d35097b` | 60,000 | 58,374 | 0.27 | 48 | 193 | 346 |
+| 60, 4, three runs on other machines | `f4e0086` | 60,000 | 58,395, 58,421, 58,397 | 0.38, 0.38, 0.35 | 37, 37, 40 | 163, 158, 193 | 327, 410, 435 |
+| 60, 4, one leader's machine destroyed in each region | `f4e0086` | 60,000 | 58,373 | 0.36 | 39 | 190 | 473 |
+| 245, 16, the 30 s before [its faults](../docs/performance.md#catch-up) | `5fd68c1` | 300,000 | 291,388 | 0.04 | 149 | 824 | |
+| 485, 32, the same | `d35097b` | 400,000 | 386,574 | 0.05 | 124 | 2,721 | |
+
+The rest of the offered payments were refused for lack of funds, except for 489 false refusals in the 20 s in which the five
+machines were destroyed. The machines differ more than the commits: in six alternating 25 s runs on the same 60, with 1,000,000
+accounts and no verification, `dfce891` had 0.31 to 0.38 on time and `ec70616` had 0.26 to 0.28.
+
+The two large runs have five generators, `--batch-interval 6ms` and 0.1% loss between regions, and their latencies are those of the
+median second. The 485-node report is marked **invalid**, since a generator's lag p99 was 92 ms; its latencies include that
+lag. Part of that cluster was overloaded: over the whole run, 0.1% of the payments took over 36 s. About 100 payments from those
+30 s were falsely refused, probably when they were decided in the later partition.
+
+485 nodes are the largest real run. **1,000 machines have only been simulated** ([journal](scale-simulation.md)), without a
+CPU limit, where 1,000,000 payments/s had a local p99 of 149 ms with the pacing of one-core nodes. The target there, 600,000/s
+with a p99 of 30 ms, is **not met**.
+
+The bottleneck is the packet rate of each shard's leader, which saturates its machine while followers use about a third of
+theirs. A transfer crosses five round trips and two syncs, 10 ms here with no waiting at all. More machines raise
+the throughput and the latency, because every leader exchanges credits with every other. No count of them held 30 ms.
+[The journal](small-machines.md) has the roofline and the attempts.
+
+| On 60 nodes, at `d35097b` | Figure | Target |
+| --- | --- | --- |
+| Opening the accounts | 115 s | 180 s |
+| Slower of two audits under load | 2.8 s | 10 s |
+| Largest heap, with 10,000,000 accounts, at the start and after 10 minutes | 1.10 and 1.13 GB | flat |
+| CPU per payment, all nodes | 223 µs | |
+| Bytes per payment between regions; to disk | 377; 4,800 | |
+| Restart with a cold page cache after the load, three nodes, at `dfce891` | 8.4, 9.9, 10.5 s | 15 s |
