@@ -15,7 +15,7 @@ import (
 
 func TestRetryWaitsAsLongAsTheNodeAsks(t *testing.T) {
 	source, pending, startTime := new(node), new(operation), time.Now()
-	rejection := &pb.OperationError{Code: int32(codes.ResourceExhausted), RetryAfterMs: 1500}
+	rejection := &pb.OperationError{Code: int32(codes.ResourceExhausted), RetryAfterMs: new(uint32(1500))}
 	new(Client).retryOperations([]*operation{pending}, source, source.getFailure(&pb.Result{Response: &pb.Result_Error{Error: rejection}}))
 	require.GreaterOrEqual(t, pending.dueTime.Sub(startTime), 1500*time.Millisecond)
 
