@@ -595,10 +595,11 @@ and on tmpfs. **No run had a wrong answer or lost a write. Unary gRPC and JSON m
 | 160011 | As 160005, on 12 cores, with a launcher that pins each of the 15 nodes to one of them | No violation |
 
 - **The missed deadlines are not fixed, and their cause is not isolated.** The sampled attempts took 2.50 to 2.52 s, which is the generator's own timeout. Most went to `eu`
-  at about the time when it had no majority, and some to other regions. The generator's lag was at most 22 ms.
+  at about the time when it had no majority, and some to other regions. The generator's lag was at most 22 ms. By the code, the cause is
+  probably in `bench`: `sendAttempt` applies the unary limit of 2 s to the payees' reactions, which use the SDK and its 2.5 s. That was not tested.
 - **The tests of `005510f`.** `TestRequestTimesOutAtItsDeadline` requires the exact deadline, also with 8,000 pending requests, as documented. `TestStalledBackendTimesOut` was removed:
   the backend's timeout and the status 504 are now tested only separately. The read-delay test keeps its 100 ms, and drops the case of a wait longer than the timeout.
-- **The simulator's check of expiries after a restore** now accepts a late one without a majority of right clocks, as the guarantees do, and is stricter for a hold that is overdue at the restore.
+- **A proposed check of expiries after a restore** (`c4949bd`, not merged) accepts a late one without a majority of right clocks, as the guarantees do, and is stricter for a hold that is overdue at the restore.
   It is milder than the guarantees for a hold that a wrong majority dated ahead: it accepts any delay, where they allow only the clocks' lead. The same change added that limit to the guarantees.
 
 `full_disk`, the relayed catch-up, `majority` above 2,000/s and the fault suite were not repeated.
