@@ -137,6 +137,9 @@ func (c *Replica) Apply(entry []byte) error {
 // CanApply implements raftgroup.StateMachine.
 func (c *Replica) CanApply() bool { return true }
 
+// IsReadyToLead implements raftgroup.StateMachine.
+func (c *Replica) IsReadyToLead() bool { return true }
+
 // IsBacklogged implements raftgroup.StateMachine.
 func (c *Replica) IsBacklogged() bool { return false }
 

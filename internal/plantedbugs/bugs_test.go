@@ -56,6 +56,12 @@ var scenarioBugs = []plantedBug{
 }
 
 var plantedBugs = []plantedBug{
+	{"delete_before_verification", "archive", []substitution{
+		{"archive/upload.go", "err == nil && bytes.Equal(data, o.data)", "true || bytes.Equal(data, o.data)"},
+	}},
+	{"propose_without_evidence", "archive", []substitution{
+		{"ledger/command.go", "append(entry, write.evidence...)", "append(entry, write.evidence[:0]...)"},
+	}},
 	{"payee_table_wrong_key", "loss", []substitution{
 		{"shard/payeetable/page.go", "size]), end, money", "size]), start, money"},
 	}},

@@ -127,7 +127,7 @@ func (g *Group) Tick(now time.Duration) {
 	if silence >= leaderTimeout && g.state.Lead != raft.None {
 		_ = g.raft.ForgetLeader() // It cannot fail on a follower.
 	}
-	if silence >= g.timers.campaignSilence && g.isVoter(g.id) && g.machine.CanApply() {
+	if silence >= g.timers.campaignSilence && g.isVoter(g.id) && g.machine.CanApply() && g.machine.IsReadyToLead() {
 		// The wait grows with the silence, so that an election can finish on a disk of any speed.
 		retry := min(4*campaignStagger+g.timers.silence/8, time.Second)
 		g.timers.campaignSilence = silence + retry + time.Duration(g.Random.Int64N(int64(retry)))

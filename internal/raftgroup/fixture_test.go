@@ -179,6 +179,7 @@ func (n *testNode) RestoreState(state []byte) error {
 }
 
 func (n *testNode) EncodeState() []byte                               { return []byte(string(n.state)) }
+func (n *testNode) IsReadyToLead() bool                               { return true }
 func (n *testNode) CanApply() bool                                    { return true }
 func (n *testNode) IsBacklogged() bool                                { return false }
 func (n *testNode) SyncFiles(done func([]byte, func()))               { done(nil, func() {}) }

@@ -24,6 +24,8 @@ type StateMachine interface {
 	Apply(entry []byte) error
 	// CanApply reports whether Apply may be called now.
 	CanApply() bool
+	// IsReadyToLead reports whether the replica has all that a leader needs.
+	IsReadyToLead() bool
 	// IsBacklogged reports whether the disk is too far behind for more history to be added.
 	IsBacklogged() bool
 	EncodeState() []byte

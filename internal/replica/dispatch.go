@@ -53,6 +53,11 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 			leader.ReceiveCuts(batch.Cuts)
 		}
 	}
+	for _, message := range envelope.SegmentUploads {
+		if int(message.Shard) < h.ShardCount && h.shards[message.Shard] != nil {
+			h.shards[message.Shard].ReceiveSegmentUpload(from, message)
+		}
+	}
 	for index, received := range envelope.Calls {
 		if index%ledger.PrefetchBatchSize == 0 {
 			h.directory.PrefetchPayees(envelope.Calls[index:])

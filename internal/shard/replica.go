@@ -3,13 +3,17 @@
 package shard
 
 import (
+	"woodhaven.example/escrowdb/internal/archive"
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/replication"
 	"woodhaven.example/escrowdb/internal/router"
+	"woodhaven.example/escrowdb/internal/shard/archiving"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/walltime"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // urgentReplayStepCount is the number of replay steps per tick while the shard has no leader. It fills the tick, of which one
@@ -38,13 +42,14 @@ type Replica struct {
 	deferred   deferredWrites
 	sums       *replication.ReadySums
 	audits     *followerAudits
+	archiving  *archiving.Worker
 }
 
 // NewReplica returns a replica that has not started.
 func NewReplica(services Services, state *ledger.Ledger) *Replica {
 	return &Replica{
 		Ledger: state, services: services, turn: services.Turn, shard: state.GetShard(), sums: replication.NewReadySums(services.Turn, state),
-		audits: newFollowerAudits(services, state),
+		audits: newFollowerAudits(services, state), archiving: archiving.NewWorker(services.Turn, services.Outbox, state),
 	}
 }
 
@@ -68,6 +73,7 @@ func (s *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
 // EndTerm drops the state of the leader, if this replica is one.
 func (s *Replica) EndTerm() {
 	if s.leader != nil {
+		s.leader.reader.Close()
 		s.leader.hasEnded, s.leader = true, nil
 		s.SetObserver(nil)
 	}
@@ -116,16 +122,22 @@ func (s *Replica) ObserveNewLeader(group int) {
 // Tick runs timers and background work.
 func (s *Replica) Tick() {
 	for count := 1; count < urgentReplayStepCount && s.turn.Err == nil && !s.IsCurrent() && !s.turn.HasLeader(s.shard); count++ {
-		s.turn.RecordFailure(s.RunBackgroundWork())
+		s.turn.RecordFailure(archive.IgnoreMiss(s.RunBackgroundWork()))
 	}
-	if s.turn.RecordFailure(s.RunBackgroundWork()); s.HasFileStep() {
+	if s.turn.RecordFailure(archive.IgnoreMiss(s.RunBackgroundWork())); s.HasFileStep() {
 		s.turn.Background.OfferStep(func() bool {
 			s.turn.RecordFailure(s.RunFileStep())
 			return s.HasFileStep()
 		})
 	}
 	s.audits.handleTick()
-	s.turn.RecordFailure(s.sums.Tick())
+	if !s.group.IsTransferring() {
+		s.CancelTransfer()
+	}
+	if s.archiving.Tick(); s.NeedsCheckpoint() {
+		s.group.StartCheckpoint()
+	}
+	s.turn.RecordFailure(archive.IgnoreMiss(s.sums.Tick()))
 	s.group.SetStallExpected(s.sums.IsBusyWithNets())
 	s.group.SetExtraHandbackDelay(s.sums.GetRebuildTime())
 	if s.leader != nil {
@@ -147,4 +159,22 @@ func (s *Replica) RestoreState(state []byte) error {
 	err := s.Ledger.RestoreState(state)
 	s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
 	return err
+}
+
+// IsReadyToLead implements raftgroup.StateMachine.
+func (s *Replica) IsReadyToLead() bool { return s.IsCurrent() && s.HasCompleteFilter() }
+
+// ReadHistory implements raftgroup.StateMachine.
+func (s *Replica) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, error) {
+	s.archiving.PinBase()
+	return s.Ledger.ReadHistory(request, sizeLimit)
+}
+
+// ReceiveSegmentUpload takes a message from another replica. One that may have diverged uploads nothing.
+func (s *Replica) ReceiveSegmentUpload(from config.NodeID, message *wire.SegmentUpload) {
+	if message.IsReply && s.leader != nil {
+		s.leader.archiving.ReceiveReply(message)
+	} else if !message.IsReply && s.CountMismatches() == 0 {
+		s.archiving.ReceiveRequest(from, message)
+	}
 }
