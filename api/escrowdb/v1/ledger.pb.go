@@ -185,6 +185,8 @@ const (
 	PaymentKind_unfreeze         PaymentKind = 11
 	// The sum of an account's payments in a period that a restore kept only as net changes. Its amount may be negative.
 	PaymentKind_summary PaymentKind = 12
+	// A change of the account's rights_regions.
+	PaymentKind_rights_change PaymentKind = 20
 )
 
 // Enum value maps for PaymentKind.
@@ -203,6 +205,7 @@ var (
 		10: "freeze",
 		11: "unfreeze",
 		12: "summary",
+		20: "rights_change",
 	}
 	PaymentKind_value = map[string]int32{
 		"kind_unspecified": 0,
@@ -218,6 +221,7 @@ var (
 		"freeze":           10,
 		"unfreeze":         11,
 		"summary":          12,
+		"rights_change":    20,
 	}
 )
 
@@ -391,7 +395,9 @@ type CreateAccountRequest struct {
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Freeze the account atomically with its opening. The freeze has the ID `<region>.opening-freeze`.
-	Frozen        bool `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Frozen bool `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// The regions that keep the account's rights, its home first. Others may still borrow. Default: all, at home in the owner of id.
+	RightsRegions []string `protobuf:"bytes,7,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +472,13 @@ func (x *CreateAccountRequest) GetFrozen() bool {
 		return x.Frozen
 	}
 	return false
+}
+
+func (x *CreateAccountRequest) GetRightsRegions() []string {
+	if x != nil {
+		return x.RightsRegions
+	}
+	return nil
 }
 
 type DepositRequest struct {
@@ -1323,6 +1336,86 @@ func (x *UnfreezeRequest) GetFreezeId() string {
 	return ""
 }
 
+// Of concurrent changes in two regions, the one with the later time holds everywhere.
+type SetRightsRegionsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// As in CreateAccountRequest. Empty restores the default.
+	RightsRegions []string `protobuf:"bytes,3,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRightsRegionsRequest) Reset() {
+	*x = SetRightsRegionsRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRightsRegionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRightsRegionsRequest) ProtoMessage() {}
+
+func (x *SetRightsRegionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRightsRegionsRequest.ProtoReflect.Descriptor instead.
+func (*SetRightsRegionsRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetRightsRegionsRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *SetRightsRegionsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SetRightsRegionsRequest) GetRightsRegions() []string {
+	if x != nil {
+		return x.RightsRegions
+	}
+	return nil
+}
+
+func (x *SetRightsRegionsRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *SetRightsRegionsRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 // RegionProgress tells which regions are known to have applied a write.
 type RegionProgress struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1335,7 +1428,7 @@ type RegionProgress struct {
 
 func (x *RegionProgress) Reset() {
 	*x = RegionProgress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1440,7 @@ func (x *RegionProgress) String() string {
 func (*RegionProgress) ProtoMessage() {}
 
 func (x *RegionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1453,7 @@ func (x *RegionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionProgress.ProtoReflect.Descriptor instead.
 func (*RegionProgress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegionProgress) GetApplied() []string {
@@ -1393,14 +1486,16 @@ type WriteResponse struct {
 	// The freezes that a confirmed unfreeze lifted. A replay lifts only those.
 	LiftedFreezeIds []string `protobuf:"bytes,8,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
 	// When a confirmed hold expires, in nanoseconds since 1970. A replay keeps it. It is absent if the region did not know the time.
-	HoldDeadline  *uint64 `protobuf:"fixed64,9,opt,name=hold_deadline,json=holdDeadline,proto3,oneof" json:"hold_deadline,omitempty"`
+	HoldDeadline *uint64 `protobuf:"fixed64,9,opt,name=hold_deadline,json=holdDeadline,proto3,oneof" json:"hold_deadline,omitempty"`
+	// As in Payment. A retry returns the name that the first request recorded.
+	TokenName     *string `protobuf:"bytes,20,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1507,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1520,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteResponse) GetId() string {
@@ -1491,6 +1586,13 @@ func (x *WriteResponse) GetHoldDeadline() uint64 {
 	return 0
 }
 
+func (x *WriteResponse) GetTokenName() string {
+	if x != nil && x.TokenName != nil {
+		return *x.TokenName
+	}
+	return ""
+}
+
 type GetAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1503,7 +1605,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1617,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1630,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetAccountRequest) GetId() string {
@@ -1558,14 +1660,20 @@ type Account struct {
 	Reference string            `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
 	Metadata  map[string]string `protobuf:"bytes,9,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The freezes that nothing has lifted, oldest first.
-	Freezes       []*Freeze `protobuf:"bytes,10,rep,name=freezes,proto3" json:"freezes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Freezes []*Freeze `protobuf:"bytes,10,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	// The regions that keep the account's rights, its home first. Empty by default.
+	RightsRegions []string `protobuf:"bytes,11,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
+	// The name of the API token that opened the account.
+	TokenName *string `protobuf:"bytes,12,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
+	// The hints that have not expired, each with the seconds that it has left.
+	PlacementHints []*PlacementHint `protobuf:"bytes,13,rep,name=placement_hints,json=placementHints,proto3" json:"placement_hints,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1685,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1698,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Account) GetId() string {
@@ -1663,19 +1771,42 @@ func (x *Account) GetFreezes() []*Freeze {
 	return nil
 }
 
+func (x *Account) GetRightsRegions() []string {
+	if x != nil {
+		return x.RightsRegions
+	}
+	return nil
+}
+
+func (x *Account) GetTokenName() string {
+	if x != nil && x.TokenName != nil {
+		return *x.TokenName
+	}
+	return ""
+}
+
+func (x *Account) GetPlacementHints() []*PlacementHint {
+	if x != nil {
+		return x.PlacementHints
+	}
+	return nil
+}
+
 // Freeze is one freeze of an account. GetPayment also returns its metadata.
 type Freeze struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	Reference     string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Time      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	Reference string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The name of the API token that made the freeze.
+	TokenName     *string `protobuf:"bytes,4,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1818,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1831,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Freeze) GetId() string {
@@ -1724,6 +1855,13 @@ func (x *Freeze) GetReference() string {
 	return ""
 }
 
+func (x *Freeze) GetTokenName() string {
+	if x != nil && x.TokenName != nil {
+		return *x.TokenName
+	}
+	return ""
+}
+
 type BatchGetAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -1733,7 +1871,7 @@ type BatchGetAccountsRequest struct {
 
 func (x *BatchGetAccountsRequest) Reset() {
 	*x = BatchGetAccountsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1883,7 @@ func (x *BatchGetAccountsRequest) String() string {
 func (*BatchGetAccountsRequest) ProtoMessage() {}
 
 func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1896,7 @@ func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BatchGetAccountsRequest) GetIds() []string {
@@ -1778,7 +1916,7 @@ type BatchGetAccountsResponse struct {
 
 func (x *BatchGetAccountsResponse) Reset() {
 	*x = BatchGetAccountsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1928,7 @@ func (x *BatchGetAccountsResponse) String() string {
 func (*BatchGetAccountsResponse) ProtoMessage() {}
 
 func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1941,7 @@ func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BatchGetAccountsResponse) GetAccounts() []*Account {
@@ -1823,7 +1961,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1973,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1986,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetPaymentRequest) GetAccountId() string {
@@ -1893,14 +2031,20 @@ type Payment struct {
 	// Marks a freeze or unfreeze that the first release stored. It lifts each such freeze of its account with an earlier time.
 	OrderedByTime *bool `protobuf:"varint,31,opt,name=ordered_by_time,json=orderedByTime,proto3,oneof" json:"ordered_by_time,omitempty"`
 	// What a summary adds to the held amount. It may be negative.
-	HeldChange    *int64 `protobuf:"varint,45,opt,name=held_change,json=heldChange,proto3,oneof" json:"held_change,omitempty"`
+	HeldChange *int64 `protobuf:"varint,45,opt,name=held_change,json=heldChange,proto3,oneof" json:"held_change,omitempty"`
+	// The name of the API token that made an opening, deposit, freeze, unfreeze or rights change.
+	TokenName *string `protobuf:"bytes,50,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
+	// The name of the admin token that replayed such a write after a restore. token_name is then that of the replayed answer.
+	ReplayTokenName *string `protobuf:"bytes,51,opt,name=replay_token_name,json=replayTokenName,proto3,oneof" json:"replay_token_name,omitempty"`
+	// Of an opening or a rights change.
+	RightsRegions []string `protobuf:"bytes,52,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2056,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2069,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Payment) GetId() string {
@@ -2061,6 +2205,27 @@ func (x *Payment) GetHeldChange() int64 {
 	return 0
 }
 
+func (x *Payment) GetTokenName() string {
+	if x != nil && x.TokenName != nil {
+		return *x.TokenName
+	}
+	return ""
+}
+
+func (x *Payment) GetReplayTokenName() string {
+	if x != nil && x.ReplayTokenName != nil {
+		return *x.ReplayTokenName
+	}
+	return ""
+}
+
+func (x *Payment) GetRightsRegions() []string {
+	if x != nil {
+		return x.RightsRegions
+	}
+	return nil
+}
+
 type GetHoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AccountId     string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -2071,7 +2236,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2248,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2261,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetHoldRequest) GetAccountId() string {
@@ -2135,7 +2300,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2312,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2325,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hold) GetId() string {
@@ -2271,7 +2436,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2448,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2461,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatementRequest) GetAccountId() string {
@@ -2355,7 +2520,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2532,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2545,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Statement) GetAccountId() string {
@@ -2456,7 +2621,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2633,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2646,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetBalanceRequest) GetAccountId() string {
@@ -2513,7 +2678,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2690,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2703,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Balance) GetAccountId() string {
@@ -2589,7 +2754,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2766,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2779,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListChangesRequest) GetCursor() string {
@@ -2646,7 +2811,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2823,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2836,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Payment {
@@ -2717,7 +2882,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2894,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2907,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEntriesRequest) GetAccountId() string {
@@ -2797,7 +2962,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2974,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2987,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Entry) GetPaymentId() string {
@@ -2906,7 +3071,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3083,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3096,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -2964,7 +3129,7 @@ type PlacementHint struct {
 
 func (x *PlacementHint) Reset() {
 	*x = PlacementHint{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3141,7 @@ func (x *PlacementHint) String() string {
 func (*PlacementHint) ProtoMessage() {}
 
 func (x *PlacementHint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3154,7 @@ func (x *PlacementHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementHint.ProtoReflect.Descriptor instead.
 func (*PlacementHint) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PlacementHint) GetAccountId() string {
@@ -3028,7 +3193,7 @@ type GetAuditRequest struct {
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3205,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3218,7 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 type CurrencyTotal struct {
@@ -3069,7 +3234,7 @@ type CurrencyTotal struct {
 
 func (x *CurrencyTotal) Reset() {
 	*x = CurrencyTotal{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3246,7 @@ func (x *CurrencyTotal) String() string {
 func (*CurrencyTotal) ProtoMessage() {}
 
 func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3259,7 @@ func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyTotal.ProtoReflect.Descriptor instead.
 func (*CurrencyTotal) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CurrencyTotal) GetCurrency() string {
@@ -3133,7 +3298,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3310,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3323,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Audit) GetTotals() []*CurrencyTotal {
@@ -3199,7 +3364,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3376,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3389,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetStatusRequest) GetHotAccountCount() uint32 {
@@ -3246,7 +3411,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3423,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3436,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HotAccount) GetId() string {
@@ -3312,7 +3477,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3489,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3502,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -3432,7 +3597,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3609,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3622,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -3517,7 +3682,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3694,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3707,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 type Configuration struct {
@@ -3555,7 +3720,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3732,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3745,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Configuration) GetContent() string {
@@ -3598,7 +3763,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3775,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3788,158 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
+}
+
+type ListConfigurationChangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListConfigurationChangesRequest) Reset() {
+	*x = ListConfigurationChangesRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListConfigurationChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListConfigurationChangesRequest) ProtoMessage() {}
+
+func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListConfigurationChangesRequest.ProtoReflect.Descriptor instead.
+func (*ListConfigurationChangesRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+type ConfigurationChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the configuration that made the change. Concurrent changes can have equal versions.
+	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Time      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	TokenName string                 `protobuf:"bytes,3,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	// What changed, such as `create token "checkout" with scope payments`.
+	Description   string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigurationChange) Reset() {
+	*x = ConfigurationChange{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigurationChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigurationChange) ProtoMessage() {}
+
+func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
+func (*ConfigurationChange) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ConfigurationChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ConfigurationChange) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *ConfigurationChange) GetTokenName() string {
+	if x != nil {
+		return x.TokenName
+	}
+	return ""
+}
+
+func (x *ConfigurationChange) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+type ListConfigurationChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Changes       []*ConfigurationChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListConfigurationChangesResponse) Reset() {
+	*x = ListConfigurationChangesResponse{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListConfigurationChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListConfigurationChangesResponse) ProtoMessage() {}
+
+func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListConfigurationChangesResponse.ProtoReflect.Descriptor instead.
+func (*ListConfigurationChangesResponse) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ListConfigurationChangesResponse) GetChanges() []*ConfigurationChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
 }
 
 // A write as a client sent it, and the answer that it got.
@@ -3642,7 +3958,7 @@ type AnsweredWrite struct {
 
 func (x *AnsweredWrite) Reset() {
 	*x = AnsweredWrite{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3970,7 @@ func (x *AnsweredWrite) String() string {
 func (*AnsweredWrite) ProtoMessage() {}
 
 func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3983,7 @@ func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
 func (*AnsweredWrite) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AnsweredWrite) GetRequest() *Operation {
@@ -3701,7 +4017,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +4029,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +4042,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -3747,7 +4063,7 @@ type ReplayResult struct {
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +4075,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +4088,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -3799,7 +4115,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +4127,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +4140,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -3848,7 +4164,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +4176,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +4189,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -3922,7 +4238,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4250,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4263,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -3995,7 +4311,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4323,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4336,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -4054,7 +4370,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4382,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4395,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -4150,7 +4466,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4478,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4491,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4308,6 +4624,7 @@ type Operation struct {
 	//	*Operation_Refund
 	//	*Operation_FreezeAccount
 	//	*Operation_UnfreezeAccount
+	//	*Operation_SetRightsRegions
 	Request       isOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4315,7 +4632,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4327,7 +4644,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4340,7 +4657,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -4465,6 +4782,15 @@ func (x *Operation) GetUnfreezeAccount() *UnfreezeRequest {
 	return nil
 }
 
+func (x *Operation) GetSetRightsRegions() *SetRightsRegionsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_SetRightsRegions); ok {
+			return x.SetRightsRegions
+		}
+	}
+	return nil
+}
+
 type isOperation_Request interface {
 	isOperation_Request()
 }
@@ -4517,6 +4843,10 @@ type Operation_UnfreezeAccount struct {
 	UnfreezeAccount *UnfreezeRequest `protobuf:"bytes,13,opt,name=unfreeze_account,json=unfreezeAccount,proto3,oneof"`
 }
 
+type Operation_SetRightsRegions struct {
+	SetRightsRegions *SetRightsRegionsRequest `protobuf:"bytes,20,opt,name=set_rights_regions,json=setRightsRegions,proto3,oneof"`
+}
+
 func (*Operation_CreateAccount) isOperation_Request() {}
 
 func (*Operation_Deposit) isOperation_Request() {}
@@ -4541,6 +4871,8 @@ func (*Operation_FreezeAccount) isOperation_Request() {}
 
 func (*Operation_UnfreezeAccount) isOperation_Request() {}
 
+func (*Operation_SetRightsRegions) isOperation_Request() {}
+
 type OperationBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -4554,7 +4886,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4566,7 +4898,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4579,7 +4911,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -4616,7 +4948,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +4960,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4973,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -4681,7 +5013,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +5025,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +5038,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -4802,7 +5134,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4814,7 +5146,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4827,7 +5159,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -4862,14 +5194,15 @@ var File_api_escrowdb_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/escrowdb/v1/ledger.proto\x12\vescrowdb.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1fgoogle/api/field_behavior.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb5\x02\n" +
+	"\x1capi/escrowdb/v1/ledger.proto\x12\vescrowdb.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1fgoogle/api/field_behavior.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdc\x02\n" +
 	"\x14CreateAccountRequest\x12\x13\n" +
 	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1f\n" +
 	"\bcurrency\x18\x02 \x01(\tB\x03\xe0A\x02R\bcurrency\x12'\n" +
 	"\x0fopening_balance\x18\x03 \x01(\x03R\x0eopeningBalance\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12K\n" +
 	"\bmetadata\x18\x05 \x03(\v2/.escrowdb.v1.CreateAccountRequest.MetadataEntryR\bmetadata\x12\x16\n" +
-	"\x06frozen\x18\x06 \x01(\bR\x06frozen\x1a;\n" +
+	"\x06frozen\x18\x06 \x01(\bR\x06frozen\x12%\n" +
+	"\x0erights_regions\x18\a \x03(\tR\rrightsRegions\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x02\n" +
@@ -4983,10 +5316,20 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_freeze_id\"D\n" +
+	"_freeze_id\"\xa4\x02\n" +
+	"\x17SetRightsRegionsRequest\x12\"\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
+	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12%\n" +
+	"\x0erights_regions\x18\x03 \x03(\tR\rrightsRegions\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\x12N\n" +
+	"\bmetadata\x18\x05 \x03(\v22.escrowdb.v1.SetRightsRegionsRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0eRegionProgress\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\tR\aapplied\x12\x18\n" +
-	"\apending\x18\x02 \x03(\tR\apending\"\x97\x03\n" +
+	"\apending\x18\x02 \x03(\tR\apending\"\xca\x03\n" +
 	"\rWriteResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -4996,13 +5339,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\aregions\x18\x06 \x01(\v2\x1b.escrowdb.v1.RegionProgressH\x00R\aregions\x88\x01\x01\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\x12*\n" +
 	"\x11lifted_freeze_ids\x18\b \x03(\tR\x0fliftedFreezeIds\x12(\n" +
-	"\rhold_deadline\x18\t \x01(\x06H\x01R\fholdDeadline\x88\x01\x01B\n" +
+	"\rhold_deadline\x18\t \x01(\x06H\x01R\fholdDeadline\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"token_name\x18\x14 \x01(\tH\x02R\ttokenName\x88\x01\x01B\n" +
 	"\n" +
 	"\b_regionsB\x10\n" +
-	"\x0e_hold_deadline\"\\\n" +
+	"\x0e_hold_deadlineB\r\n" +
+	"\v_token_name\"\\\n" +
 	"\x11GetAccountRequest\x12\x13\n" +
 	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x122\n" +
-	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\"\xd8\x03\n" +
+	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\"\xf7\x04\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -5014,17 +5360,25 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\treference\x18\b \x01(\tR\treference\x12>\n" +
 	"\bmetadata\x18\t \x03(\v2\".escrowdb.v1.Account.MetadataEntryR\bmetadata\x12-\n" +
 	"\afreezes\x18\n" +
-	" \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\x1a9\n" +
+	" \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\x12%\n" +
+	"\x0erights_regions\x18\v \x03(\tR\rrightsRegions\x12\"\n" +
+	"\n" +
+	"token_name\x18\f \x01(\tH\x00R\ttokenName\x88\x01\x01\x12C\n" +
+	"\x0fplacement_hints\x18\r \x03(\v2\x1a.escrowdb.v1.PlacementHintR\x0eplacementHints\x1a9\n" +
 	"\vRightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
+	"\v_token_name\"\x99\x01\n" +
 	"\x06Freeze\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1c\n" +
-	"\treference\x18\x03 \x01(\tR\treference\"0\n" +
+	"\treference\x18\x03 \x01(\tR\treference\x12\"\n" +
+	"\n" +
+	"token_name\x18\x04 \x01(\tH\x00R\ttokenName\x88\x01\x01B\r\n" +
+	"\v_token_name\"0\n" +
 	"\x17BatchGetAccountsRequest\x12\x15\n" +
 	"\x03ids\x18\x01 \x03(\tB\x03\xe0A\x02R\x03ids\"L\n" +
 	"\x18BatchGetAccountsResponse\x120\n" +
@@ -5033,7 +5387,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xe5\x06\n" +
+	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\x86\b\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -5058,13 +5412,19 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11lifted_freeze_ids\x18\x1e \x03(\tR\x0fliftedFreezeIds\x12+\n" +
 	"\x0fordered_by_time\x18\x1f \x01(\bH\x01R\rorderedByTime\x88\x01\x01\x12$\n" +
 	"\vheld_change\x18- \x01(\x03H\x02R\n" +
-	"heldChange\x88\x01\x01\x1a;\n" +
+	"heldChange\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"token_name\x182 \x01(\tH\x03R\ttokenName\x88\x01\x01\x12/\n" +
+	"\x11replay_token_name\x183 \x01(\tH\x04R\x0freplayTokenName\x88\x01\x01\x12%\n" +
+	"\x0erights_regions\x184 \x03(\tR\rrightsRegions\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
 	"\f_expire_timeB\x12\n" +
 	"\x10_ordered_by_timeB\x0e\n" +
-	"\f_held_change\"R\n" +
+	"\f_held_changeB\r\n" +
+	"\v_token_nameB\x14\n" +
+	"\x12_replay_token_name\"R\n" +
 	"\x0eGetHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
@@ -5209,7 +5569,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\".\n" +
 	"\rConfiguration\x12\x1d\n" +
 	"\acontent\x18\x01 \x01(\tB\x03\xe0A\x02R\acontent\"\x1c\n" +
-	"\x1aApplyConfigurationResponse\"\xbe\x01\n" +
+	"\x1aApplyConfigurationResponse\"!\n" +
+	"\x1fListConfigurationChangesRequest\"\xa0\x01\n" +
+	"\x13ConfigurationChange\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1d\n" +
+	"\n" +
+	"token_name\x18\x03 \x01(\tR\ttokenName\x12 \n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\"^\n" +
+	" ListConfigurationChangesResponse\x12:\n" +
+	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xbe\x01\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x127\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseB\x03\xe0A\x02R\x06answer\x12*\n" +
@@ -5271,7 +5640,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06closed\x18\x1a \x01(\bR\x06closed\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb7\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8d\a\n" +
 	"\tOperation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.escrowdb.v1.CreateAccountRequestH\x00R\rcreateAccount\x127\n" +
@@ -5289,7 +5658,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	" \x01(\v2\x1c.escrowdb.v1.VoidHoldRequestH\x00R\bvoidHold\x124\n" +
 	"\x06refund\x18\v \x01(\v2\x1a.escrowdb.v1.RefundRequestH\x00R\x06refund\x12C\n" +
 	"\x0efreeze_account\x18\f \x01(\v2\x1a.escrowdb.v1.FreezeRequestH\x00R\rfreezeAccount\x12I\n" +
-	"\x10unfreeze_account\x18\r \x01(\v2\x1c.escrowdb.v1.UnfreezeRequestH\x00R\x0funfreezeAccountB\t\n" +
+	"\x10unfreeze_account\x18\r \x01(\v2\x1c.escrowdb.v1.UnfreezeRequestH\x00R\x0funfreezeAccount\x12T\n" +
+	"\x12set_rights_regions\x18\x14 \x01(\v2$.escrowdb.v1.SetRightsRegionsRequestH\x00R\x10setRightsRegionsB\t\n" +
 	"\arequest\"\x94\x01\n" +
 	"\x0eOperationBatch\x126\n" +
 	"\n" +
@@ -5336,7 +5706,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x16amount_exceeds_payment\x10\v\x12\x16\n" +
 	"\x12freeze_id_required\x10\f\x12\x14\n" +
 	"\x10freeze_not_found\x10\r\x12\x14\n" +
-	"\x10too_many_freezes\x10\x0e*\xc5\x01\n" +
+	"\x10too_many_freezes\x10\x0e*\xd8\x01\n" +
 	"\vPaymentKind\x12\x14\n" +
 	"\x10kind_unspecified\x10\x00\x12\v\n" +
 	"\aopening\x10\x01\x12\v\n" +
@@ -5354,7 +5724,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06freeze\x10\n" +
 	"\x12\f\n" +
 	"\bunfreeze\x10\v\x12\v\n" +
-	"\asummary\x10\f*`\n" +
+	"\asummary\x10\f\x12\x11\n" +
+	"\rrights_change\x10\x14*`\n" +
 	"\tHoldState\x12\x15\n" +
 	"\x11state_unspecified\x10\x00\x12\b\n" +
 	"\x04open\x10\x01\x12\f\n" +
@@ -5371,7 +5742,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bunfunded\x10\x04\x12\f\n" +
 	"\bconflict\x10\x05\x12\r\n" +
 	"\tambiguous\x10\x06\x12\v\n" +
-	"\ainvalid\x10\a2\xf2\x16\n" +
+	"\ainvalid\x10\a2\x9b\x19\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -5394,13 +5765,15 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\vListChanges\x12\x1f.escrowdb.v1.ListChangesRequest\x1a .escrowdb.v1.ListChangesResponse\"\x13\x82\xd3\xe4\x93\x02\r\x12\v/v1/changes\x12{\n" +
 	"\n" +
 	"GetPayment\x12\x1e.escrowdb.v1.GetPaymentRequest\x1a\x14.escrowdb.v1.Payment\"7\x82\xd3\xe4\x93\x021\x12//v1/accounts/{account_id}/payments/{payment_id}\x12{\n" +
-	"\vListEntries\x12\x1f.escrowdb.v1.ListEntriesRequest\x1a .escrowdb.v1.ListEntriesResponse\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/entries\x12\x80\x01\n" +
+	"\vListEntries\x12\x1f.escrowdb.v1.ListEntriesRequest\x1a .escrowdb.v1.ListEntriesResponse\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/entries\x12\x89\x01\n" +
+	"\x10SetRightsRegions\x12$.escrowdb.v1.SetRightsRegionsRequest\x1a\x1a.escrowdb.v1.WriteResponse\"3\x82\xd3\xe4\x93\x02-:\x01*\"(/v1/accounts/{account_id}/rights-regions\x12\x80\x01\n" +
 	"\x10SetPlacementHint\x12\x1a.escrowdb.v1.PlacementHint\x1a\x1a.escrowdb.v1.PlacementHint\"4\x82\xd3\xe4\x93\x02.:\x01*\")/v1/accounts/{account_id}/placement-hints\x12O\n" +
 	"\bGetAudit\x12\x1c.escrowdb.v1.GetAuditRequest\x1a\x12.escrowdb.v1.Audit\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/audit\x12W\n" +
 	"\tGetStatus\x12\x1d.escrowdb.v1.GetStatusRequest\x1a\x17.escrowdb.v1.NodeStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12o\n" +
 	"\x10GetConfiguration\x12$.escrowdb.v1.GetConfigurationRequest\x1a\x1a.escrowdb.v1.Configuration\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/configuration\x12w\n" +
-	"\x12ApplyConfiguration\x12\x1a.escrowdb.v1.Configuration\x1a'.escrowdb.v1.ApplyConfigurationResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/configuration\x12q\n" +
+	"\x12ApplyConfiguration\x12\x1a.escrowdb.v1.Configuration\x1a'.escrowdb.v1.ApplyConfigurationResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/configuration\x12\x9a\x01\n" +
+	"\x18ListConfigurationChanges\x12,.escrowdb.v1.ListConfigurationChangesRequest\x1a-.escrowdb.v1.ListConfigurationChangesResponse\"!\x82\xd3\xe4\x93\x02\x1b\x12\x19/v1/configuration/changes\x12q\n" +
 	"\fReplayWrites\x12 .escrowdb.v1.ReplayWritesRequest\x1a!.escrowdb.v1.ReplayWritesResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/writes:replay\x12M\n" +
 	"\n" +
 	"ReadStream\x12\x1e.escrowdb.v1.ReadStreamRequest\x1a\x1f.escrowdb.v1.ReadStreamResponse\x12D\n" +
@@ -5419,222 +5792,236 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
-	(Status)(0),                        // 0: escrowdb.v1.Status
-	(Reason)(0),                        // 1: escrowdb.v1.Reason
-	(PaymentKind)(0),                   // 2: escrowdb.v1.PaymentKind
-	(HoldState)(0),                     // 3: escrowdb.v1.HoldState
-	(ReplayOutcome)(0),                 // 4: escrowdb.v1.ReplayOutcome
-	(*CreateAccountRequest)(nil),       // 5: escrowdb.v1.CreateAccountRequest
-	(*DepositRequest)(nil),             // 6: escrowdb.v1.DepositRequest
-	(*WithdrawRequest)(nil),            // 7: escrowdb.v1.WithdrawRequest
-	(*Payee)(nil),                      // 8: escrowdb.v1.Payee
-	(*TransferRequest)(nil),            // 9: escrowdb.v1.TransferRequest
-	(*CreateHoldRequest)(nil),          // 10: escrowdb.v1.CreateHoldRequest
-	(*CaptureHoldRequest)(nil),         // 11: escrowdb.v1.CaptureHoldRequest
-	(*VoidHoldRequest)(nil),            // 12: escrowdb.v1.VoidHoldRequest
-	(*RefundRequest)(nil),              // 13: escrowdb.v1.RefundRequest
-	(*FreezeRequest)(nil),              // 14: escrowdb.v1.FreezeRequest
-	(*UnfreezeRequest)(nil),            // 15: escrowdb.v1.UnfreezeRequest
-	(*RegionProgress)(nil),             // 16: escrowdb.v1.RegionProgress
-	(*WriteResponse)(nil),              // 17: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),          // 18: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                    // 19: escrowdb.v1.Account
-	(*Freeze)(nil),                     // 20: escrowdb.v1.Freeze
-	(*BatchGetAccountsRequest)(nil),    // 21: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),   // 22: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),          // 23: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                    // 24: escrowdb.v1.Payment
-	(*GetHoldRequest)(nil),             // 25: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                       // 26: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),        // 27: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                  // 28: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),          // 29: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                    // 30: escrowdb.v1.Balance
-	(*ListChangesRequest)(nil),         // 31: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),        // 32: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),         // 33: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                      // 34: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),        // 35: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),              // 36: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),            // 37: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),              // 38: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                      // 39: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),           // 40: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                 // 41: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),              // 42: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),           // 43: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),    // 44: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),              // 45: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil), // 46: escrowdb.v1.ApplyConfigurationResponse
-	(*AnsweredWrite)(nil),              // 47: escrowdb.v1.AnsweredWrite
-	(*ReplayWritesRequest)(nil),        // 48: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),               // 49: escrowdb.v1.ReplayResult
-	(*ReplayWritesResponse)(nil),       // 50: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),          // 51: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),         // 52: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                // 53: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                // 54: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                 // 55: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                  // 56: escrowdb.v1.Operation
-	(*OperationBatch)(nil),             // 57: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),             // 58: escrowdb.v1.OperationError
-	(*Result)(nil),                     // 59: escrowdb.v1.Result
-	(*ResultBatch)(nil),                // 60: escrowdb.v1.ResultBatch
-	nil,                                // 61: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                // 62: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                // 63: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                // 64: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                // 65: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                // 66: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                // 67: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                // 68: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                // 69: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                // 70: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                // 71: escrowdb.v1.Account.RightsEntry
-	nil,                                // 72: escrowdb.v1.Account.MetadataEntry
-	nil,                                // 73: escrowdb.v1.Payment.MetadataEntry
-	nil,                                // 74: escrowdb.v1.Hold.MetadataEntry
-	nil,                                // 75: escrowdb.v1.Entry.MetadataEntry
-	nil,                                // 76: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                // 77: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),        // 78: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 79: google.protobuf.Timestamp
+	(Status)(0),                              // 0: escrowdb.v1.Status
+	(Reason)(0),                              // 1: escrowdb.v1.Reason
+	(PaymentKind)(0),                         // 2: escrowdb.v1.PaymentKind
+	(HoldState)(0),                           // 3: escrowdb.v1.HoldState
+	(ReplayOutcome)(0),                       // 4: escrowdb.v1.ReplayOutcome
+	(*CreateAccountRequest)(nil),             // 5: escrowdb.v1.CreateAccountRequest
+	(*DepositRequest)(nil),                   // 6: escrowdb.v1.DepositRequest
+	(*WithdrawRequest)(nil),                  // 7: escrowdb.v1.WithdrawRequest
+	(*Payee)(nil),                            // 8: escrowdb.v1.Payee
+	(*TransferRequest)(nil),                  // 9: escrowdb.v1.TransferRequest
+	(*CreateHoldRequest)(nil),                // 10: escrowdb.v1.CreateHoldRequest
+	(*CaptureHoldRequest)(nil),               // 11: escrowdb.v1.CaptureHoldRequest
+	(*VoidHoldRequest)(nil),                  // 12: escrowdb.v1.VoidHoldRequest
+	(*RefundRequest)(nil),                    // 13: escrowdb.v1.RefundRequest
+	(*FreezeRequest)(nil),                    // 14: escrowdb.v1.FreezeRequest
+	(*UnfreezeRequest)(nil),                  // 15: escrowdb.v1.UnfreezeRequest
+	(*SetRightsRegionsRequest)(nil),          // 16: escrowdb.v1.SetRightsRegionsRequest
+	(*RegionProgress)(nil),                   // 17: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),                    // 18: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),                // 19: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                          // 20: escrowdb.v1.Account
+	(*Freeze)(nil),                           // 21: escrowdb.v1.Freeze
+	(*BatchGetAccountsRequest)(nil),          // 22: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),         // 23: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),                // 24: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                          // 25: escrowdb.v1.Payment
+	(*GetHoldRequest)(nil),                   // 26: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                             // 27: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),              // 28: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                        // 29: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),                // 30: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                          // 31: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),               // 32: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),              // 33: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),               // 34: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                            // 35: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),              // 36: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),                    // 37: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),                  // 38: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),                    // 39: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                            // 40: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),                 // 41: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                       // 42: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 43: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),                 // 44: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 45: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 46: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 47: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 48: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 49: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 50: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 51: escrowdb.v1.AnsweredWrite
+	(*ReplayWritesRequest)(nil),              // 52: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 53: escrowdb.v1.ReplayResult
+	(*ReplayWritesResponse)(nil),             // 54: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 55: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 56: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 57: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 58: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 59: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 60: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 61: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),                   // 62: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 63: escrowdb.v1.Result
+	(*ResultBatch)(nil),                      // 64: escrowdb.v1.ResultBatch
+	nil,                                      // 65: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 66: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 67: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 68: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 69: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 70: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 71: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 72: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 73: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 74: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 75: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 76: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 77: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 78: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 79: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 80: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 81: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 82: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 83: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 84: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	61,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	62,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	63,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	65,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	66,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	67,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	8,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	64,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	78,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	65,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	66,  // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	67,  // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	68,  // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	69,  // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	70,  // 11: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	0,   // 12: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
-	1,   // 13: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	16,  // 14: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	71,  // 15: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	72,  // 16: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
-	20,  // 17: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
-	79,  // 18: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
-	19,  // 19: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
-	0,   // 20: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
-	1,   // 21: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
-	2,   // 22: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	8,   // 23: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	79,  // 24: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	73,  // 25: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	79,  // 26: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
-	3,   // 27: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	79,  // 28: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	79,  // 29: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	74,  // 30: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	79,  // 31: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	79,  // 32: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	79,  // 33: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	79,  // 34: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	34,  // 35: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	79,  // 36: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	79,  // 37: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	24,  // 38: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	79,  // 39: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,   // 40: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	8,   // 41: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	75,  // 42: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	34,  // 43: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	38,  // 44: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	56,  // 45: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	17,  // 46: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	47,  // 47: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	4,   // 48: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	49,  // 49: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	76,  // 50: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	42,  // 51: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	43,  // 52: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	77,  // 53: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	53,  // 54: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	41,  // 55: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	54,  // 56: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	5,   // 57: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	6,   // 58: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	7,   // 59: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	9,   // 60: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	18,  // 61: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	23,  // 62: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	10,  // 63: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	11,  // 64: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	12,  // 65: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	13,  // 66: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	14,  // 67: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	15,  // 68: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	56,  // 69: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	17,  // 70: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	19,  // 71: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	24,  // 72: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	58,  // 73: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	59,  // 74: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	5,   // 75: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	18,  // 76: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	21,  // 77: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	6,   // 78: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	7,   // 79: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	9,   // 80: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	10,  // 81: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	11,  // 82: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	12,  // 83: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	25,  // 84: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	13,  // 85: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	14,  // 86: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	15,  // 87: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	27,  // 88: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	29,  // 89: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	31,  // 90: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	23,  // 91: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	33,  // 92: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	36,  // 93: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	37,  // 94: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	40,  // 95: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	44,  // 96: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	45,  // 97: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	48,  // 98: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	51,  // 99: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	57,  // 100: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	17,  // 101: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	19,  // 102: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	22,  // 103: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	17,  // 104: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	17,  // 105: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	17,  // 106: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	17,  // 107: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	17,  // 108: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	17,  // 109: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 110: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	17,  // 111: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	17,  // 112: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	17,  // 113: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	28,  // 114: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	30,  // 115: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	32,  // 116: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	24,  // 117: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	35,  // 118: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	36,  // 119: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	39,  // 120: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	55,  // 121: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	45,  // 122: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	46,  // 123: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	50,  // 124: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	52,  // 125: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	60,  // 126: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	101, // [101:127] is the sub-list for method output_type
-	75,  // [75:101] is the sub-list for method input_type
-	75,  // [75:75] is the sub-list for extension type_name
-	75,  // [75:75] is the sub-list for extension extendee
-	0,   // [0:75] is the sub-list for field type_name
+	68,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	83,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	69,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	70,  // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	71,  // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	72,  // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	73,  // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	74,  // 11: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	75,  // 12: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	0,   // 13: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
+	1,   // 14: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
+	17,  // 15: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	76,  // 16: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	77,  // 17: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	21,  // 18: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
+	37,  // 19: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	84,  // 20: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	20,  // 21: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	0,   // 22: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
+	1,   // 23: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
+	2,   // 24: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
+	8,   // 25: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	84,  // 26: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	78,  // 27: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	84,  // 28: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	3,   // 29: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	84,  // 30: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	84,  // 31: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	79,  // 32: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	84,  // 33: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	84,  // 34: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	84,  // 35: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	84,  // 36: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	35,  // 37: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	84,  // 38: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	84,  // 39: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	25,  // 40: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	84,  // 41: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,   // 42: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	8,   // 43: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	80,  // 44: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	35,  // 45: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	39,  // 46: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	84,  // 47: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	49,  // 48: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	60,  // 49: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	18,  // 50: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	51,  // 51: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	4,   // 52: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	53,  // 53: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	81,  // 54: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	43,  // 55: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	44,  // 56: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	82,  // 57: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	57,  // 58: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	42,  // 59: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	58,  // 60: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	5,   // 61: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	6,   // 62: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	7,   // 63: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	9,   // 64: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	19,  // 65: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	24,  // 66: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	10,  // 67: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	11,  // 68: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	12,  // 69: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	13,  // 70: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	14,  // 71: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	15,  // 72: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	16,  // 73: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	60,  // 74: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	18,  // 75: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	20,  // 76: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	25,  // 77: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	62,  // 78: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	63,  // 79: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	5,   // 80: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	19,  // 81: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	22,  // 82: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	6,   // 83: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	7,   // 84: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	9,   // 85: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	10,  // 86: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	11,  // 87: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	12,  // 88: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	26,  // 89: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	13,  // 90: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	14,  // 91: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	15,  // 92: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	28,  // 93: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	30,  // 94: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	32,  // 95: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	24,  // 96: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	34,  // 97: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	16,  // 98: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	37,  // 99: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	38,  // 100: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	41,  // 101: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	45,  // 102: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	46,  // 103: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	48,  // 104: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	52,  // 105: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	55,  // 106: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	61,  // 107: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	18,  // 108: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	20,  // 109: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	23,  // 110: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	18,  // 111: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	18,  // 112: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	18,  // 113: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	18,  // 114: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	18,  // 115: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	18,  // 116: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	27,  // 117: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	18,  // 118: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	18,  // 119: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	18,  // 120: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	29,  // 121: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	31,  // 122: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	33,  // 123: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	25,  // 124: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	36,  // 125: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	18,  // 126: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	37,  // 127: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	40,  // 128: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	59,  // 129: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	46,  // 130: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	47,  // 131: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	50,  // 132: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	54,  // 133: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	56,  // 134: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	64,  // 135: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	108, // [108:136] is the sub-list for method output_type
+	80,  // [80:108] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -5643,12 +6030,14 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		return
 	}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -5661,9 +6050,10 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_Refund)(nil),
 		(*Operation_FreezeAccount)(nil),
 		(*Operation_UnfreezeAccount)(nil),
+		(*Operation_SetRightsRegions)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -5675,7 +6065,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   73,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,32 +19,34 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_CreateAccount_FullMethodName      = "/escrowdb.v1.Ledger/CreateAccount"
-	Ledger_GetAccount_FullMethodName         = "/escrowdb.v1.Ledger/GetAccount"
-	Ledger_BatchGetAccounts_FullMethodName   = "/escrowdb.v1.Ledger/BatchGetAccounts"
-	Ledger_Deposit_FullMethodName            = "/escrowdb.v1.Ledger/Deposit"
-	Ledger_Withdraw_FullMethodName           = "/escrowdb.v1.Ledger/Withdraw"
-	Ledger_Transfer_FullMethodName           = "/escrowdb.v1.Ledger/Transfer"
-	Ledger_CreateHold_FullMethodName         = "/escrowdb.v1.Ledger/CreateHold"
-	Ledger_CaptureHold_FullMethodName        = "/escrowdb.v1.Ledger/CaptureHold"
-	Ledger_VoidHold_FullMethodName           = "/escrowdb.v1.Ledger/VoidHold"
-	Ledger_GetHold_FullMethodName            = "/escrowdb.v1.Ledger/GetHold"
-	Ledger_Refund_FullMethodName             = "/escrowdb.v1.Ledger/Refund"
-	Ledger_FreezeAccount_FullMethodName      = "/escrowdb.v1.Ledger/FreezeAccount"
-	Ledger_UnfreezeAccount_FullMethodName    = "/escrowdb.v1.Ledger/UnfreezeAccount"
-	Ledger_GetStatement_FullMethodName       = "/escrowdb.v1.Ledger/GetStatement"
-	Ledger_GetBalance_FullMethodName         = "/escrowdb.v1.Ledger/GetBalance"
-	Ledger_ListChanges_FullMethodName        = "/escrowdb.v1.Ledger/ListChanges"
-	Ledger_GetPayment_FullMethodName         = "/escrowdb.v1.Ledger/GetPayment"
-	Ledger_ListEntries_FullMethodName        = "/escrowdb.v1.Ledger/ListEntries"
-	Ledger_SetPlacementHint_FullMethodName   = "/escrowdb.v1.Ledger/SetPlacementHint"
-	Ledger_GetAudit_FullMethodName           = "/escrowdb.v1.Ledger/GetAudit"
-	Ledger_GetStatus_FullMethodName          = "/escrowdb.v1.Ledger/GetStatus"
-	Ledger_GetConfiguration_FullMethodName   = "/escrowdb.v1.Ledger/GetConfiguration"
-	Ledger_ApplyConfiguration_FullMethodName = "/escrowdb.v1.Ledger/ApplyConfiguration"
-	Ledger_ReplayWrites_FullMethodName       = "/escrowdb.v1.Ledger/ReplayWrites"
-	Ledger_ReadStream_FullMethodName         = "/escrowdb.v1.Ledger/ReadStream"
-	Ledger_Execute_FullMethodName            = "/escrowdb.v1.Ledger/Execute"
+	Ledger_CreateAccount_FullMethodName            = "/escrowdb.v1.Ledger/CreateAccount"
+	Ledger_GetAccount_FullMethodName               = "/escrowdb.v1.Ledger/GetAccount"
+	Ledger_BatchGetAccounts_FullMethodName         = "/escrowdb.v1.Ledger/BatchGetAccounts"
+	Ledger_Deposit_FullMethodName                  = "/escrowdb.v1.Ledger/Deposit"
+	Ledger_Withdraw_FullMethodName                 = "/escrowdb.v1.Ledger/Withdraw"
+	Ledger_Transfer_FullMethodName                 = "/escrowdb.v1.Ledger/Transfer"
+	Ledger_CreateHold_FullMethodName               = "/escrowdb.v1.Ledger/CreateHold"
+	Ledger_CaptureHold_FullMethodName              = "/escrowdb.v1.Ledger/CaptureHold"
+	Ledger_VoidHold_FullMethodName                 = "/escrowdb.v1.Ledger/VoidHold"
+	Ledger_GetHold_FullMethodName                  = "/escrowdb.v1.Ledger/GetHold"
+	Ledger_Refund_FullMethodName                   = "/escrowdb.v1.Ledger/Refund"
+	Ledger_FreezeAccount_FullMethodName            = "/escrowdb.v1.Ledger/FreezeAccount"
+	Ledger_UnfreezeAccount_FullMethodName          = "/escrowdb.v1.Ledger/UnfreezeAccount"
+	Ledger_GetStatement_FullMethodName             = "/escrowdb.v1.Ledger/GetStatement"
+	Ledger_GetBalance_FullMethodName               = "/escrowdb.v1.Ledger/GetBalance"
+	Ledger_ListChanges_FullMethodName              = "/escrowdb.v1.Ledger/ListChanges"
+	Ledger_GetPayment_FullMethodName               = "/escrowdb.v1.Ledger/GetPayment"
+	Ledger_ListEntries_FullMethodName              = "/escrowdb.v1.Ledger/ListEntries"
+	Ledger_SetRightsRegions_FullMethodName         = "/escrowdb.v1.Ledger/SetRightsRegions"
+	Ledger_SetPlacementHint_FullMethodName         = "/escrowdb.v1.Ledger/SetPlacementHint"
+	Ledger_GetAudit_FullMethodName                 = "/escrowdb.v1.Ledger/GetAudit"
+	Ledger_GetStatus_FullMethodName                = "/escrowdb.v1.Ledger/GetStatus"
+	Ledger_GetConfiguration_FullMethodName         = "/escrowdb.v1.Ledger/GetConfiguration"
+	Ledger_ApplyConfiguration_FullMethodName       = "/escrowdb.v1.Ledger/ApplyConfiguration"
+	Ledger_ListConfigurationChanges_FullMethodName = "/escrowdb.v1.Ledger/ListConfigurationChanges"
+	Ledger_ReplayWrites_FullMethodName             = "/escrowdb.v1.Ledger/ReplayWrites"
+	Ledger_ReadStream_FullMethodName               = "/escrowdb.v1.Ledger/ReadStream"
+	Ledger_Execute_FullMethodName                  = "/escrowdb.v1.Ledger/Execute"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -92,6 +94,8 @@ type LedgerClient interface {
 	GetPayment(ctx context.Context, in *GetPaymentRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
 	ListEntries(ctx context.Context, in *ListEntriesRequest, opts ...grpc.CallOption) (*ListEntriesResponse, error)
+	// Changes the regions that keep an account's rights. It never changes a balance.
+	SetRightsRegions(ctx context.Context, in *SetRightsRegionsRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Announces that an account will spend in a region, so that rights move there first. It never changes a balance.
 	SetPlacementHint(ctx context.Context, in *PlacementHint, opts ...grpc.CallOption) (*PlacementHint, error)
 	// Sums all accounts in one snapshot of this region.
@@ -102,6 +106,8 @@ type LedgerClient interface {
 	GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error)
 	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*ApplyConfigurationResponse, error)
+	// Lists the newest changes of the configuration, with the tokens that made them.
+	ListConfigurationChanges(ctx context.Context, in *ListConfigurationChangesRequest, opts ...grpc.CallOption) (*ListConfigurationChangesResponse, error)
 	// Brings back writes that were answered before a restore. It is idempotent. Needs the admin scope.
 	ReplayWrites(ctx context.Context, in *ReplayWritesRequest, opts ...grpc.CallOption) (*ReplayWritesResponse, error)
 	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
@@ -298,6 +304,16 @@ func (c *ledgerClient) ListEntries(ctx context.Context, in *ListEntriesRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) SetRightsRegions(ctx context.Context, in *SetRightsRegionsRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_SetRightsRegions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) SetPlacementHint(ctx context.Context, in *PlacementHint, opts ...grpc.CallOption) (*PlacementHint, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PlacementHint)
@@ -342,6 +358,16 @@ func (c *ledgerClient) ApplyConfiguration(ctx context.Context, in *Configuration
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ApplyConfigurationResponse)
 	err := c.cc.Invoke(ctx, Ledger_ApplyConfiguration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListConfigurationChanges(ctx context.Context, in *ListConfigurationChangesRequest, opts ...grpc.CallOption) (*ListConfigurationChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListConfigurationChangesResponse)
+	err := c.cc.Invoke(ctx, Ledger_ListConfigurationChanges_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -426,6 +452,8 @@ type LedgerServer interface {
 	GetPayment(context.Context, *GetPaymentRequest) (*Payment, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
 	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
+	// Changes the regions that keep an account's rights. It never changes a balance.
+	SetRightsRegions(context.Context, *SetRightsRegionsRequest) (*WriteResponse, error)
 	// Announces that an account will spend in a region, so that rights move there first. It never changes a balance.
 	SetPlacementHint(context.Context, *PlacementHint) (*PlacementHint, error)
 	// Sums all accounts in one snapshot of this region.
@@ -436,6 +464,8 @@ type LedgerServer interface {
 	GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error)
 	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error)
+	// Lists the newest changes of the configuration, with the tokens that made them.
+	ListConfigurationChanges(context.Context, *ListConfigurationChangesRequest) (*ListConfigurationChangesResponse, error)
 	// Brings back writes that were answered before a restore. It is idempotent. Needs the admin scope.
 	ReplayWrites(context.Context, *ReplayWritesRequest) (*ReplayWritesResponse, error)
 	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
@@ -506,6 +536,9 @@ func (UnimplementedLedgerServer) GetPayment(context.Context, *GetPaymentRequest)
 func (UnimplementedLedgerServer) ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListEntries not implemented")
 }
+func (UnimplementedLedgerServer) SetRightsRegions(context.Context, *SetRightsRegionsRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRightsRegions not implemented")
+}
 func (UnimplementedLedgerServer) SetPlacementHint(context.Context, *PlacementHint) (*PlacementHint, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetPlacementHint not implemented")
 }
@@ -520,6 +553,9 @@ func (UnimplementedLedgerServer) GetConfiguration(context.Context, *GetConfigura
 }
 func (UnimplementedLedgerServer) ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyConfiguration not implemented")
+}
+func (UnimplementedLedgerServer) ListConfigurationChanges(context.Context, *ListConfigurationChangesRequest) (*ListConfigurationChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListConfigurationChanges not implemented")
 }
 func (UnimplementedLedgerServer) ReplayWrites(context.Context, *ReplayWritesRequest) (*ReplayWritesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplayWrites not implemented")
@@ -875,6 +911,24 @@ func _Ledger_ListEntries_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_SetRightsRegions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRightsRegionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).SetRightsRegions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_SetRightsRegions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).SetRightsRegions(ctx, req.(*SetRightsRegionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_SetPlacementHint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PlacementHint)
 	if err := dec(in); err != nil {
@@ -961,6 +1015,24 @@ func _Ledger_ApplyConfiguration_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).ApplyConfiguration(ctx, req.(*Configuration))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListConfigurationChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListConfigurationChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListConfigurationChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListConfigurationChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListConfigurationChanges(ctx, req.(*ListConfigurationChangesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1088,6 +1160,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_ListEntries_Handler,
 		},
 		{
+			MethodName: "SetRightsRegions",
+			Handler:    _Ledger_SetRightsRegions_Handler,
+		},
+		{
 			MethodName: "SetPlacementHint",
 			Handler:    _Ledger_SetPlacementHint_Handler,
 		},
@@ -1106,6 +1182,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApplyConfiguration",
 			Handler:    _Ledger_ApplyConfiguration_Handler,
+		},
+		{
+			MethodName: "ListConfigurationChanges",
+			Handler:    _Ledger_ListConfigurationChanges_Handler,
 		},
 		{
 			MethodName: "ReplayWrites",
