@@ -30,7 +30,7 @@ import (
 var readOnlyName = regexp.MustCompile(`^(?i:get|list|batch_?get|ServerReflectionInfo)`)
 
 // adminOnlyName matches the methods that a write token must be refused.
-var adminOnlyName = regexp.MustCompile(`Configuration|ReadStream`)
+var adminOnlyName = regexp.MustCompile(`(Get|Apply)Configuration|ReadStream|ReplayWrites`)
 
 var pathParameter = regexp.MustCompile(`\{[^}]*\}`)
 

@@ -36,10 +36,10 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 	tokenText := token.Format([]uint64{0, 9})
 	formatWrite := func(id string) string {
 		return fmt.Sprintf(`{"id":%q,"status":"confirmed","reason":"","consistency_token":%q,"cross_region":false,
-			"timestamp":"9","lifted_freeze_ids":[]}`, id, tokenText)
+			"timestamp":"9","lifted_freeze_ids":[],"rights_regions":[]}`, id, tokenText)
 	}
 	account := `{"id":"us.a.b","currency":"USD","balance":"7","held":"0","available":"7","rights":{"us":"7","eu":"0"},` +
-		`"frozen":false,"freezes":[],"reference":"","metadata":{}}`
+		`"frozen":false,"freezes":[],"rights_regions":[],"placement_hints":[],"reference":"","metadata":{}}`
 	for _, test := range []struct {
 		route, body      string
 		expectedRequest  *wire.Request
@@ -66,7 +66,7 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 			&wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: "us.a", PaymentId: "eu.k.1"},
 			`{"id":"eu.k.1","status":"confirmed","reason":"","consistency_token":"` + tokenText +
 				`","account_id":"","kind":"deposit","amount":"5","payees":[],"time":null,` +
-				`"related_id":"","change_id":"","released":"0","lifted_freeze_ids":[],"currency":"","reference":"","metadata":{}}`},
+				`"related_id":"","change_id":"","released":"0","lifted_freeze_ids":[],"rights_regions":[],"currency":"","reference":"","metadata":{}}`},
 		{"GET /v1/accounts/us.a/entries?page_size=&page_token=", "",
 			&wire.Request{Operation: wire.Operation_LIST_ENTRIES, Account: "us.a", PageSize: DefaultPageSize},
 			`{"entries":[],"next_page_token":""}`},
@@ -89,7 +89,7 @@ func TestJSONStatusCodes(t *testing.T) {
 	require.Equal(t, http.StatusPaymentRequired, httpStatus)
 	require.JSONEq(t,
 		`{"id":"us.k","status":"refused","reason":"insufficient_funds","consistency_token":"","cross_region":false,
-		"timestamp":"0","lifted_freeze_ids":[]}`, body)
+		"timestamp":"0","lifted_freeze_ids":[],"rights_regions":[]}`, body)
 
 	for code, expectedStatus := range map[wire.Code]int{
 		wire.Code_INVALID: 400, wire.Code_NOT_FOUND: 404, wire.Code_CONFLICT: 409, wire.Code_OVERLOADED: 429,
