@@ -24,15 +24,16 @@ const (
 	reportPeriodCount = 3
 )
 
-// nominalTickInterval only scales the costs, of all replicas alike.
+// nominalTickInterval equals turn.TickInterval.
 const nominalTickInterval = 5 * time.Millisecond
 
 // speedTracker decides whether a leader should move to a faster replica.
 //
 // A leader has more work than a follower, so their loads and latencies cannot be compared. But all replicas apply the same
 // entries, so their time per byte can. An entry is too short to show the time in which a node waits for its CPU, but the node's ticks
-// then come later. So a replica's cost is its time per byte, multiplied by the factor by which its ticks are late. Followers report
-// it to the leader. A difference alone causes no move: the leader must also be busy, and its commits late.
+// wait too. So a replica's cost is its time per byte, multiplied by the factor by which that wait lengthens the tick interval. The
+// delay by the node's own turns is excluded, since a leader's are longer. Followers report their cost. A difference alone causes no
+// move: the leader must also be busy, and its commits late.
 type speedTracker struct {
 	period      time.Duration
 	periodStart time.Duration
@@ -51,13 +52,13 @@ type speedTracker struct {
 }
 
 type speedSample struct {
-	duration, applyTime                          time.Duration
+	tickWait, applyTime                          time.Duration
 	tickCount, byteCount, commitCount, lateCount int
 }
 
 // getCost returns nanoseconds per KiB. byteCount must not be 0.
 func (s speedSample) getCost() float64 {
-	tickFactor := float64(s.duration) / float64(time.Duration(s.tickCount)*nominalTickInterval)
+	tickFactor := 1 + float64(s.tickWait)/float64(time.Duration(s.tickCount)*nominalTickInterval)
 	return tickFactor * float64(s.applyTime) * 1024 / float64(s.byteCount)
 }
 
@@ -94,7 +95,7 @@ func (s *speedTracker) isBusy(sample speedSample) bool {
 // observeTick ends the current period if it is over.
 func (s *speedTracker) observeTick(now time.Duration) {
 	s.current.tickCount++
-	if s.current.duration = now - s.periodStart; s.period == 0 || s.current.duration < s.period {
+	if s.period == 0 || now-s.periodStart < s.period {
 		return
 	}
 	if s.idleCount++; s.isBusy(s.current) {
@@ -171,6 +172,9 @@ func (s *speedTracker) recordMove(now time.Duration) {
 func (g *Group) ObserveApply(byteCount int, duration time.Duration) {
 	g.speed.observeApply(byteCount, duration)
 }
+
+// ObserveTickWait takes the time for which a due tick waited for the CPU.
+func (g *Group) ObserveTickWait(wait time.Duration) { g.speed.current.tickWait += wait }
 
 // ObserveCommit is called by a leader for each entry. isLate means that its commands waited too long for it.
 func (g *Group) ObserveCommit(isLate bool) {

@@ -132,13 +132,16 @@ func TestSlowPreferredLeaderGetsNoHandbackUnderLoad(t *testing.T) {
 	require.True(t, c.nodes[0].isLeading)
 }
 
-func TestCostIncludesLateTicks(t *testing.T) {
-	tracker := speedTracker{period: time.Second}
-	for now := 2 * testTickInterval; now <= 5*time.Second; now += 2 * testTickInterval {
-		tracker.observeApply(1024, 40*time.Microsecond)
-		tracker.observeTick(now)
+func TestCostIncludesTheWaitForTheCPUButNotLongTurns(t *testing.T) {
+	for tickWait, expectedCost := range map[time.Duration]uint32{0: 40_000, testTickInterval: 80_000} {
+		group := Group{speed: speedTracker{period: time.Second}}
+		for now := 2 * testTickInterval; now <= 5*time.Second; now += 2 * testTickInterval {
+			group.ObserveApply(1024, 40*time.Microsecond)
+			group.ObserveTickWait(tickWait)
+			group.speed.observeTick(now)
+		}
+		require.Equal(t, expectedCost, group.speed.cost)
 	}
-	require.EqualValues(t, 80_000, tracker.cost)
 }
 
 func TestStoppingLeaderAvoidsSlowPreferredLeader(t *testing.T) {

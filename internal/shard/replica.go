@@ -138,6 +138,7 @@ func (s *Replica) Tick() {
 		s.group.StartCheckpoint()
 	}
 	s.turn.RecordFailure(archive.IgnoreMiss(s.sums.Tick()))
+	s.group.ObserveTickWait(s.turn.TickWait)
 	s.group.SetStallExpected(s.sums.IsBusyWithNets())
 	s.group.SetExtraHandbackDelay(s.sums.GetRebuildTime())
 	if s.leader != nil {

@@ -45,6 +45,8 @@ type Context struct {
 	// Background and HistoryReads take offers during a tick. They are separate, so that readers cannot starve the other work.
 	Background, HistoryReads background.Budget
 	ApplyTimer               ApplyTimer
+	// TickWait is how long the current tick was due while the event loop was between turns, and so waiting for the CPU.
+	TickWait time.Duration
 
 	// Load is from 0, for an idle node, to 1, for one that must save packets. It stays 0 without Tuning.LoadedRoundInterval.
 	Load float64
@@ -82,6 +84,9 @@ func NewContext(cluster *config.Cluster, node config.NodeID, tuning Tuning, rand
 func (c *Context) AdoptCluster(cluster *config.Cluster) {
 	c.Cluster, c.Placement = cluster, cluster.PlaceAllGroups()
 }
+
+// SetTickWait sets TickWait. A driver calls it before a tick.
+func (c *Context) SetTickWait(wait time.Duration) { c.TickWait = wait }
 
 // GetCoordinatorGroup returns the number of the coordinator's Raft group.
 func (c *Context) GetCoordinatorGroup() int { return c.ShardCount }
