@@ -49,6 +49,7 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.Withdraw, option: *write}
     - {method: escrowdb.v1.Ledger.Transfer, option: *write}
     - {method: escrowdb.v1.Ledger.CreateHold, option: *write}
+    - {method: escrowdb.v1.Ledger.AdjustHold, option: *write}
     - {method: escrowdb.v1.Ledger.CaptureHold, option: *write}
     - {method: escrowdb.v1.Ledger.VoidHold, option: *write}
     - {method: escrowdb.v1.Ledger.Refund, option: *write}

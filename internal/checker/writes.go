@@ -60,6 +60,8 @@ const (
 	FreezeIDRequired
 	FreezeNotFound
 	TooManyFreezes
+	AmountBelowCaptured
+	PayeeMismatch
 	// Conflict is the error for an ID that was used with another body.
 	Conflict
 	// NotFound is the error of a read for an absent account or payment.
@@ -71,7 +73,8 @@ const (
 var outcomeNames = [...]string{
 	"unknown", "confirmed", "insufficient_funds", "rights_unavailable", "account_not_found", "currency_mismatch",
 	"account_frozen", "hold_not_found", "hold_closed", "hold_expired", "amount_exceeds_hold", "payment_not_found",
-	"amount_exceeds_payment", "freeze_id_required", "freeze_not_found", "too_many_freezes", "conflict", "not_found", "invalid",
+	"amount_exceeds_payment", "freeze_id_required", "freeze_not_found", "too_many_freezes", "amount_below_captured", "payee_mismatch",
+	"conflict", "not_found", "invalid",
 }
 
 // String returns the outcome's name in the API's casing.

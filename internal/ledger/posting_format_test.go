@@ -16,7 +16,7 @@ func TestStoredReasonsKeepTheirValues(t *testing.T) {
 	for index, name := range []string{
 		"insufficient_funds", "rights_unavailable", "account_not_found", "currency_mismatch", "account_frozen", "hold_not_found",
 		"hold_closed", "hold_expired", "amount_exceeds_hold", "payment_not_found", "amount_exceeds_payment",
-		"freeze_id_required", "freeze_not_found", "too_many_freezes",
+		"freeze_id_required", "freeze_not_found", "too_many_freezes", "amount_below_captured", "payee_mismatch",
 	} {
 		posting := Posting{Kind: KindWithdrawal, Refusal: pb.Reason(pb.Reason_value[name])}
 		encoded := posting.AppendTo(nil)

@@ -28,6 +28,8 @@ const (
 	reasonFreezeIDRequired     storedReason = 12
 	reasonFreezeNotFound       storedReason = 13
 	reasonTooManyFreezes       storedReason = 14
+	reasonAmountBelowCaptured  storedReason = 15
+	reasonPayeeMismatch        storedReason = 16
 )
 
 var apiReasons = [...]pb.Reason{
@@ -46,6 +48,8 @@ var apiReasons = [...]pb.Reason{
 	reasonFreezeIDRequired:     pb.Reason_freeze_id_required,
 	reasonFreezeNotFound:       pb.Reason_freeze_not_found,
 	reasonTooManyFreezes:       pb.Reason_too_many_freezes,
+	reasonAmountBelowCaptured:  pb.Reason_amount_below_captured,
+	reasonPayeeMismatch:        pb.Reason_payee_mismatch,
 }
 
 // toStoredReason panics if apiReasons lacks reason, which a test rules out for every value of the API.

@@ -50,10 +50,12 @@ const (
 	Operation_STATUS Operation = 10
 	// account, payment_id, payees (one), amount, local_only, terms.hold_timeout.
 	Operation_HOLD Operation = 11
-	// account, payment_id, amount, terms.related_id, terms.keep_open.
+	// account, payment_id, amount, optionally payees, local_only, terms.related_id, terms.keep_open, terms.allow_excess.
 	Operation_CAPTURE Operation = 12
-	// account, payment_id, terms.related_id.
+	// account, payment_id, terms.related_id, terms.allow_missing.
 	Operation_VOID Operation = 13
+	// account, payment_id, amount, local_only, terms.related_id, optionally terms.hold_timeout.
+	Operation_ADJUST_HOLD Operation = 29
 	// account, payment_id, payees (the original payer), amount, local_only, terms.related_id.
 	Operation_REFUND Operation = 14
 	// account, payment_id, and for UNFREEZE optionally terms.related_id; both return regions and lifted_freeze_ids.
@@ -100,6 +102,7 @@ var (
 		11: "HOLD",
 		12: "CAPTURE",
 		13: "VOID",
+		29: "ADJUST_HOLD",
 		14: "REFUND",
 		15: "FREEZE",
 		16: "UNFREEZE",
@@ -130,6 +133,7 @@ var (
 		"HOLD":          11,
 		"CAPTURE":       12,
 		"VOID":          13,
+		"ADJUST_HOLD":   29,
 		"REFUND":        14,
 		"FREEZE":        15,
 		"UNFREEZE":      16,
@@ -471,10 +475,11 @@ type Replay struct {
 	Reason    v1.Reason              `protobuf:"varint,1,opt,name=reason,proto3,enum=escrowdb.v1.Reason" json:"reason,omitempty"`
 	Timestamp uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The timestamp is from a consistency token, which may include later writes.
-	IsUpperBound    bool     `protobuf:"varint,3,opt,name=is_upper_bound,json=isUpperBound,proto3" json:"is_upper_bound,omitempty"`
-	LiftedFreezeIds []string `protobuf:"bytes,4,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
-	HoldDeadline    uint64   `protobuf:"fixed64,5,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
-	HoldRemaining   *int64   `protobuf:"varint,6,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
+	IsUpperBound    bool             `protobuf:"varint,3,opt,name=is_upper_bound,json=isUpperBound,proto3" json:"is_upper_bound,omitempty"`
+	LiftedFreezeIds []string         `protobuf:"bytes,4,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
+	HoldDeadline    uint64           `protobuf:"fixed64,5,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
+	HoldRemaining   *int64           `protobuf:"varint,6,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
+	AdjustedHold    *v1.AdjustedHold `protobuf:"bytes,11,opt,name=adjusted_hold,json=adjustedHold,proto3" json:"adjusted_hold,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -549,6 +554,13 @@ func (x *Replay) GetHoldRemaining() int64 {
 		return *x.HoldRemaining
 	}
 	return 0
+}
+
+func (x *Replay) GetAdjustedHold() *v1.AdjustedHold {
+	if x != nil {
+		return x.AdjustedHold
+	}
+	return nil
 }
 
 // Hint announces an account's debits in a region.
@@ -631,6 +643,8 @@ type Terms struct {
 	KeepOpen  bool   `protobuf:"varint,3,opt,name=keep_open,json=keepOpen,proto3" json:"keep_open,omitempty"`
 	// In nanoseconds.
 	HoldTimeout   int64 `protobuf:"varint,4,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
+	AllowExcess   bool  `protobuf:"varint,11,opt,name=allow_excess,json=allowExcess,proto3" json:"allow_excess,omitempty"`
+	AllowMissing  bool  `protobuf:"varint,12,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +705,20 @@ func (x *Terms) GetHoldTimeout() int64 {
 		return x.HoldTimeout
 	}
 	return 0
+}
+
+func (x *Terms) GetAllowExcess() bool {
+	if x != nil {
+		return x.AllowExcess
+	}
+	return false
+}
+
+func (x *Terms) GetAllowMissing() bool {
+	if x != nil {
+		return x.AllowMissing
+	}
+	return false
 }
 
 // StatementQuery mirrors ledger.StatementQuery. The first page has only start and end, where 0 means now.
@@ -1590,20 +1618,21 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x15allow_pending_credits\x18! \x01(\bR\x13allowPendingCredits\x12%\n" +
 	"\x0erequire_leader\x18\" \x01(\bR\rrequireLeader\x126\n" +
 	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\x12-\n" +
-	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\"\x89\x02\n" +
+	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\"\xc9\x02\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
 	"\x0eis_upper_bound\x18\x03 \x01(\bR\fisUpperBound\x12*\n" +
 	"\x11lifted_freeze_ids\x18\x04 \x03(\tR\x0fliftedFreezeIds\x12#\n" +
 	"\rhold_deadline\x18\x05 \x01(\x06R\fholdDeadline\x12*\n" +
-	"\x0ehold_remaining\x18\x06 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01B\x11\n" +
+	"\x0ehold_remaining\x18\x06 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01\x12>\n" +
+	"\radjusted_hold\x18\v \x01(\v2\x19.escrowdb.v1.AdjustedHoldR\fadjustedHoldB\x11\n" +
 	"\x0f_hold_remaining\"{\n" +
 	"\x04Hint\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
-	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x86\x01\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\xce\x01\n" +
 	"\x05Terms\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x01 \x01(\fR\n" +
@@ -1611,7 +1640,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"related_id\x18\x02 \x01(\tR\trelatedId\x12\x1b\n" +
 	"\tkeep_open\x18\x03 \x01(\bR\bkeepOpen\x12!\n" +
-	"\fhold_timeout\x18\x04 \x01(\x03R\vholdTimeout\"\xe8\x02\n" +
+	"\fhold_timeout\x18\x04 \x01(\x03R\vholdTimeout\x12!\n" +
+	"\fallow_excess\x18\v \x01(\bR\vallowExcess\x12#\n" +
+	"\rallow_missing\x18\f \x01(\bR\fallowMissing\"\xe8\x02\n" +
 	"\x0eStatementQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
@@ -1693,7 +1724,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\xb2\x03\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\xc3\x03\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -1710,7 +1741,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x12\b\n" +
 	"\x04HOLD\x10\v\x12\v\n" +
 	"\aCAPTURE\x10\f\x12\b\n" +
-	"\x04VOID\x10\r\x12\n" +
+	"\x04VOID\x10\r\x12\x0f\n" +
+	"\vADJUST_HOLD\x10\x1d\x12\n" +
 	"\n" +
 	"\x06REFUND\x10\x0e\x12\n" +
 	"\n" +
@@ -1773,17 +1805,18 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*v1.Payee)(nil),              // 15: escrowdb.v1.Payee
 	(*v1.ReadStreamRequest)(nil),  // 16: escrowdb.v1.ReadStreamRequest
 	(v1.Reason)(0),                // 17: escrowdb.v1.Reason
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 19: escrowdb.v1.Statement
-	(*v1.Payment)(nil),            // 20: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 21: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 22: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 23: escrowdb.v1.NodeStatus
-	(*v1.Hold)(nil),               // 24: escrowdb.v1.Hold
-	(*v1.RegionProgress)(nil),     // 25: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 26: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 27: escrowdb.v1.ReplayOutcome
-	(*v1.Freeze)(nil),             // 28: escrowdb.v1.Freeze
+	(*v1.AdjustedHold)(nil),       // 18: escrowdb.v1.AdjustedHold
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 20: escrowdb.v1.Statement
+	(*v1.Payment)(nil),            // 21: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 22: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 23: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 24: escrowdb.v1.NodeStatus
+	(*v1.Hold)(nil),               // 25: escrowdb.v1.Hold
+	(*v1.RegionProgress)(nil),     // 26: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 27: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 28: escrowdb.v1.ReplayOutcome
+	(*v1.Freeze)(nil),             // 29: escrowdb.v1.Freeze
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -1795,34 +1828,35 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	16, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
 	3,  // 7: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
 	17, // 8: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
-	18, // 9: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	18, // 10: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	19, // 11: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	6,  // 12: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	20, // 13: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
-	1,  // 14: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	17, // 15: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	10, // 16: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	20, // 17: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	21, // 18: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	22, // 19: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	23, // 20: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	11, // 21: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	12, // 22: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	14, // 23: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	24, // 24: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	25, // 25: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	7,  // 26: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	8,  // 27: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	26, // 28: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	27, // 29: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	28, // 30: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	13, // 31: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 9: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	19, // 10: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	19, // 11: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	20, // 12: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	6,  // 13: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	21, // 14: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
+	1,  // 15: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	17, // 16: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	10, // 17: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	21, // 18: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	22, // 19: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	23, // 20: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	24, // 21: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	11, // 22: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	12, // 23: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	14, // 24: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	25, // 25: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	26, // 26: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	7,  // 27: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	8,  // 28: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	27, // 29: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	28, // 30: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	29, // 31: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	13, // 32: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

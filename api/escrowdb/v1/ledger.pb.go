@@ -86,7 +86,7 @@ const (
 	Reason_account_frozen     Reason = 5
 	// The account has no confirmed hold with that ID.
 	Reason_hold_not_found Reason = 6
-	// The hold was voided, or captured with nothing left.
+	// The hold was voided, or captured with nothing left. For a new hold: a void with allow_missing preceded it.
 	Reason_hold_closed         Reason = 7
 	Reason_hold_expired        Reason = 8
 	Reason_amount_exceeds_hold Reason = 9
@@ -100,6 +100,10 @@ const (
 	Reason_freeze_not_found Reason = 13
 	// The account already has 64 freezes with the prefix of this one.
 	Reason_too_many_freezes Reason = 14
+	// The new total of an adjustment is less than the hold's captures have taken.
+	Reason_amount_below_captured Reason = 15
+	// The payees of a capture do not include the hold's payee.
+	Reason_payee_mismatch Reason = 16
 )
 
 // Enum value maps for Reason.
@@ -120,6 +124,8 @@ var (
 		12: "freeze_id_required",
 		13: "freeze_not_found",
 		14: "too_many_freezes",
+		15: "amount_below_captured",
+		16: "payee_mismatch",
 	}
 	Reason_value = map[string]int32{
 		"none":                   0,
@@ -137,6 +143,8 @@ var (
 		"freeze_id_required":     12,
 		"freeze_not_found":       13,
 		"too_many_freezes":       14,
+		"amount_below_captured":  15,
+		"payee_mismatch":         16,
 	}
 )
 
@@ -184,7 +192,8 @@ const (
 	PaymentKind_freeze           PaymentKind = 10
 	PaymentKind_unfreeze         PaymentKind = 11
 	// The sum of an account's payments in a period that a restore kept only as net changes. Its amount may be negative.
-	PaymentKind_summary PaymentKind = 12
+	PaymentKind_summary         PaymentKind = 12
+	PaymentKind_hold_adjustment PaymentKind = 13
 	// A change of the account's rights_regions.
 	PaymentKind_rights_change PaymentKind = 20
 )
@@ -205,6 +214,7 @@ var (
 		10: "freeze",
 		11: "unfreeze",
 		12: "summary",
+		13: "hold_adjustment",
 		20: "rights_change",
 	}
 	PaymentKind_value = map[string]int32{
@@ -221,6 +231,7 @@ var (
 		"freeze":           10,
 		"unfreeze":         11,
 		"summary":          12,
+		"hold_adjustment":  13,
 		"rights_change":    20,
 	}
 )
@@ -906,26 +917,139 @@ func (x *CreateHoldRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+type AdjustHoldRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	HoldId    string                 `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	// Has the prefix of hold_id.
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The hold's new total, including what has been captured. An increase is refused as any debit is.
+	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// How long the hold lasts from now; in JSON, seconds such as "600s". At most 366 days. Default: it keeps its deadline.
+	Timeout *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// Refuse an increase at once, with rights_unavailable, instead of waiting for another region.
+	LocalOnly bool `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdjustHoldRequest) Reset() {
+	*x = AdjustHoldRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdjustHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdjustHoldRequest) ProtoMessage() {}
+
+func (x *AdjustHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdjustHoldRequest.ProtoReflect.Descriptor instead.
+func (*AdjustHoldRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AdjustHoldRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *AdjustHoldRequest) GetHoldId() string {
+	if x != nil {
+		return x.HoldId
+	}
+	return ""
+}
+
+func (x *AdjustHoldRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AdjustHoldRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *AdjustHoldRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+func (x *AdjustHoldRequest) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
+}
+
+func (x *AdjustHoldRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *AdjustHoldRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 type CaptureHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
 	HoldId    string                 `protobuf:"bytes,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// Has the prefix of hold_id.
-	Id     string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	Amount int64  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Required without payees. With them, it is their sum or absent.
+	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Keep the rest for later captures, instead of releasing it.
 	KeepOpen bool `protobuf:"varint,5,opt,name=keep_open,json=keepOpen,proto3" json:"keep_open,omitempty"`
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
-	Metadata      map[string]string `protobuf:"bytes,7,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Metadata map[string]string `protobuf:"bytes,7,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Take what the hold lacks from the available balance, also after its expiry. That part is refused as any debit is.
+	AllowExcess bool `protobuf:"varint,8,opt,name=allow_excess,json=allowExcess,proto3" json:"allow_excess,omitempty"`
+	// Splits the capture, as for a fee. The hold's payee must be one of them. Default: it gets the whole amount.
+	Payees []*Payee `protobuf:"bytes,9,rep,name=payees,proto3" json:"payees,omitempty"`
+	// Refuse an excess at once, with rights_unavailable, instead of waiting for another region.
+	LocalOnly     bool `protobuf:"varint,10,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CaptureHoldRequest) Reset() {
 	*x = CaptureHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1061,7 @@ func (x *CaptureHoldRequest) String() string {
 func (*CaptureHoldRequest) ProtoMessage() {}
 
 func (x *CaptureHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1074,7 @@ func (x *CaptureHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureHoldRequest.ProtoReflect.Descriptor instead.
 func (*CaptureHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CaptureHoldRequest) GetAccountId() string {
@@ -1002,6 +1126,27 @@ func (x *CaptureHoldRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *CaptureHoldRequest) GetAllowExcess() bool {
+	if x != nil {
+		return x.AllowExcess
+	}
+	return false
+}
+
+func (x *CaptureHoldRequest) GetPayees() []*Payee {
+	if x != nil {
+		return x.Payees
+	}
+	return nil
+}
+
+func (x *CaptureHoldRequest) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
+}
+
 type VoidHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -1011,14 +1156,16 @@ type VoidHoldRequest struct {
 	// At most 256 bytes.
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
-	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Confirm the void although the account has no confirmed hold with hold_id. A later hold with that ID is refused with hold_closed.
+	AllowMissing  bool `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoidHoldRequest) Reset() {
 	*x = VoidHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1177,7 @@ func (x *VoidHoldRequest) String() string {
 func (*VoidHoldRequest) ProtoMessage() {}
 
 func (x *VoidHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1190,7 @@ func (x *VoidHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidHoldRequest.ProtoReflect.Descriptor instead.
 func (*VoidHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VoidHoldRequest) GetAccountId() string {
@@ -1081,6 +1228,13 @@ func (x *VoidHoldRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *VoidHoldRequest) GetAllowMissing() bool {
+	if x != nil {
+		return x.AllowMissing
+	}
+	return false
+}
+
 type RefundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payee of the original payment, which the refund debits.
@@ -1103,7 +1257,7 @@ type RefundRequest struct {
 
 func (x *RefundRequest) Reset() {
 	*x = RefundRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1269,7 @@ func (x *RefundRequest) String() string {
 func (*RefundRequest) ProtoMessage() {}
 
 func (x *RefundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1282,7 @@ func (x *RefundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundRequest.ProtoReflect.Descriptor instead.
 func (*RefundRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RefundRequest) GetAccountId() string {
@@ -1201,7 +1355,7 @@ type FreezeRequest struct {
 
 func (x *FreezeRequest) Reset() {
 	*x = FreezeRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1367,7 @@ func (x *FreezeRequest) String() string {
 func (*FreezeRequest) ProtoMessage() {}
 
 func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1380,7 @@ func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
 func (*FreezeRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FreezeRequest) GetAccountId() string {
@@ -1273,7 +1427,7 @@ type UnfreezeRequest struct {
 
 func (x *UnfreezeRequest) Reset() {
 	*x = UnfreezeRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1439,7 @@ func (x *UnfreezeRequest) String() string {
 func (*UnfreezeRequest) ProtoMessage() {}
 
 func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1452,7 @@ func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeRequest.ProtoReflect.Descriptor instead.
 func (*UnfreezeRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnfreezeRequest) GetAccountId() string {
@@ -1353,7 +1507,7 @@ type SetRightsRegionsRequest struct {
 
 func (x *SetRightsRegionsRequest) Reset() {
 	*x = SetRightsRegionsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1519,7 @@ func (x *SetRightsRegionsRequest) String() string {
 func (*SetRightsRegionsRequest) ProtoMessage() {}
 
 func (x *SetRightsRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1532,7 @@ func (x *SetRightsRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRightsRegionsRequest.ProtoReflect.Descriptor instead.
 func (*SetRightsRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetRightsRegionsRequest) GetAccountId() string {
@@ -1428,7 +1582,7 @@ type RegionProgress struct {
 
 func (x *RegionProgress) Reset() {
 	*x = RegionProgress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1594,7 @@ func (x *RegionProgress) String() string {
 func (*RegionProgress) ProtoMessage() {}
 
 func (x *RegionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1607,7 @@ func (x *RegionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionProgress.ProtoReflect.Descriptor instead.
 func (*RegionProgress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegionProgress) GetApplied() []string {
@@ -1485,7 +1639,8 @@ type WriteResponse struct {
 	Timestamp uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The freezes that a confirmed unfreeze lifted. A replay lifts only those.
 	LiftedFreezeIds []string `protobuf:"bytes,8,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
-	// When a confirmed hold expires, in nanoseconds since 1970. A replay keeps it. It is absent if the region did not know the time.
+	// When a confirmed hold expires, in nanoseconds since 1970; also for an adjustment with a timeout. A replay keeps it. It is absent
+	// if the region did not know the time.
 	HoldDeadline *uint64 `protobuf:"fixed64,9,opt,name=hold_deadline,json=holdDeadline,proto3,oneof" json:"hold_deadline,omitempty"`
 	// As in Payment. A retry returns the name that the first request recorded.
 	TokenName     *string `protobuf:"bytes,20,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
@@ -1495,7 +1650,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1662,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1675,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteResponse) GetId() string {
@@ -1605,7 +1760,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1772,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1785,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetAccountRequest) GetId() string {
@@ -1673,7 +1828,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1840,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1853,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Account) GetId() string {
@@ -1806,7 +1961,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1973,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1986,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Freeze) GetId() string {
@@ -1871,7 +2026,7 @@ type BatchGetAccountsRequest struct {
 
 func (x *BatchGetAccountsRequest) Reset() {
 	*x = BatchGetAccountsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2038,7 @@ func (x *BatchGetAccountsRequest) String() string {
 func (*BatchGetAccountsRequest) ProtoMessage() {}
 
 func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2051,7 @@ func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BatchGetAccountsRequest) GetIds() []string {
@@ -1916,7 +2071,7 @@ type BatchGetAccountsResponse struct {
 
 func (x *BatchGetAccountsResponse) Reset() {
 	*x = BatchGetAccountsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2083,7 @@ func (x *BatchGetAccountsResponse) String() string {
 func (*BatchGetAccountsResponse) ProtoMessage() {}
 
 func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2096,7 @@ func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BatchGetAccountsResponse) GetAccounts() []*Account {
@@ -1961,7 +2116,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2128,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2141,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetPaymentRequest) GetAccountId() string {
@@ -2014,7 +2169,7 @@ type Payment struct {
 	Amount           int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`
 	Payees           []*Payee               `protobuf:"bytes,8,rep,name=payees,proto3" json:"payees,omitempty"`
 	Time             *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
-	// The hold of a capture, void or expiry, the original payment of a refund, or the freeze that an unfreeze named or lifted.
+	// The hold of an adjustment, capture, void or expiry, the original payment of a refund, or the freeze that an unfreeze named or lifted.
 	RelatedId string `protobuf:"bytes,10,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
 	// Empty if the payment was refused.
 	Currency  string            `protobuf:"bytes,11,opt,name=currency,proto3" json:"currency,omitempty"`
@@ -2024,13 +2179,15 @@ type Payment struct {
 	ChangeId string `protobuf:"bytes,20,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// What a capture, void or expiry returned from the held amount to the available balance.
 	Released int64 `protobuf:"varint,21,opt,name=released,proto3" json:"released,omitempty"`
-	// Only for a confirmed hold.
+	// Only for a confirmed hold or adjustment.
 	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=expire_time,json=expireTime,proto3,oneof" json:"expire_time,omitempty"`
+	// The part of a capture's amount that came from the available balance, not from the held amount. Absent if there is none.
+	Excess *int64 `protobuf:"varint,23,opt,name=excess,proto3,oneof" json:"excess,omitempty"`
 	// The freezes of the account that an unfreeze lifted, or that a freeze of cluster version 3 replaced.
 	LiftedFreezeIds []string `protobuf:"bytes,30,rep,name=lifted_freeze_ids,json=liftedFreezeIds,proto3" json:"lifted_freeze_ids,omitempty"`
 	// Marks a freeze or unfreeze that the first release stored. It lifts each such freeze of its account with an earlier time.
 	OrderedByTime *bool `protobuf:"varint,31,opt,name=ordered_by_time,json=orderedByTime,proto3,oneof" json:"ordered_by_time,omitempty"`
-	// What a summary adds to the held amount. It may be negative.
+	// What an adjustment or a summary adds to the held amount. It may be negative.
 	HeldChange *int64 `protobuf:"varint,45,opt,name=held_change,json=heldChange,proto3,oneof" json:"held_change,omitempty"`
 	// The name of the API token that made an opening, deposit, freeze, unfreeze or rights change.
 	TokenName *string `protobuf:"bytes,50,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
@@ -2044,7 +2201,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2213,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2226,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Payment) GetId() string {
@@ -2184,6 +2341,13 @@ func (x *Payment) GetExpireTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Payment) GetExcess() int64 {
+	if x != nil && x.Excess != nil {
+		return *x.Excess
+	}
+	return 0
+}
+
 func (x *Payment) GetLiftedFreezeIds() []string {
 	if x != nil {
 		return x.LiftedFreezeIds
@@ -2236,7 +2400,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2412,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2425,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetHoldRequest) GetAccountId() string {
@@ -2285,22 +2449,24 @@ type Hold struct {
 	To        string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Currency  string                 `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
 	State     HoldState              `protobuf:"varint,5,opt,name=state,proto3,enum=escrowdb.v1.HoldState" json:"state,omitempty"`
-	// The sum of captured, released and remaining, unless the state is unknown.
-	Amount        int64                  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
-	Captured      int64                  `protobuf:"varint,7,opt,name=captured,proto3" json:"captured,omitempty"`
-	Released      int64                  `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`
-	Remaining     int64                  `protobuf:"varint,9,opt,name=remaining,proto3" json:"remaining,omitempty"`
-	CreateTime    *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
-	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	Reference     string                 `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
-	Metadata      map[string]string      `protobuf:"bytes,13,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// After all adjustments. With excess, it is the sum of captured, released and remaining, unless the state is unknown.
+	Amount     int64                  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	Captured   int64                  `protobuf:"varint,7,opt,name=captured,proto3" json:"captured,omitempty"`
+	Released   int64                  `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`
+	Remaining  int64                  `protobuf:"varint,9,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	CreateTime *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	Reference  string                 `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
+	Metadata   map[string]string      `protobuf:"bytes,13,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The part of captured that came from the available balance. Absent if there is none.
+	Excess        *int64 `protobuf:"varint,14,opt,name=excess,proto3,oneof" json:"excess,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2478,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2491,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hold) GetId() string {
@@ -2419,6 +2585,13 @@ func (x *Hold) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *Hold) GetExcess() int64 {
+	if x != nil && x.Excess != nil {
+		return *x.Excess
+	}
+	return 0
+}
+
 type GetStatementRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -2436,7 +2609,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2621,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2634,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatementRequest) GetAccountId() string {
@@ -2520,7 +2693,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2705,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2718,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Statement) GetAccountId() string {
@@ -2621,7 +2794,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2806,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2819,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetBalanceRequest) GetAccountId() string {
@@ -2678,7 +2851,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2863,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2876,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Balance) GetAccountId() string {
@@ -2754,7 +2927,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2939,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2952,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListChangesRequest) GetCursor() string {
@@ -2811,7 +2984,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2996,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +3009,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Payment {
@@ -2882,7 +3055,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3067,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3080,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListEntriesRequest) GetAccountId() string {
@@ -2962,7 +3135,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3147,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3160,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Entry) GetPaymentId() string {
@@ -3071,7 +3244,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3256,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3269,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -3129,7 +3302,7 @@ type PlacementHint struct {
 
 func (x *PlacementHint) Reset() {
 	*x = PlacementHint{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3314,7 @@ func (x *PlacementHint) String() string {
 func (*PlacementHint) ProtoMessage() {}
 
 func (x *PlacementHint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3327,7 @@ func (x *PlacementHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementHint.ProtoReflect.Descriptor instead.
 func (*PlacementHint) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PlacementHint) GetAccountId() string {
@@ -3193,7 +3366,7 @@ type GetAuditRequest struct {
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3378,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3391,7 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 type CurrencyTotal struct {
@@ -3234,7 +3407,7 @@ type CurrencyTotal struct {
 
 func (x *CurrencyTotal) Reset() {
 	*x = CurrencyTotal{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3419,7 @@ func (x *CurrencyTotal) String() string {
 func (*CurrencyTotal) ProtoMessage() {}
 
 func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3432,7 @@ func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyTotal.ProtoReflect.Descriptor instead.
 func (*CurrencyTotal) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CurrencyTotal) GetCurrency() string {
@@ -3298,7 +3471,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3483,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3496,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Audit) GetTotals() []*CurrencyTotal {
@@ -3364,7 +3537,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3549,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3562,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetStatusRequest) GetHotAccountCount() uint32 {
@@ -3411,7 +3584,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3596,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3609,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HotAccount) GetId() string {
@@ -3477,7 +3650,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3662,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3675,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -3597,7 +3770,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3782,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3795,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -3682,7 +3855,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3867,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3880,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 type Configuration struct {
@@ -3720,7 +3893,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3905,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3918,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Configuration) GetContent() string {
@@ -3763,7 +3936,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3948,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3961,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 type ListConfigurationChangesRequest struct {
@@ -3799,7 +3972,7 @@ type ListConfigurationChangesRequest struct {
 
 func (x *ListConfigurationChangesRequest) Reset() {
 	*x = ListConfigurationChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3984,7 @@ func (x *ListConfigurationChangesRequest) String() string {
 func (*ListConfigurationChangesRequest) ProtoMessage() {}
 
 func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3997,7 @@ func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 type ConfigurationChange struct {
@@ -3841,7 +4014,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +4026,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +4039,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ConfigurationChange) GetVersion() uint64 {
@@ -3907,7 +4080,7 @@ type ListConfigurationChangesResponse struct {
 
 func (x *ListConfigurationChangesResponse) Reset() {
 	*x = ListConfigurationChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4092,7 @@ func (x *ListConfigurationChangesResponse) String() string {
 func (*ListConfigurationChangesResponse) ProtoMessage() {}
 
 func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4105,7 @@ func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListConfigurationChangesResponse) GetChanges() []*ConfigurationChange {
@@ -3949,16 +4122,18 @@ type AnsweredWrite struct {
 	Request *Operation `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// Needs status, and reason or timestamp. An answer of a release without timestamp needs consistency_token.
 	Answer *WriteResponse `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
-	// For a last replay of each hold that no write has closed, after all other writes: what its captures have left. The hold
+	// For a last replay of each hold that no write has closed, after all other writes: what its adjustments and captures have left. The hold
 	// then expires if it is overdue, or reserves this amount again if only the restore has closed it.
 	HoldRemaining *int64 `protobuf:"varint,3,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
+	// With hold_remaining, if the hold has a confirmed adjustment.
+	AdjustedHold  *AdjustedHold `protobuf:"bytes,4,opt,name=adjusted_hold,json=adjustedHold,proto3,oneof" json:"adjusted_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnsweredWrite) Reset() {
 	*x = AnsweredWrite{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4145,7 @@ func (x *AnsweredWrite) String() string {
 func (*AnsweredWrite) ProtoMessage() {}
 
 func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4158,7 @@ func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
 func (*AnsweredWrite) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AnsweredWrite) GetRequest() *Operation {
@@ -4007,6 +4182,77 @@ func (x *AnsweredWrite) GetHoldRemaining() int64 {
 	return 0
 }
 
+func (x *AnsweredWrite) GetAdjustedHold() *AdjustedHold {
+	if x != nil {
+		return x.AdjustedHold
+	}
+	return nil
+}
+
+// What the adjustments of a hold have changed. The hold_deadline of its answer is that of the last one with a timeout.
+type AdjustedHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The amount of the last adjustment.
+	Amount int64 `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The timeout of the last adjustment that has one.
+	Timeout *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// The timestamp of the answer to that one.
+	Timestamp     uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdjustedHold) Reset() {
+	*x = AdjustedHold{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdjustedHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdjustedHold) ProtoMessage() {}
+
+func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
+func (*AdjustedHold) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *AdjustedHold) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *AdjustedHold) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+func (x *AdjustedHold) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 type ReplayWritesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1000, in their original order. Writes that name the same account are replayed in that order, unless both credit it.
@@ -4017,7 +4263,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4275,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4288,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -4063,7 +4309,7 @@ type ReplayResult struct {
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4321,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4334,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -4115,7 +4361,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4373,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4386,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -4164,7 +4410,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4176,7 +4422,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4189,7 +4435,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -4238,7 +4484,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4496,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4509,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -4311,7 +4557,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4323,7 +4569,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4336,7 +4582,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -4370,7 +4616,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4628,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4641,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -4466,7 +4712,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4724,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4737,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4624,6 +4870,7 @@ type Operation struct {
 	//	*Operation_Refund
 	//	*Operation_FreezeAccount
 	//	*Operation_UnfreezeAccount
+	//	*Operation_AdjustHold
 	//	*Operation_SetRightsRegions
 	Request       isOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
@@ -4632,7 +4879,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4891,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +4904,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -4782,6 +5029,15 @@ func (x *Operation) GetUnfreezeAccount() *UnfreezeRequest {
 	return nil
 }
 
+func (x *Operation) GetAdjustHold() *AdjustHoldRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_AdjustHold); ok {
+			return x.AdjustHold
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetRightsRegions() *SetRightsRegionsRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Operation_SetRightsRegions); ok {
@@ -4843,6 +5099,10 @@ type Operation_UnfreezeAccount struct {
 	UnfreezeAccount *UnfreezeRequest `protobuf:"bytes,13,opt,name=unfreeze_account,json=unfreezeAccount,proto3,oneof"`
 }
 
+type Operation_AdjustHold struct {
+	AdjustHold *AdjustHoldRequest `protobuf:"bytes,14,opt,name=adjust_hold,json=adjustHold,proto3,oneof"`
+}
+
 type Operation_SetRightsRegions struct {
 	SetRightsRegions *SetRightsRegionsRequest `protobuf:"bytes,20,opt,name=set_rights_regions,json=setRightsRegions,proto3,oneof"`
 }
@@ -4871,6 +5131,8 @@ func (*Operation_FreezeAccount) isOperation_Request() {}
 
 func (*Operation_UnfreezeAccount) isOperation_Request() {}
 
+func (*Operation_AdjustHold) isOperation_Request() {}
+
 func (*Operation_SetRightsRegions) isOperation_Request() {}
 
 type OperationBatch struct {
@@ -4886,7 +5148,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4898,7 +5160,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4911,7 +5173,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -4948,7 +5210,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +5222,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +5235,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -5013,7 +5275,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5287,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5300,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -5134,7 +5396,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5146,7 +5408,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5159,7 +5421,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -5258,26 +5520,46 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.CreateHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x02\n" +
-	"\x12CaptureHoldRequest\x12\"\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x03\n" +
+	"\x11AdjustHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
 	"\ahold_id\x18\x02 \x01(\tB\x03\xe0A\x02R\x06holdId\x12\x13\n" +
 	"\x02id\x18\x03 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1b\n" +
-	"\x06amount\x18\x04 \x01(\x03B\x03\xe0A\x02R\x06amount\x12\x1b\n" +
-	"\tkeep_open\x18\x05 \x01(\bR\bkeepOpen\x12\x1c\n" +
-	"\treference\x18\x06 \x01(\tR\treference\x12I\n" +
-	"\bmetadata\x18\a \x03(\v2-.escrowdb.v1.CaptureHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\x06amount\x18\x04 \x01(\x03B\x03\xe0A\x02R\x06amount\x123\n" +
+	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
+	"\treference\x18\a \x01(\tR\treference\x12H\n" +
+	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.AdjustHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8b\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb4\x03\n" +
+	"\x12CaptureHoldRequest\x12\"\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
+	"\ahold_id\x18\x02 \x01(\tB\x03\xe0A\x02R\x06holdId\x12\x13\n" +
+	"\x02id\x18\x03 \x01(\tB\x03\xe0A\x02R\x02id\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1b\n" +
+	"\tkeep_open\x18\x05 \x01(\bR\bkeepOpen\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\tR\treference\x12I\n" +
+	"\bmetadata\x18\a \x03(\v2-.escrowdb.v1.CaptureHoldRequest.MetadataEntryR\bmetadata\x12!\n" +
+	"\fallow_excess\x18\b \x01(\bR\vallowExcess\x12*\n" +
+	"\x06payees\x18\t \x03(\v2\x12.escrowdb.v1.PayeeR\x06payees\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\n" +
+	" \x01(\bR\tlocalOnly\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x02\n" +
 	"\x0fVoidHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
 	"\ahold_id\x18\x02 \x01(\tB\x03\xe0A\x02R\x06holdId\x12\x13\n" +
 	"\x02id\x18\x03 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12F\n" +
-	"\bmetadata\x18\x05 \x03(\v2*.escrowdb.v1.VoidHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\x05 \x03(\v2*.escrowdb.v1.VoidHoldRequest.MetadataEntryR\bmetadata\x12#\n" +
+	"\rallow_missing\x18\x06 \x01(\bR\fallowMissing\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe4\x02\n" +
@@ -5387,7 +5669,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\x86\b\n" +
+	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xae\b\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -5408,19 +5690,21 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tchange_id\x18\x14 \x01(\tR\bchangeId\x12\x1a\n" +
 	"\breleased\x18\x15 \x01(\x03R\breleased\x12@\n" +
 	"\vexpire_time\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\n" +
-	"expireTime\x88\x01\x01\x12*\n" +
+	"expireTime\x88\x01\x01\x12\x1b\n" +
+	"\x06excess\x18\x17 \x01(\x03H\x01R\x06excess\x88\x01\x01\x12*\n" +
 	"\x11lifted_freeze_ids\x18\x1e \x03(\tR\x0fliftedFreezeIds\x12+\n" +
-	"\x0fordered_by_time\x18\x1f \x01(\bH\x01R\rorderedByTime\x88\x01\x01\x12$\n" +
-	"\vheld_change\x18- \x01(\x03H\x02R\n" +
+	"\x0fordered_by_time\x18\x1f \x01(\bH\x02R\rorderedByTime\x88\x01\x01\x12$\n" +
+	"\vheld_change\x18- \x01(\x03H\x03R\n" +
 	"heldChange\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"token_name\x182 \x01(\tH\x03R\ttokenName\x88\x01\x01\x12/\n" +
-	"\x11replay_token_name\x183 \x01(\tH\x04R\x0freplayTokenName\x88\x01\x01\x12%\n" +
+	"token_name\x182 \x01(\tH\x04R\ttokenName\x88\x01\x01\x12/\n" +
+	"\x11replay_token_name\x183 \x01(\tH\x05R\x0freplayTokenName\x88\x01\x01\x12%\n" +
 	"\x0erights_regions\x184 \x03(\tR\rrightsRegions\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
-	"\f_expire_timeB\x12\n" +
+	"\f_expire_timeB\t\n" +
+	"\a_excessB\x12\n" +
 	"\x10_ordered_by_timeB\x0e\n" +
 	"\f_held_changeB\r\n" +
 	"\v_token_nameB\x14\n" +
@@ -5428,7 +5712,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0eGetHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
-	"\ahold_id\x18\x02 \x01(\tB\x03\xe0A\x02R\x06holdId\"\x8f\x04\n" +
+	"\ahold_id\x18\x02 \x01(\tB\x03\xe0A\x02R\x06holdId\"\xb7\x04\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -5446,10 +5730,12 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\vexpire_time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x1c\n" +
 	"\treference\x18\f \x01(\tR\treference\x12;\n" +
-	"\bmetadata\x18\r \x03(\v2\x1f.escrowdb.v1.Hold.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\r \x03(\v2\x1f.escrowdb.v1.Hold.MetadataEntryR\bmetadata\x12\x1b\n" +
+	"\x06excess\x18\x0e \x01(\x03H\x00R\x06excess\x88\x01\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
+	"\a_excess\"\xe7\x01\n" +
 	"\x13GetStatementRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x129\n" +
@@ -5578,12 +5864,18 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"token_name\x18\x03 \x01(\tR\ttokenName\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\"^\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
-	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xbe\x01\n" +
+	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\x95\x02\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x127\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseB\x03\xe0A\x02R\x06answer\x12*\n" +
-	"\x0ehold_remaining\x18\x03 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01B\x11\n" +
-	"\x0f_hold_remaining\"N\n" +
+	"\x0ehold_remaining\x18\x03 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01\x12C\n" +
+	"\radjusted_hold\x18\x04 \x01(\v2\x19.escrowdb.v1.AdjustedHoldH\x01R\fadjustedHold\x88\x01\x01B\x11\n" +
+	"\x0f_hold_remainingB\x10\n" +
+	"\x0e_adjusted_hold\"y\n" +
+	"\fAdjustedHold\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\x03R\x06amount\x123\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"^\n" +
 	"\fReplayResult\x124\n" +
@@ -5640,7 +5932,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06closed\x18\x1a \x01(\bR\x06closed\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8d\a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\a\n" +
 	"\tOperation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.escrowdb.v1.CreateAccountRequestH\x00R\rcreateAccount\x127\n" +
@@ -5658,7 +5950,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	" \x01(\v2\x1c.escrowdb.v1.VoidHoldRequestH\x00R\bvoidHold\x124\n" +
 	"\x06refund\x18\v \x01(\v2\x1a.escrowdb.v1.RefundRequestH\x00R\x06refund\x12C\n" +
 	"\x0efreeze_account\x18\f \x01(\v2\x1a.escrowdb.v1.FreezeRequestH\x00R\rfreezeAccount\x12I\n" +
-	"\x10unfreeze_account\x18\r \x01(\v2\x1c.escrowdb.v1.UnfreezeRequestH\x00R\x0funfreezeAccount\x12T\n" +
+	"\x10unfreeze_account\x18\r \x01(\v2\x1c.escrowdb.v1.UnfreezeRequestH\x00R\x0funfreezeAccount\x12A\n" +
+	"\vadjust_hold\x18\x0e \x01(\v2\x1e.escrowdb.v1.AdjustHoldRequestH\x00R\n" +
+	"adjustHold\x12T\n" +
 	"\x12set_rights_regions\x18\x14 \x01(\v2$.escrowdb.v1.SetRightsRegionsRequestH\x00R\x10setRightsRegionsB\t\n" +
 	"\arequest\"\x94\x01\n" +
 	"\x0eOperationBatch\x126\n" +
@@ -5689,7 +5983,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
 	"\tconfirmed\x10\x01\x12\v\n" +
-	"\arefused\x10\x02*\xcb\x02\n" +
+	"\arefused\x10\x02*\xfa\x02\n" +
 	"\x06Reason\x12\b\n" +
 	"\x04none\x10\x00\x12\x16\n" +
 	"\x12insufficient_funds\x10\x01\x12\x16\n" +
@@ -5706,7 +6000,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x16amount_exceeds_payment\x10\v\x12\x16\n" +
 	"\x12freeze_id_required\x10\f\x12\x14\n" +
 	"\x10freeze_not_found\x10\r\x12\x14\n" +
-	"\x10too_many_freezes\x10\x0e*\xd8\x01\n" +
+	"\x10too_many_freezes\x10\x0e\x12\x19\n" +
+	"\x15amount_below_captured\x10\x0f\x12\x12\n" +
+	"\x0epayee_mismatch\x10\x10*\xed\x01\n" +
 	"\vPaymentKind\x12\x14\n" +
 	"\x10kind_unspecified\x10\x00\x12\v\n" +
 	"\aopening\x10\x01\x12\v\n" +
@@ -5724,7 +6020,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06freeze\x10\n" +
 	"\x12\f\n" +
 	"\bunfreeze\x10\v\x12\v\n" +
-	"\asummary\x10\f\x12\x11\n" +
+	"\asummary\x10\f\x12\x13\n" +
+	"\x0fhold_adjustment\x10\r\x12\x11\n" +
 	"\rrights_change\x10\x14*`\n" +
 	"\tHoldState\x12\x15\n" +
 	"\x11state_unspecified\x10\x00\x12\b\n" +
@@ -5742,7 +6039,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bunfunded\x10\x04\x12\f\n" +
 	"\bconflict\x10\x05\x12\r\n" +
 	"\tambiguous\x10\x06\x12\v\n" +
-	"\ainvalid\x10\a2\x9b\x19\n" +
+	"\ainvalid\x10\a2\xa8\x1a\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -5752,7 +6049,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bWithdraw\x12\x1c.escrowdb.v1.WithdrawRequest\x1a\x1a.escrowdb.v1.WriteResponse\"0\x82\xd3\xe4\x93\x02*:\x01*\"%/v1/accounts/{account_id}/withdrawals\x12t\n" +
 	"\bTransfer\x12\x1c.escrowdb.v1.TransferRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/transfers\x12t\n" +
 	"\n" +
-	"CreateHold\x12\x1e.escrowdb.v1.CreateHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\"*\x82\xd3\xe4\x93\x02$:\x01*\"\x1f/v1/accounts/{account_id}/holds\x12\x89\x01\n" +
+	"CreateHold\x12\x1e.escrowdb.v1.CreateHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\"*\x82\xd3\xe4\x93\x02$:\x01*\"\x1f/v1/accounts/{account_id}/holds\x12\x8a\x01\n" +
+	"\n" +
+	"AdjustHold\x12\x1e.escrowdb.v1.AdjustHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\"@\x82\xd3\xe4\x93\x02::\x01*\"5/v1/accounts/{account_id}/holds/{hold_id}/adjustments\x12\x89\x01\n" +
 	"\vCaptureHold\x12\x1f.escrowdb.v1.CaptureHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\"=\x82\xd3\xe4\x93\x027:\x01*\"2/v1/accounts/{account_id}/holds/{hold_id}/captures\x12\x80\x01\n" +
 	"\bVoidHold\x12\x1c.escrowdb.v1.VoidHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\":\x82\xd3\xe4\x93\x024:\x01*\"//v1/accounts/{account_id}/holds/{hold_id}/voids\x12l\n" +
 	"\aGetHold\x12\x1b.escrowdb.v1.GetHoldRequest\x1a\x11.escrowdb.v1.Hold\"1\x82\xd3\xe4\x93\x02+\x12)/v1/accounts/{account_id}/holds/{hold_id}\x12n\n" +
@@ -5792,7 +6091,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -5805,223 +6104,234 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*Payee)(nil),                            // 8: escrowdb.v1.Payee
 	(*TransferRequest)(nil),                  // 9: escrowdb.v1.TransferRequest
 	(*CreateHoldRequest)(nil),                // 10: escrowdb.v1.CreateHoldRequest
-	(*CaptureHoldRequest)(nil),               // 11: escrowdb.v1.CaptureHoldRequest
-	(*VoidHoldRequest)(nil),                  // 12: escrowdb.v1.VoidHoldRequest
-	(*RefundRequest)(nil),                    // 13: escrowdb.v1.RefundRequest
-	(*FreezeRequest)(nil),                    // 14: escrowdb.v1.FreezeRequest
-	(*UnfreezeRequest)(nil),                  // 15: escrowdb.v1.UnfreezeRequest
-	(*SetRightsRegionsRequest)(nil),          // 16: escrowdb.v1.SetRightsRegionsRequest
-	(*RegionProgress)(nil),                   // 17: escrowdb.v1.RegionProgress
-	(*WriteResponse)(nil),                    // 18: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),                // 19: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                          // 20: escrowdb.v1.Account
-	(*Freeze)(nil),                           // 21: escrowdb.v1.Freeze
-	(*BatchGetAccountsRequest)(nil),          // 22: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),         // 23: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),                // 24: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                          // 25: escrowdb.v1.Payment
-	(*GetHoldRequest)(nil),                   // 26: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                             // 27: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),              // 28: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                        // 29: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),                // 30: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                          // 31: escrowdb.v1.Balance
-	(*ListChangesRequest)(nil),               // 32: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),              // 33: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),               // 34: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                            // 35: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),              // 36: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),                    // 37: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),                  // 38: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),                    // 39: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                            // 40: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),                 // 41: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                       // 42: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),                    // 43: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),                 // 44: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 45: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 46: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 47: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 48: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 49: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 50: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 51: escrowdb.v1.AnsweredWrite
-	(*ReplayWritesRequest)(nil),              // 52: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 53: escrowdb.v1.ReplayResult
-	(*ReplayWritesResponse)(nil),             // 54: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 55: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 56: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 57: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 58: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 59: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 60: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 61: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),                   // 62: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 63: escrowdb.v1.Result
-	(*ResultBatch)(nil),                      // 64: escrowdb.v1.ResultBatch
-	nil,                                      // 65: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 66: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 67: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 68: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 69: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 70: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 71: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 72: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 73: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 74: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 75: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 76: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 77: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 78: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 79: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 80: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 81: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 82: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 83: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 84: google.protobuf.Timestamp
+	(*AdjustHoldRequest)(nil),                // 11: escrowdb.v1.AdjustHoldRequest
+	(*CaptureHoldRequest)(nil),               // 12: escrowdb.v1.CaptureHoldRequest
+	(*VoidHoldRequest)(nil),                  // 13: escrowdb.v1.VoidHoldRequest
+	(*RefundRequest)(nil),                    // 14: escrowdb.v1.RefundRequest
+	(*FreezeRequest)(nil),                    // 15: escrowdb.v1.FreezeRequest
+	(*UnfreezeRequest)(nil),                  // 16: escrowdb.v1.UnfreezeRequest
+	(*SetRightsRegionsRequest)(nil),          // 17: escrowdb.v1.SetRightsRegionsRequest
+	(*RegionProgress)(nil),                   // 18: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),                    // 19: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),                // 20: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                          // 21: escrowdb.v1.Account
+	(*Freeze)(nil),                           // 22: escrowdb.v1.Freeze
+	(*BatchGetAccountsRequest)(nil),          // 23: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),         // 24: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),                // 25: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                          // 26: escrowdb.v1.Payment
+	(*GetHoldRequest)(nil),                   // 27: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                             // 28: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),              // 29: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                        // 30: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),                // 31: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                          // 32: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),               // 33: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),              // 34: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),               // 35: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                            // 36: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),              // 37: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),                    // 38: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),                  // 39: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),                    // 40: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                            // 41: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),                 // 42: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                       // 43: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 44: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),                 // 45: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 46: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 47: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 48: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 49: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 50: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 51: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 52: escrowdb.v1.AnsweredWrite
+	(*AdjustedHold)(nil),                     // 53: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 54: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 55: escrowdb.v1.ReplayResult
+	(*ReplayWritesResponse)(nil),             // 56: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 57: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 58: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 59: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 60: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 61: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 62: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 63: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),                   // 64: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 65: escrowdb.v1.Result
+	(*ResultBatch)(nil),                      // 66: escrowdb.v1.ResultBatch
+	nil,                                      // 67: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 68: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 69: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 70: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 71: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 72: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 73: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 74: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 75: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 76: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 77: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 78: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 79: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 80: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 81: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 82: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 83: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 84: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 85: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 86: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 87: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	65,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	66,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	67,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	67,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	68,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	69,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	8,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	68,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	83,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	69,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	70,  // 7: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	71,  // 8: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	72,  // 9: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	73,  // 10: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	74,  // 11: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	75,  // 12: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	0,   // 13: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
-	1,   // 14: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	17,  // 15: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	76,  // 16: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	77,  // 17: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
-	21,  // 18: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
-	37,  // 19: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	84,  // 20: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
-	20,  // 21: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
-	0,   // 22: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
-	1,   // 23: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
-	2,   // 24: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	8,   // 25: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	84,  // 26: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	78,  // 27: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	84,  // 28: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
-	3,   // 29: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	84,  // 30: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	84,  // 31: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	79,  // 32: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	84,  // 33: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	84,  // 34: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	84,  // 35: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	84,  // 36: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	35,  // 37: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	84,  // 38: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	84,  // 39: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	25,  // 40: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	84,  // 41: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,   // 42: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	8,   // 43: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	80,  // 44: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	35,  // 45: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	39,  // 46: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	84,  // 47: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	49,  // 48: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	60,  // 49: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	18,  // 50: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	51,  // 51: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	4,   // 52: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	53,  // 53: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	81,  // 54: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	43,  // 55: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	44,  // 56: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	82,  // 57: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	57,  // 58: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	42,  // 59: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	58,  // 60: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	5,   // 61: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	6,   // 62: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	7,   // 63: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	9,   // 64: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	19,  // 65: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	24,  // 66: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	10,  // 67: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	11,  // 68: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	12,  // 69: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	13,  // 70: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	14,  // 71: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	15,  // 72: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	16,  // 73: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	60,  // 74: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	18,  // 75: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	20,  // 76: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	25,  // 77: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	62,  // 78: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	63,  // 79: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	5,   // 80: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	19,  // 81: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	22,  // 82: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	6,   // 83: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	7,   // 84: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	9,   // 85: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	10,  // 86: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	11,  // 87: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	12,  // 88: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	26,  // 89: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	13,  // 90: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	14,  // 91: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	15,  // 92: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	28,  // 93: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	30,  // 94: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	32,  // 95: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	24,  // 96: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	34,  // 97: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	16,  // 98: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	37,  // 99: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	38,  // 100: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	41,  // 101: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	45,  // 102: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	46,  // 103: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	48,  // 104: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	52,  // 105: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	55,  // 106: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	61,  // 107: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	18,  // 108: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	20,  // 109: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	23,  // 110: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	18,  // 111: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	18,  // 112: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	18,  // 113: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	18,  // 114: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	18,  // 115: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	18,  // 116: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	27,  // 117: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	18,  // 118: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	18,  // 119: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	18,  // 120: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	29,  // 121: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	31,  // 122: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	33,  // 123: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	25,  // 124: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	36,  // 125: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	18,  // 126: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	37,  // 127: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	40,  // 128: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	59,  // 129: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	46,  // 130: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	47,  // 131: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	50,  // 132: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	54,  // 133: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	56,  // 134: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	64,  // 135: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	108, // [108:136] is the sub-list for method output_type
-	80,  // [80:108] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	70,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	86,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	71,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	86,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	72,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	73,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	8,   // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
+	74,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	75,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	76,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	77,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	78,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	0,   // 16: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
+	1,   // 17: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
+	18,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	79,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	80,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	22,  // 21: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
+	38,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	87,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	21,  // 24: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	0,   // 25: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
+	1,   // 26: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
+	2,   // 27: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
+	8,   // 28: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	87,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	81,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	87,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	3,   // 32: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	87,  // 33: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	87,  // 34: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	82,  // 35: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	87,  // 36: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	87,  // 37: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	87,  // 38: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	87,  // 39: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	36,  // 40: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	87,  // 41: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	87,  // 42: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	26,  // 43: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	87,  // 44: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,   // 45: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	8,   // 46: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	83,  // 47: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	36,  // 48: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	40,  // 49: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	87,  // 50: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	50,  // 51: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	62,  // 52: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	19,  // 53: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	53,  // 54: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	86,  // 55: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	52,  // 56: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	4,   // 57: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	55,  // 58: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	84,  // 59: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	44,  // 60: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	45,  // 61: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	85,  // 62: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	59,  // 63: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	43,  // 64: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	60,  // 65: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	5,   // 66: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	6,   // 67: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	7,   // 68: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	9,   // 69: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	20,  // 70: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	25,  // 71: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	10,  // 72: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	12,  // 73: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	13,  // 74: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	14,  // 75: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	15,  // 76: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	16,  // 77: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	11,  // 78: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	17,  // 79: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	62,  // 80: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	19,  // 81: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	21,  // 82: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	26,  // 83: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	64,  // 84: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	65,  // 85: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	5,   // 86: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	20,  // 87: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	23,  // 88: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	6,   // 89: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	7,   // 90: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	9,   // 91: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	10,  // 92: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	11,  // 93: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	12,  // 94: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	13,  // 95: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	27,  // 96: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	14,  // 97: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	15,  // 98: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	16,  // 99: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	29,  // 100: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	31,  // 101: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	33,  // 102: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	25,  // 103: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	35,  // 104: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	17,  // 105: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	38,  // 106: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	39,  // 107: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	42,  // 108: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	46,  // 109: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	47,  // 110: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	49,  // 111: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	54,  // 112: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	57,  // 113: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	63,  // 114: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	19,  // 115: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	21,  // 116: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	24,  // 117: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	19,  // 118: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	19,  // 119: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	19,  // 120: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	19,  // 121: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 122: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 123: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 124: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	28,  // 125: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	19,  // 126: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	19,  // 127: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	19,  // 128: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	30,  // 129: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	32,  // 130: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	34,  // 131: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	26,  // 132: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	37,  // 133: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	19,  // 134: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	38,  // 135: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	41,  // 136: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	61,  // 137: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	47,  // 138: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	48,  // 139: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	51,  // 140: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	56,  // 141: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	58,  // 142: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	66,  // 143: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	115, // [115:144] is the sub-list for method output_type
+	86,  // [86:115] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -6029,15 +6339,16 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	if File_api_escrowdb_v1_ledger_proto != nil {
 		return
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -6050,10 +6361,11 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_Refund)(nil),
 		(*Operation_FreezeAccount)(nil),
 		(*Operation_UnfreezeAccount)(nil),
+		(*Operation_AdjustHold)(nil),
 		(*Operation_SetRightsRegions)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -6065,7 +6377,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   78,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Ledger_Withdraw_FullMethodName                 = "/escrowdb.v1.Ledger/Withdraw"
 	Ledger_Transfer_FullMethodName                 = "/escrowdb.v1.Ledger/Transfer"
 	Ledger_CreateHold_FullMethodName               = "/escrowdb.v1.Ledger/CreateHold"
+	Ledger_AdjustHold_FullMethodName               = "/escrowdb.v1.Ledger/AdjustHold"
 	Ledger_CaptureHold_FullMethodName              = "/escrowdb.v1.Ledger/CaptureHold"
 	Ledger_VoidHold_FullMethodName                 = "/escrowdb.v1.Ledger/VoidHold"
 	Ledger_GetHold_FullMethodName                  = "/escrowdb.v1.Ledger/GetHold"
@@ -72,6 +73,8 @@ type LedgerClient interface {
 	Transfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Reserves money for a payee until it is captured, voided or expires.
 	CreateHold(ctx context.Context, in *CreateHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Raises, lowers or extends an open hold.
+	AdjustHold(ctx context.Context, in *AdjustHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Pays part or all of a hold to its payee.
 	CaptureHold(ctx context.Context, in *CaptureHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Releases the rest of a hold.
@@ -188,6 +191,16 @@ func (c *ledgerClient) CreateHold(ctx context.Context, in *CreateHoldRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Ledger_CreateHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) AdjustHold(ctx context.Context, in *AdjustHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_AdjustHold_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -430,6 +443,8 @@ type LedgerServer interface {
 	Transfer(context.Context, *TransferRequest) (*WriteResponse, error)
 	// Reserves money for a payee until it is captured, voided or expires.
 	CreateHold(context.Context, *CreateHoldRequest) (*WriteResponse, error)
+	// Raises, lowers or extends an open hold.
+	AdjustHold(context.Context, *AdjustHoldRequest) (*WriteResponse, error)
 	// Pays part or all of a hold to its payee.
 	CaptureHold(context.Context, *CaptureHoldRequest) (*WriteResponse, error)
 	// Releases the rest of a hold.
@@ -502,6 +517,9 @@ func (UnimplementedLedgerServer) Transfer(context.Context, *TransferRequest) (*W
 }
 func (UnimplementedLedgerServer) CreateHold(context.Context, *CreateHoldRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateHold not implemented")
+}
+func (UnimplementedLedgerServer) AdjustHold(context.Context, *AdjustHoldRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdjustHold not implemented")
 }
 func (UnimplementedLedgerServer) CaptureHold(context.Context, *CaptureHoldRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CaptureHold not implemented")
@@ -709,6 +727,24 @@ func _Ledger_CreateHold_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).CreateHold(ctx, req.(*CreateHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_AdjustHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdjustHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).AdjustHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_AdjustHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).AdjustHold(ctx, req.(*AdjustHoldRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1114,6 +1150,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateHold",
 			Handler:    _Ledger_CreateHold_Handler,
+		},
+		{
+			MethodName: "AdjustHold",
+			Handler:    _Ledger_AdjustHold_Handler,
 		},
 		{
 			MethodName: "CaptureHold",
