@@ -56,6 +56,8 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.FreezeAccount, option: *write}
     - {method: escrowdb.v1.Ledger.UnfreezeAccount, option: *write}
     - {method: escrowdb.v1.Ledger.GetHold, option: *read}
+    - {method: escrowdb.v1.Ledger.ListHolds, option: *read}
+    - {method: escrowdb.v1.Ledger.ListRefunds, option: *read}
     - {method: escrowdb.v1.Ledger.GetStatement, option: *read}
     - {method: escrowdb.v1.Ledger.GetBalance, option: *read}
     - {method: escrowdb.v1.Ledger.ListChanges, option: *read}

@@ -53,7 +53,7 @@ func TestRequestWithUnknownQueryParameterIsNotExecuted(t *testing.T) {
 	f := startFixture(t, backend, nil)
 	const accountRoute = "GET /v1/accounts/us.a"
 	for _, test := range []struct{ route, body, expectedMessage string }{
-		{accountRoute + "/statement?start=2027-01-01T00:00:00Z", "", `"start": this route takes start_time, end_time, page_size, page_token`},
+		{accountRoute + "/statement?start=2027-01-01T00:00:00Z", "", `"start": this route takes start_time, end_time, page_size, page_token, newest_first`},
 		{accountRoute + "/statement.csv?page_token=x", "", `"page_token": this route takes start_time, end_time`},
 		{accountRoute + "/entries?cursor=", "", `"cursor": this route takes page_size, page_token, newest_first`},
 		{accountRoute + "/balance?account_id=us.b", "", `"account_id": this route takes time`},

@@ -44,7 +44,7 @@ const (
 	Operation_GET_PAYMENT Operation = 7
 	// account, page_size, page_start, newest_first; returns entries and next_page_start.
 	Operation_LIST_ENTRIES Operation = 8
-	// Returns audit.
+	// Optionally cut_off; returns audit.
 	Operation_AUDIT Operation = 9
 	// Returns status.
 	Operation_STATUS Operation = 10
@@ -63,14 +63,18 @@ const (
 	Operation_UNFREEZE Operation = 16
 	// account, terms.related_id; returns hold.
 	Operation_GET_HOLD Operation = 17
-	// account, statement, page_size (0 for balances only); returns statement.
+	// account, statement, page_size (0 for balances only), newest_first; returns statement.
 	Operation_GET_STATEMENT Operation = 18
-	// position.feed_positions (none for the start), page_size (0 to skip to the end); returns feed.
+	// position.feed_positions (none for the start), position.feed_start, page_size (0 to skip to the end); returns feed.
 	Operation_LIST_CHANGES Operation = 19
 	// account, hint (without account).
 	Operation_SET_HINT Operation = 24
 	// stream; returns stream.
 	Operation_READ_STREAM Operation = 28
+	// account, listing, page_size; returns holds in listing.
+	Operation_LIST_HOLDS Operation = 50
+	// account, terms.related_id, listing, page_size; returns refunds in listing.
+	Operation_LIST_REFUNDS Operation = 51
 	// account; returns payee.
 	Operation_RESOLVE_PAYEE Operation = 32
 	// accounts; returns the shard's position.
@@ -79,10 +83,12 @@ const (
 	Operation_WAIT_FOR_CUT Operation = 34
 	// accounts, position; returns accounts.
 	Operation_READ_AT_CUT Operation = 35
-	// position; returns shard_audit. Any replica serves it.
+	// position, cut_off; returns shard_audit. Any replica serves it.
 	Operation_AUDIT_AT_CUT Operation = 36
-	// page_start, page_size; returns feed.
+	// page_start, page_size, position.feed_start; returns feed.
 	Operation_READ_ARRIVALS Operation = 40
+	// account (the payee), payees (the payer), terms.related_id, page_start (the refunds to skip), page_size; returns listing.
+	Operation_READ_REFUNDS Operation = 52
 )
 
 // Enum value maps for Operation.
@@ -111,12 +117,15 @@ var (
 		19: "LIST_CHANGES",
 		24: "SET_HINT",
 		28: "READ_STREAM",
+		50: "LIST_HOLDS",
+		51: "LIST_REFUNDS",
 		32: "RESOLVE_PAYEE",
 		33: "GET_POSITION",
 		34: "WAIT_FOR_CUT",
 		35: "READ_AT_CUT",
 		36: "AUDIT_AT_CUT",
 		40: "READ_ARRIVALS",
+		52: "READ_REFUNDS",
 	}
 	Operation_value = map[string]int32{
 		"UNSPECIFIED":   0,
@@ -142,12 +151,15 @@ var (
 		"LIST_CHANGES":  19,
 		"SET_HINT":      24,
 		"READ_STREAM":   28,
+		"LIST_HOLDS":    50,
+		"LIST_REFUNDS":  51,
 		"RESOLVE_PAYEE": 32,
 		"GET_POSITION":  33,
 		"WAIT_FOR_CUT":  34,
 		"READ_AT_CUT":   35,
 		"AUDIT_AT_CUT":  36,
 		"READ_ARRIVALS": 40,
+		"READ_REFUNDS":  52,
 	}
 )
 
@@ -280,7 +292,10 @@ type Request struct {
 	RequireLeader bool                  `protobuf:"varint,34,opt,name=require_leader,json=requireLeader,proto3" json:"require_leader,omitempty"`
 	Stream        *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Set if a write is a replay.
-	Replay        *Replay `protobuf:"bytes,45,opt,name=replay,proto3" json:"replay,omitempty"`
+	Replay *Replay `protobuf:"bytes,45,opt,name=replay,proto3" json:"replay,omitempty"`
+	CutOff *CutOff `protobuf:"bytes,60,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// Absent on the first page.
+	Listing       *ListingPosition `protobuf:"bytes,61,opt,name=listing,proto3" json:"listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +480,20 @@ func (x *Request) GetStream() *v1.ReadStreamRequest {
 func (x *Request) GetReplay() *Replay {
 	if x != nil {
 		return x.Replay
+	}
+	return nil
+}
+
+func (x *Request) GetCutOff() *CutOff {
+	if x != nil {
+		return x.CutOff
+	}
+	return nil
+}
+
+func (x *Request) GetListing() *ListingPosition {
+	if x != nil {
+		return x.Listing
 	}
 	return nil
 }
@@ -885,6 +914,200 @@ func (x *StatementPage) GetNext() *StatementQuery {
 	return nil
 }
 
+// CutOff is the time of an audit.
+type CutOff struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The time of the client's request, which may lie outside the range of timestamp. The core does not read it.
+	Requested     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=requested,proto3" json:"requested,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutOff) Reset() {
+	*x = CutOff{}
+	mi := &file_internal_wire_request_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutOff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutOff) ProtoMessage() {}
+
+func (x *CutOff) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
+func (*CutOff) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CutOff) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CutOff) GetRequested() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Requested
+	}
+	return nil
+}
+
+// ListingPosition is where a page of holds or refunds starts.
+type ListingPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For holds: the fields of ledger.HoldScan.
+	ArrivalCount   uint64 `protobuf:"varint,1,opt,name=arrival_count,json=arrivalCount,proto3" json:"arrival_count,omitempty"`
+	Ordinal        uint64 `protobuf:"varint,2,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	UnlistedAmount int64  `protobuf:"varint,3,opt,name=unlisted_amount,json=unlistedAmount,proto3" json:"unlisted_amount,omitempty"`
+	// For refunds: the index of a payee, and the number of its refunds that earlier pages had.
+	PayeeIndex    uint32 `protobuf:"varint,4,opt,name=payee_index,json=payeeIndex,proto3" json:"payee_index,omitempty"`
+	RefundCount   uint64 `protobuf:"varint,5,opt,name=refund_count,json=refundCount,proto3" json:"refund_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingPosition) Reset() {
+	*x = ListingPosition{}
+	mi := &file_internal_wire_request_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingPosition) ProtoMessage() {}
+
+func (x *ListingPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingPosition.ProtoReflect.Descriptor instead.
+func (*ListingPosition) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListingPosition) GetArrivalCount() uint64 {
+	if x != nil {
+		return x.ArrivalCount
+	}
+	return 0
+}
+
+func (x *ListingPosition) GetOrdinal() uint64 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *ListingPosition) GetUnlistedAmount() int64 {
+	if x != nil {
+		return x.UnlistedAmount
+	}
+	return 0
+}
+
+func (x *ListingPosition) GetPayeeIndex() uint32 {
+	if x != nil {
+		return x.PayeeIndex
+	}
+	return 0
+}
+
+func (x *ListingPosition) GetRefundCount() uint64 {
+	if x != nil {
+		return x.RefundCount
+	}
+	return 0
+}
+
+type ListingPage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Holds   []*v1.Hold             `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	Refunds []*v1.Payment          `protobuf:"bytes,2,rep,name=refunds,proto3" json:"refunds,omitempty"`
+	// Absent on the last page.
+	Next          *ListingPosition `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingPage) Reset() {
+	*x = ListingPage{}
+	mi := &file_internal_wire_request_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingPage) ProtoMessage() {}
+
+func (x *ListingPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
+func (*ListingPage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListingPage) GetHolds() []*v1.Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *ListingPage) GetRefunds() []*v1.Payment {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
+}
+
+func (x *ListingPage) GetNext() *ListingPosition {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type FeedPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Payments []*v1.Payment          `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
@@ -900,7 +1123,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1135,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1148,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedPage) GetPayments() []*v1.Payment {
@@ -988,14 +1211,15 @@ type Response struct {
 	// The write's timestamp, if timestamp was raised for the consistency token.
 	WriteTimestamp uint64 `protobuf:"fixed64,47,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
 	// The deadline of a confirmed hold, unless its date may lag.
-	HoldDeadline  uint64 `protobuf:"fixed64,48,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
+	HoldDeadline  uint64       `protobuf:"fixed64,48,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
+	Listing       *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1231,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1244,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetCode() Code {
@@ -1191,6 +1415,13 @@ func (x *Response) GetHoldDeadline() uint64 {
 	return 0
 }
 
+func (x *Response) GetListing() *ListingPage {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
 // AccountState holds sums in decimal.
 type AccountState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1210,7 +1441,7 @@ type AccountState struct {
 
 func (x *AccountState) Reset() {
 	*x = AccountState{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1453,7 @@ func (x *AccountState) String() string {
 func (*AccountState) ProtoMessage() {}
 
 func (x *AccountState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1466,7 @@ func (x *AccountState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountState.ProtoReflect.Descriptor instead.
 func (*AccountState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccountState) GetId() string {
@@ -1313,7 +1544,7 @@ type ResolvedPayee struct {
 
 func (x *ResolvedPayee) Reset() {
 	*x = ResolvedPayee{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1556,7 @@ func (x *ResolvedPayee) String() string {
 func (*ResolvedPayee) ProtoMessage() {}
 
 func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1569,7 @@ func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedPayee.ProtoReflect.Descriptor instead.
 func (*ResolvedPayee) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResolvedPayee) GetKey() uint32 {
@@ -1373,14 +1604,16 @@ type Position struct {
 	// By shard: the next arrival index of the change feed.
 	FeedPositions []uint64 `protobuf:"varint,8,rep,packed,name=feed_positions,json=feedPositions,proto3" json:"feed_positions,omitempty"`
 	// The FeedPage.restore_count of feed_positions.
-	RestoreCount  uint32 `protobuf:"varint,9,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	RestoreCount uint32 `protobuf:"varint,9,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// The feed omits the changes with an earlier timestamp.
+	FeedStart     uint64 `protobuf:"fixed64,10,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1625,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1638,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Position) GetCutNumber() uint64 {
@@ -1450,6 +1683,13 @@ func (x *Position) GetRestoreCount() uint32 {
 	return 0
 }
 
+func (x *Position) GetFeedStart() uint64 {
+	if x != nil {
+		return x.FeedStart
+	}
+	return 0
+}
+
 type CurrencySums struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Currency      string                 `protobuf:"bytes,1,opt,name=currency,proto3" json:"currency,omitempty"`
@@ -1461,7 +1701,7 @@ type CurrencySums struct {
 
 func (x *CurrencySums) Reset() {
 	*x = CurrencySums{}
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1713,7 @@ func (x *CurrencySums) String() string {
 func (*CurrencySums) ProtoMessage() {}
 
 func (x *CurrencySums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1726,7 @@ func (x *CurrencySums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencySums.ProtoReflect.Descriptor instead.
 func (*CurrencySums) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CurrencySums) GetCurrency() string {
@@ -1523,7 +1763,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1775,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1788,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardAudit) GetTotals() []*CurrencySums {
@@ -1590,7 +1830,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xca\x06\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\a\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1618,7 +1858,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x15allow_pending_credits\x18! \x01(\bR\x13allowPendingCredits\x12%\n" +
 	"\x0erequire_leader\x18\" \x01(\bR\rrequireLeader\x126\n" +
 	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\x12-\n" +
-	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\"\xc9\x02\n" +
+	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x12.\n" +
+	"\acut_off\x18< \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x128\n" +
+	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\xc9\x02\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -1655,12 +1897,26 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rrequested_end\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\frequestedEnd\"x\n" +
 	"\rStatementPage\x124\n" +
 	"\tstatement\x18\x01 \x01(\v2\x16.escrowdb.v1.StatementR\tstatement\x121\n" +
-	"\x04next\x18\x02 \x01(\v2\x1d.escrowdb.wire.StatementQueryR\x04next\"\x9a\x01\n" +
+	"\x04next\x18\x02 \x01(\v2\x1d.escrowdb.wire.StatementQueryR\x04next\"`\n" +
+	"\x06CutOff\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x128\n" +
+	"\trequested\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\trequested\"\xbd\x01\n" +
+	"\x0fListingPosition\x12#\n" +
+	"\rarrival_count\x18\x01 \x01(\x04R\farrivalCount\x12\x18\n" +
+	"\aordinal\x18\x02 \x01(\x04R\aordinal\x12'\n" +
+	"\x0funlisted_amount\x18\x03 \x01(\x03R\x0eunlistedAmount\x12\x1f\n" +
+	"\vpayee_index\x18\x04 \x01(\rR\n" +
+	"payeeIndex\x12!\n" +
+	"\frefund_count\x18\x05 \x01(\x04R\vrefundCount\"\x9a\x01\n" +
+	"\vListingPage\x12'\n" +
+	"\x05holds\x18\x01 \x03(\v2\x11.escrowdb.v1.HoldR\x05holds\x12.\n" +
+	"\arefunds\x18\x02 \x03(\v2\x14.escrowdb.v1.PaymentR\arefunds\x122\n" +
+	"\x04next\x18\x03 \x01(\v2\x1e.escrowdb.wire.ListingPositionR\x04next\"\x9a\x01\n" +
 	"\bFeedPage\x120\n" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xcf\b\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x85\t\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -1687,7 +1943,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ereplay_outcome\x18- \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\rreplayOutcome\x12*\n" +
 	"\x11lifted_freeze_ids\x18. \x03(\tR\x0fliftedFreezeIds\x12'\n" +
 	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\x12#\n" +
-	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\"\x85\x02\n" +
+	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\x124\n" +
+	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\"\x85\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -1703,7 +1960,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rResolvedPayee\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\x06R\x05clock\"\xd7\x01\n" +
+	"\x05clock\x18\x03 \x01(\x06R\x05clock\"\xf6\x01\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
 	"cut_number\x18\x01 \x01(\x04R\tcutNumber\x12\x10\n" +
@@ -1711,7 +1968,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x10latest_timestamp\x18\x03 \x01(\x06R\x0flatestTimestamp\x12#\n" +
 	"\rarrival_count\x18\x04 \x01(\x04R\farrivalCount\x12%\n" +
 	"\x0efeed_positions\x18\b \x03(\x04R\rfeedPositions\x12#\n" +
-	"\rrestore_count\x18\t \x01(\rR\frestoreCount\"j\n" +
+	"\rrestore_count\x18\t \x01(\rR\frestoreCount\x12\x1d\n" +
+	"\n" +
+	"feed_start\x18\n" +
+	" \x01(\x06R\tfeedStart\"j\n" +
 	"\fCurrencySums\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x1f\n" +
 	"\vbalance_sum\x18\x02 \x01(\tR\n" +
@@ -1724,7 +1984,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\xc3\x03\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\xf7\x03\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -1752,13 +2012,17 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rGET_STATEMENT\x10\x12\x12\x10\n" +
 	"\fLIST_CHANGES\x10\x13\x12\f\n" +
 	"\bSET_HINT\x10\x18\x12\x0f\n" +
-	"\vREAD_STREAM\x10\x1c\x12\x11\n" +
+	"\vREAD_STREAM\x10\x1c\x12\x0e\n" +
+	"\n" +
+	"LIST_HOLDS\x102\x12\x10\n" +
+	"\fLIST_REFUNDS\x103\x12\x11\n" +
 	"\rRESOLVE_PAYEE\x10 \x12\x10\n" +
 	"\fGET_POSITION\x10!\x12\x10\n" +
 	"\fWAIT_FOR_CUT\x10\"\x12\x0f\n" +
 	"\vREAD_AT_CUT\x10#\x12\x10\n" +
 	"\fAUDIT_AT_CUT\x10$\x12\x11\n" +
-	"\rREAD_ARRIVALS\x10(*\x84\x01\n" +
+	"\rREAD_ARRIVALS\x10(\x12\x10\n" +
+	"\fREAD_REFUNDS\x104*\x84\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\r\n" +
@@ -1785,7 +2049,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),                // 0: escrowdb.wire.Operation
 	(Code)(0),                     // 1: escrowdb.wire.Code
@@ -1795,68 +2059,78 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*Terms)(nil),                 // 5: escrowdb.wire.Terms
 	(*StatementQuery)(nil),        // 6: escrowdb.wire.StatementQuery
 	(*StatementPage)(nil),         // 7: escrowdb.wire.StatementPage
-	(*FeedPage)(nil),              // 8: escrowdb.wire.FeedPage
-	(*Response)(nil),              // 9: escrowdb.wire.Response
-	(*AccountState)(nil),          // 10: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),         // 11: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),              // 12: escrowdb.wire.Position
-	(*CurrencySums)(nil),          // 13: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),            // 14: escrowdb.wire.ShardAudit
-	(*v1.Payee)(nil),              // 15: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),  // 16: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                // 17: escrowdb.v1.Reason
-	(*v1.AdjustedHold)(nil),       // 18: escrowdb.v1.AdjustedHold
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 20: escrowdb.v1.Statement
-	(*v1.Payment)(nil),            // 21: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 22: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 23: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 24: escrowdb.v1.NodeStatus
-	(*v1.Hold)(nil),               // 25: escrowdb.v1.Hold
-	(*v1.RegionProgress)(nil),     // 26: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 27: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 28: escrowdb.v1.ReplayOutcome
-	(*v1.Freeze)(nil),             // 29: escrowdb.v1.Freeze
+	(*CutOff)(nil),                // 8: escrowdb.wire.CutOff
+	(*ListingPosition)(nil),       // 9: escrowdb.wire.ListingPosition
+	(*ListingPage)(nil),           // 10: escrowdb.wire.ListingPage
+	(*FeedPage)(nil),              // 11: escrowdb.wire.FeedPage
+	(*Response)(nil),              // 12: escrowdb.wire.Response
+	(*AccountState)(nil),          // 13: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),         // 14: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),              // 15: escrowdb.wire.Position
+	(*CurrencySums)(nil),          // 16: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),            // 17: escrowdb.wire.ShardAudit
+	(*v1.Payee)(nil),              // 18: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 19: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                // 20: escrowdb.v1.Reason
+	(*v1.AdjustedHold)(nil),       // 21: escrowdb.v1.AdjustedHold
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 23: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 24: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 25: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 26: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 27: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 28: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 29: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 30: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 31: escrowdb.v1.ReplayOutcome
+	(*v1.Freeze)(nil),             // 32: escrowdb.v1.Freeze
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	15, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
-	12, // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
+	18, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	15, // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
 	5,  // 3: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
 	6,  // 4: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
 	4,  // 5: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	16, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	19, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
 	3,  // 7: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
-	17, // 8: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
-	18, // 9: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	19, // 10: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	19, // 11: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	20, // 12: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	6,  // 13: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	21, // 14: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
-	1,  // 15: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	17, // 16: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	10, // 17: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	21, // 18: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	22, // 19: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	23, // 20: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	24, // 21: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	11, // 22: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	12, // 23: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	14, // 24: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	25, // 25: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	26, // 26: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	7,  // 27: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	8,  // 28: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	27, // 29: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	28, // 30: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	29, // 31: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	13, // 32: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	8,  // 8: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
+	9,  // 9: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
+	20, // 10: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
+	21, // 11: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	22, // 12: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	22, // 13: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	23, // 14: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	6,  // 15: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	22, // 16: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	24, // 17: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	25, // 18: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	9,  // 19: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	25, // 20: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
+	1,  // 21: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	20, // 22: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	13, // 23: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	25, // 24: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	26, // 25: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	27, // 26: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	28, // 27: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	14, // 28: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	15, // 29: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	17, // 30: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	24, // 31: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	29, // 32: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	7,  // 33: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	11, // 34: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	30, // 35: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	31, // 36: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	10, // 37: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	32, // 38: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	16, // 39: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1871,7 +2145,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -521,7 +521,9 @@ type LedgerState struct {
 	// Absent until the first segment is sealed.
 	Archive *ArchiveState `protobuf:"bytes,30,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Not replicated. Absent unless the replica that encoded the state has deleted history.
-	Base          *LocalBase `protobuf:"bytes,31,opt,name=base,proto3" json:"base,omitempty"`
+	Base *LocalBase `protobuf:"bytes,31,opt,name=base,proto3" json:"base,omitempty"`
+	// The arrival count and the timestamp of each ledger.timeMark, each less that of the mark before it.
+	TimeMarks     []uint64 `protobuf:"varint,50,rep,packed,name=time_marks,json=timeMarks,proto3" json:"time_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,13 @@ func (x *LedgerState) GetArchive() *ArchiveState {
 func (x *LedgerState) GetBase() *LocalBase {
 	if x != nil {
 		return x.Base
+	}
+	return nil
+}
+
+func (x *LedgerState) GetTimeMarks() []uint64 {
+	if x != nil {
+		return x.TimeMarks
 	}
 	return nil
 }
@@ -2561,7 +2570,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\fR\x06region\"\x87\x05\n" +
+	"\x06region\x18\x03 \x01(\fR\x06region\"\xa6\x05\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -2576,7 +2585,9 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06replay\x18\x14 \x01(\v2\x1a.escrowdb.wire.ReplayStateR\x06replay\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\rR\aversion\x125\n" +
 	"\aarchive\x18\x1e \x01(\v2\x1b.escrowdb.wire.ArchiveStateR\aarchive\x12,\n" +
-	"\x04base\x18\x1f \x01(\v2\x18.escrowdb.wire.LocalBaseR\x04base\"\xc3\x01\n" +
+	"\x04base\x18\x1f \x01(\v2\x18.escrowdb.wire.LocalBaseR\x04base\x12\x1d\n" +
+	"\n" +
+	"time_marks\x182 \x03(\x04R\ttimeMarks\"\xc3\x01\n" +
 	"\fArchiveState\x12.\n" +
 	"\x06sealed\x18\x01 \x03(\v2\x16.escrowdb.wire.SegmentR\x06sealed\x12%\n" +
 	"\x0ecatalog_length\x18\x02 \x01(\x04R\rcatalogLength\x12\x18\n" +

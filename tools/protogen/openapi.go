@@ -89,7 +89,7 @@ func addStatementCSV(document *openapi3.T) {
 	operation := *document.Paths.Value(statementPath).Get
 	operation.OperationID, operation.Summary = "Ledger_GetStatementCsv", "Returns all pages of a statement as CSV."
 	operation.Parameters = slices.DeleteFunc(slices.Clone(operation.Parameters), func(parameter *openapi3.ParameterRef) bool {
-		return strings.HasPrefix(parameter.Value.Name, "page_")
+		return strings.HasPrefix(parameter.Value.Name, "page_") || parameter.Value.Name == "newest_first"
 	})
 	operation.Responses = openapi3.NewResponses(openapi3.WithName("default", operation.Responses.Default().Value))
 	operation.AddResponse(http.StatusOK, openapi3.NewResponse().WithDescription("UTF-8 with a byte order mark.").

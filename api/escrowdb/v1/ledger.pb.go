@@ -2189,6 +2189,9 @@ type Payment struct {
 	OrderedByTime *bool `protobuf:"varint,31,opt,name=ordered_by_time,json=orderedByTime,proto3,oneof" json:"ordered_by_time,omitempty"`
 	// What an adjustment or a summary adds to the held amount. It may be negative.
 	HeldChange *int64 `protobuf:"varint,45,opt,name=held_change,json=heldChange,proto3,oneof" json:"held_change,omitempty"`
+	// What a refused amount exceeded: with insufficient_funds the available balance, with rights_unavailable the rights that the
+	// deciding region could spend, and with amount_exceeds_hold or amount_exceeds_payment the rest. From cluster version 4.
+	AmountLimit *int64 `protobuf:"varint,60,opt,name=amount_limit,json=amountLimit,proto3,oneof" json:"amount_limit,omitempty"`
 	// The name of the API token that made an opening, deposit, freeze, unfreeze or rights change.
 	TokenName *string `protobuf:"bytes,50,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
 	// The name of the admin token that replayed such a write after a restore. token_name is then that of the replayed answer.
@@ -2369,6 +2372,13 @@ func (x *Payment) GetHeldChange() int64 {
 	return 0
 }
 
+func (x *Payment) GetAmountLimit() int64 {
+	if x != nil && x.AmountLimit != nil {
+		return *x.AmountLimit
+	}
+	return 0
+}
+
 func (x *Payment) GetTokenName() string {
 	if x != nil && x.TokenName != nil {
 		return *x.TokenName
@@ -2390,6 +2400,246 @@ func (x *Payment) GetRightsRegions() []string {
 	return nil
 }
 
+type ListRefundsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payer of the payment.
+	AccountId string `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	PaymentId string `protobuf:"bytes,2,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	// Default 100, at most 1000.
+	PageSize int32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Valid only in the region that returned it.
+	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRefundsRequest) Reset() {
+	*x = ListRefundsRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRefundsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRefundsRequest) ProtoMessage() {}
+
+func (x *ListRefundsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRefundsRequest.ProtoReflect.Descriptor instead.
+func (*ListRefundsRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListRefundsRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *ListRefundsRequest) GetPaymentId() string {
+	if x != nil {
+		return x.PaymentId
+	}
+	return ""
+}
+
+func (x *ListRefundsRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListRefundsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListRefundsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Refunds []*Payment             `protobuf:"bytes,1,rep,name=refunds,proto3" json:"refunds,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRefundsResponse) Reset() {
+	*x = ListRefundsResponse{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRefundsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRefundsResponse) ProtoMessage() {}
+
+func (x *ListRefundsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRefundsResponse.ProtoReflect.Descriptor instead.
+func (*ListRefundsResponse) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListRefundsResponse) GetRefunds() []*Payment {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
+}
+
+func (x *ListRefundsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type ListHoldsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	// Default 100, at most 1000.
+	PageSize int32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Valid only in the region that returned it.
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsRequest) Reset() {
+	*x = ListHoldsRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsRequest) ProtoMessage() {}
+
+func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
+func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListHoldsRequest) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *ListHoldsRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListHoldsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+// ListHoldsResponse is one page. All pages show the holds as they were when the first was read.
+type ListHoldsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Holds []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsResponse) Reset() {
+	*x = ListHoldsResponse{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsResponse) ProtoMessage() {}
+
+func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
+func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListHoldsResponse) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *ListHoldsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type GetHoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AccountId     string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -2400,7 +2650,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2662,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2675,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHoldRequest) GetAccountId() string {
@@ -2466,7 +2716,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2728,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2741,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Hold) GetId() string {
@@ -2602,14 +2852,16 @@ type GetStatementRequest struct {
 	// Default 100, at most 1000. A page also ends at 2 MiB.
 	PageSize int32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Valid only in the region that returned it.
-	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Start with the latest entry. Must be the same for all pages.
+	NewestFirst   bool `protobuf:"varint,6,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2873,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2886,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStatementRequest) GetAccountId() string {
@@ -2672,6 +2924,13 @@ func (x *GetStatementRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *GetStatementRequest) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
 // Statement is one page. All pages show the history as it was when the first was read.
 type Statement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2693,7 +2952,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2964,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2977,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Statement) GetAccountId() string {
@@ -2794,7 +3053,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +3065,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +3078,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBalanceRequest) GetAccountId() string {
@@ -2851,7 +3110,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3122,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3135,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Balance) GetAccountId() string {
@@ -2920,14 +3179,16 @@ type ListChangesRequest struct {
 	// before the restore of any region gets FAILED_PRECONDITION: discard what the feed gave, and start at the first change.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Default 1000, at most 10000. A page also ends at 2 MiB.
-	PageSize      int32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageSize int32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Lists only the changes whose time is at or after this one. Set it instead of cursor; later cursors keep it.
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3200,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3213,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListChangesRequest) GetCursor() string {
@@ -2967,6 +3228,13 @@ func (x *ListChangesRequest) GetPageSize() int32 {
 		return x.PageSize
 	}
 	return 0
+}
+
+func (x *ListChangesRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
 }
 
 type ListChangesResponse struct {
@@ -2984,7 +3252,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3264,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3277,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Payment {
@@ -3055,7 +3323,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3335,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3348,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListEntriesRequest) GetAccountId() string {
@@ -3135,7 +3403,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3415,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3428,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Entry) GetPaymentId() string {
@@ -3244,7 +3512,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3524,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3537,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -3302,7 +3570,7 @@ type PlacementHint struct {
 
 func (x *PlacementHint) Reset() {
 	*x = PlacementHint{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3582,7 @@ func (x *PlacementHint) String() string {
 func (*PlacementHint) ProtoMessage() {}
 
 func (x *PlacementHint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3595,7 @@ func (x *PlacementHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementHint.ProtoReflect.Descriptor instead.
 func (*PlacementHint) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PlacementHint) GetAccountId() string {
@@ -3359,14 +3627,16 @@ func (x *PlacementHint) GetDurationSeconds() uint32 {
 }
 
 type GetAuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cut-off: the audit covers the changes at or before it. After a timeout, a retry continues the work.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3648,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3661,14 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *GetAuditRequest) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
 }
 
 type CurrencyTotal struct {
@@ -3407,7 +3684,7 @@ type CurrencyTotal struct {
 
 func (x *CurrencyTotal) Reset() {
 	*x = CurrencyTotal{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3696,7 @@ func (x *CurrencyTotal) String() string {
 func (*CurrencyTotal) ProtoMessage() {}
 
 func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3709,7 @@ func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyTotal.ProtoReflect.Descriptor instead.
 func (*CurrencyTotal) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CurrencyTotal) GetCurrency() string {
@@ -3464,14 +3741,18 @@ type Audit struct {
 	PaymentCount uint64 `protobuf:"varint,3,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
 	// Covers every balance and every confirmed payment. Converged regions have equal digests. The first half covers the
 	// balances. The second covers the history, and differs until a region has backfilled it after a partition.
-	Digest        string `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest string `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The request's cut-off, if it has one. Then digest has only its second half, and totals omits the currencies without money.
+	Time *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3,oneof" json:"time,omitempty"`
+	// With time: no region can add a change at or before it any more. Final audits of one time are equal in all regions.
+	Final         *bool `protobuf:"varint,6,opt,name=final,proto3,oneof" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3764,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3777,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Audit) GetTotals() []*CurrencyTotal {
@@ -3527,6 +3808,20 @@ func (x *Audit) GetDigest() string {
 	return ""
 }
 
+func (x *Audit) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Audit) GetFinal() bool {
+	if x != nil && x.Final != nil {
+		return *x.Final
+	}
+	return false
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of hot accounts to list per shard, at most 100. Default 0.
@@ -3537,7 +3832,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3844,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3857,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetStatusRequest) GetHotAccountCount() uint32 {
@@ -3584,7 +3879,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3891,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3904,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HotAccount) GetId() string {
@@ -3650,7 +3945,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3957,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3970,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -3770,7 +4065,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +4077,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +4090,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -3855,7 +4150,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +4162,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +4175,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 type Configuration struct {
@@ -3893,7 +4188,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +4200,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +4213,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Configuration) GetContent() string {
@@ -3936,7 +4231,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4243,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4256,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 type ListConfigurationChangesRequest struct {
@@ -3972,7 +4267,7 @@ type ListConfigurationChangesRequest struct {
 
 func (x *ListConfigurationChangesRequest) Reset() {
 	*x = ListConfigurationChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3984,7 +4279,7 @@ func (x *ListConfigurationChangesRequest) String() string {
 func (*ListConfigurationChangesRequest) ProtoMessage() {}
 
 func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3997,7 +4292,7 @@ func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 type ConfigurationChange struct {
@@ -4014,7 +4309,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4321,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4334,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ConfigurationChange) GetVersion() uint64 {
@@ -4080,7 +4375,7 @@ type ListConfigurationChangesResponse struct {
 
 func (x *ListConfigurationChangesResponse) Reset() {
 	*x = ListConfigurationChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4387,7 @@ func (x *ListConfigurationChangesResponse) String() string {
 func (*ListConfigurationChangesResponse) ProtoMessage() {}
 
 func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4400,7 @@ func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListConfigurationChangesResponse) GetChanges() []*ConfigurationChange {
@@ -4133,7 +4428,7 @@ type AnsweredWrite struct {
 
 func (x *AnsweredWrite) Reset() {
 	*x = AnsweredWrite{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4440,7 @@ func (x *AnsweredWrite) String() string {
 func (*AnsweredWrite) ProtoMessage() {}
 
 func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4453,7 @@ func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
 func (*AnsweredWrite) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AnsweredWrite) GetRequest() *Operation {
@@ -4204,7 +4499,7 @@ type AdjustedHold struct {
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4511,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4524,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -4263,7 +4558,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4570,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4583,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -4309,7 +4604,7 @@ type ReplayResult struct {
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4616,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4629,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -4361,7 +4656,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4668,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4681,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -4410,7 +4705,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4717,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4730,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -4484,7 +4779,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4791,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4804,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -4557,7 +4852,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +4864,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4582,7 +4877,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -4616,7 +4911,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +4923,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4936,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -4712,7 +5007,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4724,7 +5019,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4737,7 +5032,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4879,7 +5174,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4891,7 +5186,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4904,7 +5199,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -5148,7 +5443,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5160,7 +5455,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5173,7 +5468,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -5210,7 +5505,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5222,7 +5517,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5235,7 +5530,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -5275,7 +5570,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +5582,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +5595,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -5396,7 +5691,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5408,7 +5703,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5421,7 +5716,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -5669,7 +5964,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xae\b\n" +
+	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xe7\b\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -5695,10 +5990,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11lifted_freeze_ids\x18\x1e \x03(\tR\x0fliftedFreezeIds\x12+\n" +
 	"\x0fordered_by_time\x18\x1f \x01(\bH\x02R\rorderedByTime\x88\x01\x01\x12$\n" +
 	"\vheld_change\x18- \x01(\x03H\x03R\n" +
-	"heldChange\x88\x01\x01\x12\"\n" +
+	"heldChange\x88\x01\x01\x12&\n" +
+	"\famount_limit\x18< \x01(\x03H\x04R\vamountLimit\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"token_name\x182 \x01(\tH\x04R\ttokenName\x88\x01\x01\x12/\n" +
-	"\x11replay_token_name\x183 \x01(\tH\x05R\x0freplayTokenName\x88\x01\x01\x12%\n" +
+	"token_name\x182 \x01(\tH\x05R\ttokenName\x88\x01\x01\x12/\n" +
+	"\x11replay_token_name\x183 \x01(\tH\x06R\x0freplayTokenName\x88\x01\x01\x12%\n" +
 	"\x0erights_regions\x184 \x03(\tR\rrightsRegions\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5706,9 +6002,30 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\f_expire_timeB\t\n" +
 	"\a_excessB\x12\n" +
 	"\x10_ordered_by_timeB\x0e\n" +
-	"\f_held_changeB\r\n" +
+	"\f_held_changeB\x0f\n" +
+	"\r_amount_limitB\r\n" +
 	"\v_token_nameB\x14\n" +
-	"\x12_replay_token_name\"R\n" +
+	"\x12_replay_token_name\"\x98\x01\n" +
+	"\x12ListRefundsRequest\x12\"\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
+	"\n" +
+	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\x12\x1b\n" +
+	"\tpage_size\x18\x03 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"m\n" +
+	"\x13ListRefundsResponse\x12.\n" +
+	"\arefunds\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\arefunds\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"r\n" +
+	"\x10ListHoldsRequest\x12\"\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
+	"\x11ListHoldsResponse\x12'\n" +
+	"\x05holds\x18\x01 \x03(\v2\x11.escrowdb.v1.HoldR\x05holds\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"R\n" +
 	"\x0eGetHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
@@ -5735,7 +6052,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
-	"\a_excess\"\xe7\x01\n" +
+	"\a_excess\"\x8a\x02\n" +
 	"\x13GetStatementRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x129\n" +
@@ -5744,7 +6061,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bend_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12\x1b\n" +
 	"\tpage_size\x18\x04 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"\xf6\x02\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12!\n" +
+	"\fnewest_first\x18\x06 \x01(\bR\vnewestFirst\"\xf6\x02\n" +
 	"\tStatement\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tR\taccountId\x12\x1a\n" +
@@ -5767,10 +6085,12 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
 	"\abalance\x18\x04 \x01(\tR\abalance\x12\x14\n" +
-	"\x05final\x18\x05 \x01(\bR\x05final\"I\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\"\x84\x01\n" +
 	"\x12ListChangesRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1b\n" +
-	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\"\xa6\x01\n" +
+	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x129\n" +
+	"\n" +
+	"start_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\xa6\x01\n" +
 	"\x13ListChangesResponse\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
@@ -5811,19 +6131,24 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
-	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x11\n" +
-	"\x0fGetAuditRequest\"k\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"A\n" +
+	"\x0fGetAuditRequest\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"k\n" +
 	"\rCurrencyTotal\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x1f\n" +
 	"\vbalance_sum\x18\x02 \x01(\tR\n" +
 	"balanceSum\x12\x1d\n" +
 	"\n" +
-	"net_inflow\x18\x03 \x01(\tR\tnetInflow\"\x9d\x01\n" +
+	"net_inflow\x18\x03 \x01(\tR\tnetInflow\"\x80\x02\n" +
 	"\x05Audit\x122\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1a.escrowdb.v1.CurrencyTotalR\x06totals\x12#\n" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\tR\x06digest\">\n" +
+	"\x06digest\x18\x04 \x01(\tR\x06digest\x123\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x88\x01\x01\x12\x19\n" +
+	"\x05final\x18\x06 \x01(\bH\x01R\x05final\x88\x01\x01B\a\n" +
+	"\x05_timeB\b\n" +
+	"\x06_final\">\n" +
 	"\x10GetStatusRequest\x12*\n" +
 	"\x11hot_account_count\x18\x01 \x01(\rR\x0fhotAccountCount\"H\n" +
 	"\n" +
@@ -6039,7 +6364,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bunfunded\x10\x04\x12\f\n" +
 	"\bconflict\x10\x05\x12\r\n" +
 	"\tambiguous\x10\x06\x12\v\n" +
-	"\ainvalid\x10\a2\xa8\x1a\n" +
+	"\ainvalid\x10\a2\xb1\x1c\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -6054,7 +6379,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"AdjustHold\x12\x1e.escrowdb.v1.AdjustHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\"@\x82\xd3\xe4\x93\x02::\x01*\"5/v1/accounts/{account_id}/holds/{hold_id}/adjustments\x12\x89\x01\n" +
 	"\vCaptureHold\x12\x1f.escrowdb.v1.CaptureHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\"=\x82\xd3\xe4\x93\x027:\x01*\"2/v1/accounts/{account_id}/holds/{hold_id}/captures\x12\x80\x01\n" +
 	"\bVoidHold\x12\x1c.escrowdb.v1.VoidHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\":\x82\xd3\xe4\x93\x024:\x01*\"//v1/accounts/{account_id}/holds/{hold_id}/voids\x12l\n" +
-	"\aGetHold\x12\x1b.escrowdb.v1.GetHoldRequest\x1a\x11.escrowdb.v1.Hold\"1\x82\xd3\xe4\x93\x02+\x12)/v1/accounts/{account_id}/holds/{hold_id}\x12n\n" +
+	"\aGetHold\x12\x1b.escrowdb.v1.GetHoldRequest\x1a\x11.escrowdb.v1.Hold\"1\x82\xd3\xe4\x93\x02+\x12)/v1/accounts/{account_id}/holds/{hold_id}\x12s\n" +
+	"\tListHolds\x12\x1d.escrowdb.v1.ListHoldsRequest\x1a\x1e.escrowdb.v1.ListHoldsResponse\"'\x82\xd3\xe4\x93\x02!\x12\x1f/v1/accounts/{account_id}/holds\x12n\n" +
 	"\x06Refund\x12\x1a.escrowdb.v1.RefundRequest\x1a\x1a.escrowdb.v1.WriteResponse\",\x82\xd3\xe4\x93\x02&:\x01*\"!/v1/accounts/{account_id}/refunds\x12u\n" +
 	"\rFreezeAccount\x12\x1a.escrowdb.v1.FreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\",\x82\xd3\xe4\x93\x02&:\x01*\"!/v1/accounts/{account_id}/freezes\x12{\n" +
 	"\x0fUnfreezeAccount\x12\x1c.escrowdb.v1.UnfreezeRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/unfreezes\x12u\n" +
@@ -6063,7 +6389,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"GetBalance\x12\x1e.escrowdb.v1.GetBalanceRequest\x1a\x14.escrowdb.v1.Balance\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/balance\x12e\n" +
 	"\vListChanges\x12\x1f.escrowdb.v1.ListChangesRequest\x1a .escrowdb.v1.ListChangesResponse\"\x13\x82\xd3\xe4\x93\x02\r\x12\v/v1/changes\x12{\n" +
 	"\n" +
-	"GetPayment\x12\x1e.escrowdb.v1.GetPaymentRequest\x1a\x14.escrowdb.v1.Payment\"7\x82\xd3\xe4\x93\x021\x12//v1/accounts/{account_id}/payments/{payment_id}\x12{\n" +
+	"GetPayment\x12\x1e.escrowdb.v1.GetPaymentRequest\x1a\x14.escrowdb.v1.Payment\"7\x82\xd3\xe4\x93\x021\x12//v1/accounts/{account_id}/payments/{payment_id}\x12\x91\x01\n" +
+	"\vListRefunds\x12\x1f.escrowdb.v1.ListRefundsRequest\x1a .escrowdb.v1.ListRefundsResponse\"?\x82\xd3\xe4\x93\x029\x127/v1/accounts/{account_id}/payments/{payment_id}/refunds\x12{\n" +
 	"\vListEntries\x12\x1f.escrowdb.v1.ListEntriesRequest\x1a .escrowdb.v1.ListEntriesResponse\")\x82\xd3\xe4\x93\x02#\x12!/v1/accounts/{account_id}/entries\x12\x89\x01\n" +
 	"\x10SetRightsRegions\x12$.escrowdb.v1.SetRightsRegionsRequest\x1a\x1a.escrowdb.v1.WriteResponse\"3\x82\xd3\xe4\x93\x02-:\x01*\"(/v1/accounts/{account_id}/rights-regions\x12\x80\x01\n" +
 	"\x10SetPlacementHint\x12\x1a.escrowdb.v1.PlacementHint\x1a\x1a.escrowdb.v1.PlacementHint\"4\x82\xd3\xe4\x93\x02.:\x01*\")/v1/accounts/{account_id}/placement-hints\x12O\n" +
@@ -6091,7 +6418,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -6120,218 +6447,231 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*BatchGetAccountsResponse)(nil),         // 24: escrowdb.v1.BatchGetAccountsResponse
 	(*GetPaymentRequest)(nil),                // 25: escrowdb.v1.GetPaymentRequest
 	(*Payment)(nil),                          // 26: escrowdb.v1.Payment
-	(*GetHoldRequest)(nil),                   // 27: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                             // 28: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),              // 29: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                        // 30: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),                // 31: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                          // 32: escrowdb.v1.Balance
-	(*ListChangesRequest)(nil),               // 33: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),              // 34: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),               // 35: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                            // 36: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),              // 37: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),                    // 38: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),                  // 39: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),                    // 40: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                            // 41: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),                 // 42: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                       // 43: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),                    // 44: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),                 // 45: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 46: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 47: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 48: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 49: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 50: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 51: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 52: escrowdb.v1.AnsweredWrite
-	(*AdjustedHold)(nil),                     // 53: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 54: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 55: escrowdb.v1.ReplayResult
-	(*ReplayWritesResponse)(nil),             // 56: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 57: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 58: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 59: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 60: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 61: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 62: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 63: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),                   // 64: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 65: escrowdb.v1.Result
-	(*ResultBatch)(nil),                      // 66: escrowdb.v1.ResultBatch
-	nil,                                      // 67: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 68: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 69: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 70: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 71: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 72: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 73: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 74: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 75: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 76: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 77: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 78: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 79: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 80: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 81: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 82: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 83: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 84: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 85: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 86: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 87: google.protobuf.Timestamp
+	(*ListRefundsRequest)(nil),               // 27: escrowdb.v1.ListRefundsRequest
+	(*ListRefundsResponse)(nil),              // 28: escrowdb.v1.ListRefundsResponse
+	(*ListHoldsRequest)(nil),                 // 29: escrowdb.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),                // 30: escrowdb.v1.ListHoldsResponse
+	(*GetHoldRequest)(nil),                   // 31: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                             // 32: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),              // 33: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                        // 34: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),                // 35: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                          // 36: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),               // 37: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),              // 38: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),               // 39: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                            // 40: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),              // 41: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),                    // 42: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),                  // 43: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),                    // 44: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                            // 45: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),                 // 46: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                       // 47: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 48: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),                 // 49: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 50: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 51: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 52: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 53: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 54: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 55: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 56: escrowdb.v1.AnsweredWrite
+	(*AdjustedHold)(nil),                     // 57: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 58: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 59: escrowdb.v1.ReplayResult
+	(*ReplayWritesResponse)(nil),             // 60: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 61: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 62: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 63: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 64: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 65: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 66: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 67: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),                   // 68: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 69: escrowdb.v1.Result
+	(*ResultBatch)(nil),                      // 70: escrowdb.v1.ResultBatch
+	nil,                                      // 71: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 72: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 73: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 74: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 75: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 76: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 77: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 78: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 79: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 80: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 81: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 82: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 83: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 84: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 85: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 86: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 87: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 88: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 89: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 90: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 91: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	67,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	68,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	69,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	71,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	72,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	73,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	8,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	70,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	86,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	71,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	86,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	72,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	73,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	74,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	90,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	75,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	90,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	76,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	77,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	8,   // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
-	74,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	75,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	76,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	77,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	78,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	78,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	79,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	80,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	81,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	82,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	0,   // 16: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 17: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	18,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	79,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	80,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	83,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	84,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	22,  // 21: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
-	38,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	87,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	42,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	91,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	21,  // 24: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 25: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 26: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 27: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	8,   // 28: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	87,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	81,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	87,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
-	3,   // 32: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	87,  // 33: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	87,  // 34: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	82,  // 35: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	87,  // 36: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	87,  // 37: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	87,  // 38: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	87,  // 39: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	36,  // 40: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	87,  // 41: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	87,  // 42: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	26,  // 43: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	87,  // 44: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,   // 45: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	8,   // 46: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	83,  // 47: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	36,  // 48: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	40,  // 49: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	87,  // 50: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	50,  // 51: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	62,  // 52: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	19,  // 53: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	53,  // 54: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	86,  // 55: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	52,  // 56: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	4,   // 57: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	55,  // 58: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	84,  // 59: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	44,  // 60: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	45,  // 61: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	85,  // 62: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	59,  // 63: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	43,  // 64: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	60,  // 65: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	5,   // 66: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	6,   // 67: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	7,   // 68: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	9,   // 69: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	20,  // 70: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	25,  // 71: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	10,  // 72: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	12,  // 73: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	13,  // 74: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	14,  // 75: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	15,  // 76: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	16,  // 77: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	11,  // 78: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	17,  // 79: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	62,  // 80: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	19,  // 81: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	21,  // 82: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	26,  // 83: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	64,  // 84: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	65,  // 85: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	5,   // 86: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	20,  // 87: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	23,  // 88: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	6,   // 89: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	7,   // 90: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	9,   // 91: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	10,  // 92: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	11,  // 93: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	12,  // 94: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	13,  // 95: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	27,  // 96: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	14,  // 97: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	15,  // 98: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	16,  // 99: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	29,  // 100: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	31,  // 101: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	33,  // 102: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	25,  // 103: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	35,  // 104: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	17,  // 105: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	38,  // 106: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	39,  // 107: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	42,  // 108: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	46,  // 109: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	47,  // 110: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	49,  // 111: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	54,  // 112: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	57,  // 113: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	63,  // 114: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	19,  // 115: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	21,  // 116: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	24,  // 117: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	19,  // 118: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	19,  // 119: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	19,  // 120: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	19,  // 121: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 122: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 123: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 124: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	28,  // 125: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	19,  // 126: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	19,  // 127: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	19,  // 128: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	30,  // 129: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	32,  // 130: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	34,  // 131: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	26,  // 132: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	37,  // 133: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	19,  // 134: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	38,  // 135: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	41,  // 136: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	61,  // 137: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	47,  // 138: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	48,  // 139: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	51,  // 140: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	56,  // 141: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	58,  // 142: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	66,  // 143: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	115, // [115:144] is the sub-list for method output_type
-	86,  // [86:115] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	91,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	85,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	91,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	26,  // 32: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
+	32,  // 33: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
+	3,   // 34: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	91,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	91,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	86,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	91,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	91,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	91,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	91,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	40,  // 42: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	91,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	91,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	91,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	26,  // 46: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	91,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,   // 48: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	8,   // 49: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	87,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	40,  // 51: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	91,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	44,  // 53: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	91,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	91,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	54,  // 56: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	66,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	19,  // 58: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	57,  // 59: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	90,  // 60: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	56,  // 61: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	4,   // 62: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	59,  // 63: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	88,  // 64: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	48,  // 65: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	49,  // 66: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	89,  // 67: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	63,  // 68: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	47,  // 69: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	64,  // 70: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	5,   // 71: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	6,   // 72: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	7,   // 73: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	9,   // 74: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	20,  // 75: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	25,  // 76: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	10,  // 77: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	12,  // 78: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	13,  // 79: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	14,  // 80: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	15,  // 81: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	16,  // 82: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	11,  // 83: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	17,  // 84: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	66,  // 85: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	19,  // 86: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	21,  // 87: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	26,  // 88: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	68,  // 89: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	69,  // 90: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	5,   // 91: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	20,  // 92: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	23,  // 93: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	6,   // 94: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	7,   // 95: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	9,   // 96: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	10,  // 97: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	11,  // 98: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	12,  // 99: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	13,  // 100: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	31,  // 101: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	29,  // 102: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	14,  // 103: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	15,  // 104: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	16,  // 105: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	33,  // 106: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	35,  // 107: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	37,  // 108: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	25,  // 109: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	27,  // 110: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	39,  // 111: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	17,  // 112: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	42,  // 113: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	43,  // 114: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	46,  // 115: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	50,  // 116: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	51,  // 117: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	53,  // 118: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	58,  // 119: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	61,  // 120: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	67,  // 121: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	19,  // 122: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	21,  // 123: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	24,  // 124: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	19,  // 125: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	19,  // 126: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	19,  // 127: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	19,  // 128: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 129: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 130: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 131: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	32,  // 132: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	30,  // 133: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	19,  // 134: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	19,  // 135: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	19,  // 136: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	34,  // 137: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	36,  // 138: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	38,  // 139: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	26,  // 140: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	28,  // 141: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	41,  // 142: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	19,  // 143: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	42,  // 144: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	45,  // 145: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	65,  // 146: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	51,  // 147: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	52,  // 148: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	55,  // 149: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	60,  // 150: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	62,  // 151: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	70,  // 152: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	122, // [122:153] is the sub-list for method output_type
+	91,  // [91:122] is the sub-list for method input_type
+	91,  // [91:91] is the sub-list for extension type_name
+	91,  // [91:91] is the sub-list for extension extendee
+	0,   // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -6344,11 +6684,12 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -6364,8 +6705,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_AdjustHold)(nil),
 		(*Operation_SetRightsRegions)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -6377,7 +6718,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   81,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

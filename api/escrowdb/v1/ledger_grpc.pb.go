@@ -30,6 +30,7 @@ const (
 	Ledger_CaptureHold_FullMethodName              = "/escrowdb.v1.Ledger/CaptureHold"
 	Ledger_VoidHold_FullMethodName                 = "/escrowdb.v1.Ledger/VoidHold"
 	Ledger_GetHold_FullMethodName                  = "/escrowdb.v1.Ledger/GetHold"
+	Ledger_ListHolds_FullMethodName                = "/escrowdb.v1.Ledger/ListHolds"
 	Ledger_Refund_FullMethodName                   = "/escrowdb.v1.Ledger/Refund"
 	Ledger_FreezeAccount_FullMethodName            = "/escrowdb.v1.Ledger/FreezeAccount"
 	Ledger_UnfreezeAccount_FullMethodName          = "/escrowdb.v1.Ledger/UnfreezeAccount"
@@ -37,6 +38,7 @@ const (
 	Ledger_GetBalance_FullMethodName               = "/escrowdb.v1.Ledger/GetBalance"
 	Ledger_ListChanges_FullMethodName              = "/escrowdb.v1.Ledger/ListChanges"
 	Ledger_GetPayment_FullMethodName               = "/escrowdb.v1.Ledger/GetPayment"
+	Ledger_ListRefunds_FullMethodName              = "/escrowdb.v1.Ledger/ListRefunds"
 	Ledger_ListEntries_FullMethodName              = "/escrowdb.v1.Ledger/ListEntries"
 	Ledger_SetRightsRegions_FullMethodName         = "/escrowdb.v1.Ledger/SetRightsRegions"
 	Ledger_SetPlacementHint_FullMethodName         = "/escrowdb.v1.Ledger/SetPlacementHint"
@@ -81,6 +83,8 @@ type LedgerClient interface {
 	VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Reads a confirmed hold.
 	GetHold(ctx context.Context, in *GetHoldRequest, opts ...grpc.CallOption) (*Hold, error)
+	// Lists an account's open holds, the latest arrival first. A page may be short or empty although more follow.
+	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
 	// Returns part or all of a transfer or capture from its payee to its payer.
 	Refund(ctx context.Context, in *RefundRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Makes an account refuse withdrawals, transfers, holds and refunds.
@@ -95,13 +99,15 @@ type LedgerClient interface {
 	ListChanges(ctx context.Context, in *ListChangesRequest, opts ...grpc.CallOption) (*ListChangesResponse, error)
 	// Returns the outcome of a payment, in any region.
 	GetPayment(ctx context.Context, in *GetPaymentRequest, opts ...grpc.CallOption) (*Payment, error)
+	// Lists the confirmed refunds of a payment: by payee in the payment's order, and then oldest first.
+	ListRefunds(ctx context.Context, in *ListRefundsRequest, opts ...grpc.CallOption) (*ListRefundsResponse, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
 	ListEntries(ctx context.Context, in *ListEntriesRequest, opts ...grpc.CallOption) (*ListEntriesResponse, error)
 	// Changes the regions that keep an account's rights. It never changes a balance.
 	SetRightsRegions(ctx context.Context, in *SetRightsRegionsRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Announces that an account will spend in a region, so that rights move there first. It never changes a balance.
 	SetPlacementHint(ctx context.Context, in *PlacementHint, opts ...grpc.CallOption) (*PlacementHint, error)
-	// Sums all accounts in one snapshot of this region.
+	// Sums all accounts in one snapshot of this region, or at a past time.
 	GetAudit(ctx context.Context, in *GetAuditRequest, opts ...grpc.CallOption) (*Audit, error)
 	// Describes the node that answers.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
@@ -237,6 +243,16 @@ func (c *ledgerClient) GetHold(ctx context.Context, in *GetHoldRequest, opts ...
 	return out, nil
 }
 
+func (c *ledgerClient) ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListHoldsResponse)
+	err := c.cc.Invoke(ctx, Ledger_ListHolds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Refund(ctx context.Context, in *RefundRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
@@ -301,6 +317,16 @@ func (c *ledgerClient) GetPayment(ctx context.Context, in *GetPaymentRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Payment)
 	err := c.cc.Invoke(ctx, Ledger_GetPayment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListRefunds(ctx context.Context, in *ListRefundsRequest, opts ...grpc.CallOption) (*ListRefundsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRefundsResponse)
+	err := c.cc.Invoke(ctx, Ledger_ListRefunds_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -451,6 +477,8 @@ type LedgerServer interface {
 	VoidHold(context.Context, *VoidHoldRequest) (*WriteResponse, error)
 	// Reads a confirmed hold.
 	GetHold(context.Context, *GetHoldRequest) (*Hold, error)
+	// Lists an account's open holds, the latest arrival first. A page may be short or empty although more follow.
+	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
 	// Returns part or all of a transfer or capture from its payee to its payer.
 	Refund(context.Context, *RefundRequest) (*WriteResponse, error)
 	// Makes an account refuse withdrawals, transfers, holds and refunds.
@@ -465,13 +493,15 @@ type LedgerServer interface {
 	ListChanges(context.Context, *ListChangesRequest) (*ListChangesResponse, error)
 	// Returns the outcome of a payment, in any region.
 	GetPayment(context.Context, *GetPaymentRequest) (*Payment, error)
+	// Lists the confirmed refunds of a payment: by payee in the payment's order, and then oldest first.
+	ListRefunds(context.Context, *ListRefundsRequest) (*ListRefundsResponse, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
 	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
 	// Changes the regions that keep an account's rights. It never changes a balance.
 	SetRightsRegions(context.Context, *SetRightsRegionsRequest) (*WriteResponse, error)
 	// Announces that an account will spend in a region, so that rights move there first. It never changes a balance.
 	SetPlacementHint(context.Context, *PlacementHint) (*PlacementHint, error)
-	// Sums all accounts in one snapshot of this region.
+	// Sums all accounts in one snapshot of this region, or at a past time.
 	GetAudit(context.Context, *GetAuditRequest) (*Audit, error)
 	// Describes the node that answers.
 	GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error)
@@ -530,6 +560,9 @@ func (UnimplementedLedgerServer) VoidHold(context.Context, *VoidHoldRequest) (*W
 func (UnimplementedLedgerServer) GetHold(context.Context, *GetHoldRequest) (*Hold, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetHold not implemented")
 }
+func (UnimplementedLedgerServer) ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListHolds not implemented")
+}
 func (UnimplementedLedgerServer) Refund(context.Context, *RefundRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Refund not implemented")
 }
@@ -550,6 +583,9 @@ func (UnimplementedLedgerServer) ListChanges(context.Context, *ListChangesReques
 }
 func (UnimplementedLedgerServer) GetPayment(context.Context, *GetPaymentRequest) (*Payment, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPayment not implemented")
+}
+func (UnimplementedLedgerServer) ListRefunds(context.Context, *ListRefundsRequest) (*ListRefundsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRefunds not implemented")
 }
 func (UnimplementedLedgerServer) ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListEntries not implemented")
@@ -803,6 +839,24 @@ func _Ledger_GetHold_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_ListHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListHoldsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListHolds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListHolds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListHolds(ctx, req.(*ListHoldsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Refund_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RefundRequest)
 	if err := dec(in); err != nil {
@@ -925,6 +979,24 @@ func _Ledger_GetPayment_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).GetPayment(ctx, req.(*GetPaymentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListRefunds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRefundsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListRefunds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListRefunds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListRefunds(ctx, req.(*ListRefundsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1168,6 +1240,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_GetHold_Handler,
 		},
 		{
+			MethodName: "ListHolds",
+			Handler:    _Ledger_ListHolds_Handler,
+		},
+		{
 			MethodName: "Refund",
 			Handler:    _Ledger_Refund_Handler,
 		},
@@ -1194,6 +1270,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetPayment",
 			Handler:    _Ledger_GetPayment_Handler,
+		},
+		{
+			MethodName: "ListRefunds",
+			Handler:    _Ledger_ListRefunds_Handler,
 		},
 		{
 			MethodName: "ListEntries",
