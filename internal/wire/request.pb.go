@@ -28,7 +28,7 @@ type Operation int32
 
 const (
 	Operation_UNSPECIFIED Operation = 0
-	// account, currency, amount, frozen.
+	// account, currency, amount, frozen, terms.rights_regions.
 	Operation_OPEN Operation = 1
 	// account, payment_id, amount.
 	Operation_DEPOSIT Operation = 2
@@ -67,8 +67,10 @@ const (
 	Operation_GET_STATEMENT Operation = 18
 	// position.feed_positions (none for the start), position.feed_start, page_size (0 to skip to the end); returns feed.
 	Operation_LIST_CHANGES Operation = 19
-	// account, hint (without account).
+	// account, hint.
 	Operation_SET_HINT Operation = 24
+	// account, payment_id, terms.rights_regions.
+	Operation_SET_RIGHTS_REGIONS Operation = 70
 	// stream; returns stream.
 	Operation_READ_STREAM Operation = 28
 	// account, listing, page_size; returns holds in listing.
@@ -116,6 +118,7 @@ var (
 		18: "GET_STATEMENT",
 		19: "LIST_CHANGES",
 		24: "SET_HINT",
+		70: "SET_RIGHTS_REGIONS",
 		28: "READ_STREAM",
 		50: "LIST_HOLDS",
 		51: "LIST_REFUNDS",
@@ -128,38 +131,39 @@ var (
 		52: "READ_REFUNDS",
 	}
 	Operation_value = map[string]int32{
-		"UNSPECIFIED":   0,
-		"OPEN":          1,
-		"DEPOSIT":       2,
-		"WITHDRAW":      3,
-		"TRANSFER":      4,
-		"GET_ACCOUNT":   5,
-		"GET_SNAPSHOT":  6,
-		"GET_PAYMENT":   7,
-		"LIST_ENTRIES":  8,
-		"AUDIT":         9,
-		"STATUS":        10,
-		"HOLD":          11,
-		"CAPTURE":       12,
-		"VOID":          13,
-		"ADJUST_HOLD":   29,
-		"REFUND":        14,
-		"FREEZE":        15,
-		"UNFREEZE":      16,
-		"GET_HOLD":      17,
-		"GET_STATEMENT": 18,
-		"LIST_CHANGES":  19,
-		"SET_HINT":      24,
-		"READ_STREAM":   28,
-		"LIST_HOLDS":    50,
-		"LIST_REFUNDS":  51,
-		"RESOLVE_PAYEE": 32,
-		"GET_POSITION":  33,
-		"WAIT_FOR_CUT":  34,
-		"READ_AT_CUT":   35,
-		"AUDIT_AT_CUT":  36,
-		"READ_ARRIVALS": 40,
-		"READ_REFUNDS":  52,
+		"UNSPECIFIED":        0,
+		"OPEN":               1,
+		"DEPOSIT":            2,
+		"WITHDRAW":           3,
+		"TRANSFER":           4,
+		"GET_ACCOUNT":        5,
+		"GET_SNAPSHOT":       6,
+		"GET_PAYMENT":        7,
+		"LIST_ENTRIES":       8,
+		"AUDIT":              9,
+		"STATUS":             10,
+		"HOLD":               11,
+		"CAPTURE":            12,
+		"VOID":               13,
+		"ADJUST_HOLD":        29,
+		"REFUND":             14,
+		"FREEZE":             15,
+		"UNFREEZE":           16,
+		"GET_HOLD":           17,
+		"GET_STATEMENT":      18,
+		"LIST_CHANGES":       19,
+		"SET_HINT":           24,
+		"SET_RIGHTS_REGIONS": 70,
+		"READ_STREAM":        28,
+		"LIST_HOLDS":         50,
+		"LIST_REFUNDS":       51,
+		"RESOLVE_PAYEE":      32,
+		"GET_POSITION":       33,
+		"WAIT_FOR_CUT":       34,
+		"READ_AT_CUT":        35,
+		"AUDIT_AT_CUT":       36,
+		"READ_ARRIVALS":      40,
+		"READ_REFUNDS":       52,
 	}
 )
 
@@ -509,6 +513,7 @@ type Replay struct {
 	HoldDeadline    uint64           `protobuf:"fixed64,5,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
 	HoldRemaining   *int64           `protobuf:"varint,6,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
 	AdjustedHold    *v1.AdjustedHold `protobuf:"bytes,11,opt,name=adjusted_hold,json=adjustedHold,proto3" json:"adjusted_hold,omitempty"`
+	TokenName       string           `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -592,6 +597,13 @@ func (x *Replay) GetAdjustedHold() *v1.AdjustedHold {
 	return nil
 }
 
+func (x *Replay) GetTokenName() string {
+	if x != nil {
+		return x.TokenName
+	}
+	return ""
+}
+
 // Hint announces an account's debits in a region.
 type Hint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -671,9 +683,13 @@ type Terms struct {
 	RelatedId string `protobuf:"bytes,2,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
 	KeepOpen  bool   `protobuf:"varint,3,opt,name=keep_open,json=keepOpen,proto3" json:"keep_open,omitempty"`
 	// In nanoseconds.
-	HoldTimeout   int64 `protobuf:"varint,4,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
-	AllowExcess   bool  `protobuf:"varint,11,opt,name=allow_excess,json=allowExcess,proto3" json:"allow_excess,omitempty"`
-	AllowMissing  bool  `protobuf:"varint,12,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	HoldTimeout  int64 `protobuf:"varint,4,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
+	AllowExcess  bool  `protobuf:"varint,11,opt,name=allow_excess,json=allowExcess,proto3" json:"allow_excess,omitempty"`
+	AllowMissing bool  `protobuf:"varint,12,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	// The name of the API token that authenticated a write which records it. It is not part of the body.
+	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	// One region index per byte, the home first.
+	RightsRegions []byte `protobuf:"bytes,71,opt,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +764,20 @@ func (x *Terms) GetAllowMissing() bool {
 		return x.AllowMissing
 	}
 	return false
+}
+
+func (x *Terms) GetTokenName() string {
+	if x != nil {
+		return x.TokenName
+	}
+	return ""
+}
+
+func (x *Terms) GetRightsRegions() []byte {
+	if x != nil {
+		return x.RightsRegions
+	}
+	return nil
 }
 
 // StatementQuery mirrors ledger.StatementQuery. The first page has only start and end, where 0 means now.
@@ -1211,8 +1241,10 @@ type Response struct {
 	// The write's timestamp, if timestamp was raised for the consistency token.
 	WriteTimestamp uint64 `protobuf:"fixed64,47,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
 	// The deadline of a confirmed hold, unless its date may lag.
-	HoldDeadline  uint64       `protobuf:"fixed64,48,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
-	Listing       *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	HoldDeadline uint64       `protobuf:"fixed64,48,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
+	Listing      *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	// The token name that a write has recorded.
+	TokenName     string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1422,6 +1454,13 @@ func (x *Response) GetListing() *ListingPage {
 	return nil
 }
 
+func (x *Response) GetTokenName() string {
+	if x != nil {
+		return x.TokenName
+	}
+	return ""
+}
+
 // AccountState holds sums in decimal.
 type AccountState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1431,12 +1470,14 @@ type AccountState struct {
 	Held      string                 `protobuf:"bytes,4,opt,name=held,proto3" json:"held,omitempty"`
 	Available string                 `protobuf:"bytes,5,opt,name=available,proto3" json:"available,omitempty"`
 	// Indexed by region.
-	Shares        []string     `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
-	Frozen        bool         `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	Annotation    []byte       `protobuf:"bytes,8,opt,name=annotation,proto3" json:"annotation,omitempty"`
-	Freezes       []*v1.Freeze `protobuf:"bytes,9,rep,name=freezes,proto3" json:"freezes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shares         []string            `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
+	Frozen         bool                `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Annotation     []byte              `protobuf:"bytes,8,opt,name=annotation,proto3" json:"annotation,omitempty"`
+	Freezes        []*v1.Freeze        `protobuf:"bytes,9,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	RightsRegions  []string            `protobuf:"bytes,70,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
+	PlacementHints []*v1.PlacementHint `protobuf:"bytes,71,rep,name=placement_hints,json=placementHints,proto3" json:"placement_hints,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AccountState) Reset() {
@@ -1528,6 +1569,20 @@ func (x *AccountState) GetAnnotation() []byte {
 func (x *AccountState) GetFreezes() []*v1.Freeze {
 	if x != nil {
 		return x.Freezes
+	}
+	return nil
+}
+
+func (x *AccountState) GetRightsRegions() []string {
+	if x != nil {
+		return x.RightsRegions
+	}
+	return nil
+}
+
+func (x *AccountState) GetPlacementHints() []*v1.PlacementHint {
+	if x != nil {
+		return x.PlacementHints
 	}
 	return nil
 }
@@ -1860,7 +1915,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\x12-\n" +
 	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x12.\n" +
 	"\acut_off\x18< \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x128\n" +
-	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\xc9\x02\n" +
+	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\xe8\x02\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -1868,13 +1923,15 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x11lifted_freeze_ids\x18\x04 \x03(\tR\x0fliftedFreezeIds\x12#\n" +
 	"\rhold_deadline\x18\x05 \x01(\x06R\fholdDeadline\x12*\n" +
 	"\x0ehold_remaining\x18\x06 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01\x12>\n" +
-	"\radjusted_hold\x18\v \x01(\v2\x19.escrowdb.v1.AdjustedHoldR\fadjustedHoldB\x11\n" +
+	"\radjusted_hold\x18\v \x01(\v2\x19.escrowdb.v1.AdjustedHoldR\fadjustedHold\x12\x1d\n" +
+	"\n" +
+	"token_name\x18F \x01(\tR\ttokenNameB\x11\n" +
 	"\x0f_hold_remaining\"{\n" +
 	"\x04Hint\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
-	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\xce\x01\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x94\x02\n" +
 	"\x05Terms\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x01 \x01(\fR\n" +
@@ -1884,7 +1941,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\tkeep_open\x18\x03 \x01(\bR\bkeepOpen\x12!\n" +
 	"\fhold_timeout\x18\x04 \x01(\x03R\vholdTimeout\x12!\n" +
 	"\fallow_excess\x18\v \x01(\bR\vallowExcess\x12#\n" +
-	"\rallow_missing\x18\f \x01(\bR\fallowMissing\"\xe8\x02\n" +
+	"\rallow_missing\x18\f \x01(\bR\fallowMissing\x12\x1d\n" +
+	"\n" +
+	"token_name\x18F \x01(\tR\ttokenName\x12%\n" +
+	"\x0erights_regions\x18G \x01(\fR\rrightsRegions\"\xe8\x02\n" +
 	"\x0eStatementQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
@@ -1916,7 +1976,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x85\t\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xa4\t\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -1944,7 +2004,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x11lifted_freeze_ids\x18. \x03(\tR\x0fliftedFreezeIds\x12'\n" +
 	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\x12#\n" +
 	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\x124\n" +
-	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\"\x85\x02\n" +
+	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
+	"\n" +
+	"token_name\x18F \x01(\tR\ttokenName\"\xf1\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -1956,7 +2018,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"annotation\x18\b \x01(\fR\n" +
 	"annotation\x12-\n" +
-	"\afreezes\x18\t \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\"S\n" +
+	"\afreezes\x18\t \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\x12%\n" +
+	"\x0erights_regions\x18F \x03(\tR\rrightsRegions\x12C\n" +
+	"\x0fplacement_hints\x18G \x03(\v2\x1a.escrowdb.v1.PlacementHintR\x0eplacementHints\"S\n" +
 	"\rResolvedPayee\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x14\n" +
@@ -1984,7 +2048,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\xf7\x03\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\x8f\x04\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -2011,7 +2075,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bGET_HOLD\x10\x11\x12\x11\n" +
 	"\rGET_STATEMENT\x10\x12\x12\x10\n" +
 	"\fLIST_CHANGES\x10\x13\x12\f\n" +
-	"\bSET_HINT\x10\x18\x12\x0f\n" +
+	"\bSET_HINT\x10\x18\x12\x16\n" +
+	"\x12SET_RIGHTS_REGIONS\x10F\x12\x0f\n" +
 	"\vREAD_STREAM\x10\x1c\x12\x0e\n" +
 	"\n" +
 	"LIST_HOLDS\x102\x12\x10\n" +
@@ -2084,6 +2149,7 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*v1.ReadStreamResponse)(nil), // 30: escrowdb.v1.ReadStreamResponse
 	(v1.ReplayOutcome)(0),         // 31: escrowdb.v1.ReplayOutcome
 	(*v1.Freeze)(nil),             // 32: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 33: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -2125,12 +2191,13 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	31, // 36: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
 	10, // 37: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
 	32, // 38: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	16, // 39: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	33, // 39: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	16, // 40: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -1818,9 +1818,7 @@ type Account struct {
 	Freezes []*Freeze `protobuf:"bytes,10,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	// The regions that keep the account's rights, its home first. Empty by default.
 	RightsRegions []string `protobuf:"bytes,11,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
-	// The name of the API token that opened the account.
-	TokenName *string `protobuf:"bytes,12,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
-	// The hints that have not expired, each with the seconds that it has left.
+	// The hints in force, each with the amount and the seconds that it has left.
 	PlacementHints []*PlacementHint `protobuf:"bytes,13,rep,name=placement_hints,json=placementHints,proto3" json:"placement_hints,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1931,13 +1929,6 @@ func (x *Account) GetRightsRegions() []string {
 		return x.RightsRegions
 	}
 	return nil
-}
-
-func (x *Account) GetTokenName() string {
-	if x != nil && x.TokenName != nil {
-		return *x.TokenName
-	}
-	return ""
 }
 
 func (x *Account) GetPlacementHints() []*PlacementHint {
@@ -3396,9 +3387,12 @@ type Entry struct {
 	Reference string            `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
 	Metadata  map[string]string `protobuf:"bytes,9,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The balance after this entry; in statements only.
-	Balance       *string `protobuf:"bytes,10,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Balance *string `protobuf:"bytes,10,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
+	// As in Payment, for an opening or a deposit.
+	TokenName       *string `protobuf:"bytes,20,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
+	ReplayTokenName *string `protobuf:"bytes,21,opt,name=replay_token_name,json=replayTokenName,proto3,oneof" json:"replay_token_name,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -3497,6 +3491,20 @@ func (x *Entry) GetMetadata() map[string]string {
 func (x *Entry) GetBalance() string {
 	if x != nil && x.Balance != nil {
 		return *x.Balance
+	}
+	return ""
+}
+
+func (x *Entry) GetTokenName() string {
+	if x != nil && x.TokenName != nil {
+		return *x.TokenName
+	}
+	return ""
+}
+
+func (x *Entry) GetReplayTokenName() string {
+	if x != nil && x.ReplayTokenName != nil {
+		return *x.ReplayTokenName
 	}
 	return ""
 }
@@ -5925,7 +5933,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\v_token_name\"\\\n" +
 	"\x11GetAccountRequest\x12\x13\n" +
 	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x122\n" +
-	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\"\xf7\x04\n" +
+	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\"\xc4\x04\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -5938,17 +5946,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bmetadata\x18\t \x03(\v2\".escrowdb.v1.Account.MetadataEntryR\bmetadata\x12-\n" +
 	"\afreezes\x18\n" +
 	" \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\x12%\n" +
-	"\x0erights_regions\x18\v \x03(\tR\rrightsRegions\x12\"\n" +
-	"\n" +
-	"token_name\x18\f \x01(\tH\x00R\ttokenName\x88\x01\x01\x12C\n" +
+	"\x0erights_regions\x18\v \x03(\tR\rrightsRegions\x12C\n" +
 	"\x0fplacement_hints\x18\r \x03(\v2\x1a.escrowdb.v1.PlacementHintR\x0eplacementHints\x1a9\n" +
 	"\vRightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
-	"\v_token_name\"\x99\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x99\x01\n" +
 	"\x06Freeze\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1c\n" +
@@ -6103,7 +6108,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12!\n" +
-	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xcf\x03\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xc9\x04\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"payment_id\x18\x01 \x01(\tR\tpaymentId\x12\"\n" +
@@ -6117,12 +6122,17 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\treference\x18\b \x01(\tR\treference\x12<\n" +
 	"\bmetadata\x18\t \x03(\v2 .escrowdb.v1.Entry.MetadataEntryR\bmetadata\x12\x1d\n" +
 	"\abalance\x18\n" +
-	" \x01(\tH\x00R\abalance\x88\x01\x01\x1a;\n" +
+	" \x01(\tH\x00R\abalance\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"token_name\x18\x14 \x01(\tH\x01R\ttokenName\x88\x01\x01\x12/\n" +
+	"\x11replay_token_name\x18\x15 \x01(\tH\x02R\x0freplayTokenName\x88\x01\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_balance\"k\n" +
+	"\b_balanceB\r\n" +
+	"\v_token_nameB\x14\n" +
+	"\x12_replay_token_name\"k\n" +
 	"\x13ListEntriesResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.escrowdb.v1.EntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8e\x01\n" +
@@ -6681,7 +6691,6 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
