@@ -50,3 +50,21 @@ advances an unfunded replay at most the sum of those after its timestamp. So a m
 Two more cases came from reading the code. The command replayed one region's writes after another's, and a node did not let a debit wait for a
 capture, whose request names no payee. In both a later debit can take the money of an earlier one, and a cycle or a hold then stays unfunded.
 The command now ends a region's batch where a write depends on another region's, and a debit waits for the earlier captures of its batch.
+
+## Late expiries with wrong clocks
+
+21 of 10,000 seeds of e018bb0 failed after the replay: 18 confirmed a capture after the hold's timeout, and 3 still held its amount. A clock
+step can outlast the fault phase, and in all 21 no majority of the regions had right clocks. One wrong region of two is enough. In the 18, the
+hold's answer had no `hold_deadline`, so the restore or the replay restarted its timeout, as documented. The check had assumed that only a
+restart in isolation causes that. In one seed of another commit, all clocks had been 49 s ahead and were corrected. Timestamps were still 35 s
+ahead, and so was the deadline of a new hold, which expires by the agreed time.
+
+| Option | Outcome |
+| --- | --- |
+| Expire such holds by the hybrid logical clock | Rejected: other regions raise it, so a hold with a lagging date would expire early. |
+| Correct the clocks before the region is lost | Rejected: restores without agreed time would be untested. |
+| Accept any delay without a right majority, or if a wrong majority has dated the hold ahead | All 22 seeds passed with the same product code. A review found it milder than the guarantee. |
+| The same, but a hold that is dated ahead may be late only by that lead | Chosen. A run waits for the expiry if the lead is at most a minute. |
+
+The check also became stricter. A hold whose `hold_deadline` is not after the start of the restored clocks must refuse a capture in every run,
+also after a restart in isolation.

@@ -31,3 +31,6 @@ Rejected without being built:
 The fix alters the seed's trace before the heal, so it was also run for the learner's Raft ID alone. That log is identical through the first
 install, and the learner becomes a voter 109 ms later, after one snapshot. The seed passes both ways.
 `TestTransferThatSpansCheckpointsNeedsOneSnapshot` fails without the fix.
+
+Seed 4053 of `e018bb0` reached the same loop once its feed [could end](history-readers.md#a-page-of-several-steps): a learner installed one snapshot per second
+and no entry. With both changes applied to that commit, it passes.

@@ -68,10 +68,15 @@ type timedWrite struct {
 	processes []*process
 }
 
-func (m *clockMonitor) countSteppedServers(home *region) (count int) {
+func (m *clockMonitor) countSteppedServers(home *region) int {
+	return countClockVoters(home, func(target *node) bool { return slices.Contains(m.steppedNodes, target) })
+}
+
+// countClockVoters counts the nodes of home, except witnesses, that satisfy predicate.
+func countClockVoters(home *region, predicate func(*node) bool) (count int) {
 	for _, target := range home.nodes {
 		settings := target.s.cluster.GetNode(target.id)
-		if slices.Contains(m.steppedNodes, target) && (settings == nil || !settings.Witness) {
+		if predicate(target) && (settings == nil || !settings.Witness) {
 			count++
 		}
 	}
@@ -81,6 +86,14 @@ func (m *clockMonitor) countSteppedServers(home *region) (count int) {
 // listWrongRegions returns the regions in which more than one server has had a wrong clock.
 func (s *simulation) listWrongRegions() []*region {
 	return slices.DeleteFunc(slices.Clone(s.regions), func(home *region) bool { return s.clockMonitor.countSteppedServers(home) <= 1 })
+}
+
+// hasRightClockMajority reports whether a majority of the regions now have at most one server with a wrong clock.
+func (s *simulation) hasRightClockMajority() bool {
+	rightRegions := slices.DeleteFunc(slices.Clone(s.regions), func(home *region) bool {
+		return countClockVoters(home, func(target *node) bool { return target.clockOffset != 0 }) > 1
+	})
+	return len(rightRegions) > len(s.regions)/2
 }
 
 // listInformedProcesses returns the processes of the servers of home, or nil if one has never had an agreed time.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -34,6 +35,8 @@ type regionLoss struct {
 	// lossTime is when the region's nodes stopped. restartTime is 0, or when they restarted in isolation, so that their
 	// timestamps may lag.
 	lossTime, restartTime time.Duration
+	// resumeTimestamp is where the clocks of the restored shards start.
+	resumeTimestamp uint64
 	// pendingCreditID is the last write, if every shard was salvaged at the instant of its confirmation.
 	pendingCreditID string
 }
@@ -48,6 +51,8 @@ func (s *simulation) loseAndRestoreRegion() {
 	defer remove()
 	l.writeUntilLoss(salvaged)
 	l.report, _ = s.restoreRegion(l.region, []*backup.Archive{salvaged})
+	periods := s.cluster.Regions[l.region].Restore.LostPeriods
+	l.resumeTimestamp = periods[len(periods)-1].Until
 	s.counters["sim_restores"]++
 	s.counters["sim_restore_summarized_periods"] += uint64(len(l.report.SummarizedPeriods))
 	for _, repair := range l.report.Repairs {
@@ -271,7 +276,7 @@ func (l *regionLoss) waitForEqualAudits() {
 }
 
 // checkAccount requires the balance and held amount of a run without the loss, entries that add up to it, and no unpaid
-// advance. Holds with a short timeout may stay open until expiryDeadline.
+// advance. Holds with a short timeout may stay open until expiryDeadline plus getAllowedDelay.
 func (l *regionLoss) checkAccount(region int, accountID string, expiryDeadline time.Duration) {
 	page, err := blockingCluster{l.s}.ListEntries(region, &pb.ListEntriesRequest{AccountId: accountID, PageSize: server.MaxPageSize})
 	for deadline := l.s.now + recoveryTimeout; err != nil && l.s.now < deadline; l.s.runFor(statusPollInterval) {
@@ -288,18 +293,27 @@ func (l *regionLoss) checkAccount(region int, accountID string, expiryDeadline t
 		failRun("after a restore and a replay, %s has %d with an advance of %d in region %d, expected %d: %v",
 			accountID, entrySum, debt, region, expected, page.GetEntries())
 	}
-	var held int64
+	var held, lateHeld int64
+	var awaitedDelay time.Duration
 	for _, write := range slices.Concat(l.rounds...) {
-		if write.accountID == accountID && write.getHoldTimeout() > expiringHoldTimeout {
+		switch delay := l.getAllowedDelay(write); {
+		case write.accountID != accountID || write.remaining == 0:
+		case write.getHoldTimeout() > expiringHoldTimeout:
 			held += write.remaining
+		case delay > max(maxAwaitedDelay, l.s.now-expiryDeadline):
+			lateHeld += write.remaining
+		default:
+			awaitedDelay = max(awaitedDelay, delay)
 		}
 	}
 	account := l.requireAccount(region, accountID)
-	for account.Held != fmt.Sprint(held) && l.s.now < expiryDeadline {
+	for account.Held != fmt.Sprint(held) && l.s.now < expiryDeadline+awaitedDelay {
 		l.s.runFor(10 * statusPollInterval)
 		account = l.requireAccount(region, accountID)
 	}
-	if account.Balance != fmt.Sprint(entrySum) || account.Held != fmt.Sprint(held) {
-		failRun("after a restore and a replay, region %d has {%v}, expected a balance of %d with %d held", region, account, entrySum, held)
+	actualHeld, err := strconv.ParseInt(account.Held, 10, 64)
+	if err != nil || account.Balance != fmt.Sprint(entrySum) || actualHeld < held || actualHeld > held+lateHeld {
+		failRun("after a restore and a replay, region %d has {%v}, expected a balance of %d with %d to %d held",
+			region, account, entrySum, held, held+lateHeld)
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -16,8 +17,13 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// replayCreditDelay is longer than a replay's wait for the event loop.
-const replayCreditDelay = 15 * time.Millisecond
+const (
+	// replayCreditDelay is longer than a replay's wait for the event loop.
+	replayCreditDelay = 15 * time.Millisecond
+	// A run waits for an expiry that may be up to maxAwaitedDelay late.
+	maxAwaitedDelay = time.Minute
+	unboundedDelay  = time.Duration(math.MaxInt64)
+)
 
 // replayCall is one write of a replayBatch.
 type replayCall struct {
@@ -167,8 +173,29 @@ func (l *regionLoss) checkSecondReplay() {
 	}
 }
 
-// checkCaptures captures from each hold that no confirmed write has closed. That must be refused if the hold has timed out,
-// unless its timestamp may lag, and confirmed if it has not.
+// isOverdueAtRestore reports whether the restored clocks start at or after the hold_deadline of hold. The replay must then
+// expire it, whatever the wall clocks show.
+func (l *regionLoss) isOverdueAtRestore(hold *replayedWrite) bool {
+	return hold.answer.HoldDeadline != nil && *hold.answer.HoldDeadline <= l.resumeTimestamp
+}
+
+// getAllowedDelay returns how late docs/guarantees.md#clocks lets hold expire. That is the lead of its date, if a majority of wrong
+// clocks has caused one, and has no bound while no majority is right.
+func (l *regionLoss) getAllowedDelay(hold *replayedWrite) time.Duration {
+	switch s := l.s; {
+	case l.isOverdueAtRestore(hold):
+		return 0
+	case !s.hasRightClockMajority():
+		return unboundedDelay
+	case len(s.listWrongRegions()) > len(s.regions)/2:
+		return max(0, time.Unix(0, int64(hold.answer.Timestamp)).Sub(epoch)-hold.answerTime)
+	default:
+		return 0
+	}
+}
+
+// checkCaptures captures from each hold that no confirmed write has closed. That must be refused if the hold has timed out
+// by more than getAllowedDelay, unless its timestamp may lag, and confirmed if it has not timed out.
 func (l *regionLoss) checkCaptures() {
 	var captures []*replayedWrite
 	for _, hold := range slices.Concat(l.rounds...) {
@@ -181,10 +208,16 @@ func (l *regionLoss) checkCaptures() {
 	l.runWrites(captures)
 	for _, capture := range captures {
 		timeout, isConfirmed := capture.hold.getHoldTimeout(), capture.answer.Status == pb.Status_confirmed
-		hasExpired := l.restartTime == 0 && capture.hold.answerTime+timeout+maxTimeError < startTime
+		delay := startTime - (capture.hold.answerTime + timeout + maxTimeError)
+		hasExpired := l.isOverdueAtRestore(capture.hold) || (l.restartTime == 0 && delay > l.getAllowedDelay(capture.hold))
 		if l.s.counters["sim_restore_captures_"+capture.answer.Status.String()]++; (isConfirmed && hasExpired) || (!isConfirmed && timeout > expiringHoldTimeout) {
 			failRun("after a restore and a replay, a capture of {%v}, which was confirmed %v earlier, returned {%v}",
 				capture.hold.operation, startTime-capture.hold.answerTime, capture.answer)
+		}
+		if !isConfirmed {
+			capture.hold.remaining = 0
+		} else if l.restartTime == 0 && delay > 0 {
+			l.s.counters["sim_restore_late_expiries"]++
 		}
 	}
 }
