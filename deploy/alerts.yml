@@ -62,6 +62,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.group }} of region {{ $labels.region }} has fewer than three voters."
+      - alert: EscrowDBRecreationBlocked
+        expr: escrowdb_dead_replicas > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Region {{ $labels.region }} has not begun to re-create the replicas of a dead node."
       - alert: EscrowDBFrequentElections
         expr: sum by (region) (increase(escrowdb_elections_total[5m])) > 3 * sum by (region) (escrowdb_replica_is_leader)
         for: 15m

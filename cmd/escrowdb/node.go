@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/credentials"
 	"woodhaven.example/escrowdb/internal/node"
 	"woodhaven.example/escrowdb/internal/rawio"
+	"woodhaven.example/escrowdb/internal/recreation"
 	"woodhaven.example/escrowdb/internal/replica"
 )
 
@@ -35,6 +36,9 @@ data directory rejoins by itself.
 If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if delay := options.RecreationDelay; delay != 0 && delay < recreation.MinDelay {
+				return fmt.Errorf("--recreate-after is %v, expected 0 or at least %v", delay, recreation.MinDelay)
+			}
 			if options.Cluster, err = config.Load(configPath); err != nil {
 				return err
 			}
@@ -61,6 +65,8 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 	flags.BoolVar(&format, "format", false, "initialize the data directory for a new cluster, then exit")
 	flags.BoolVar(&options.SkipWitnessCheck, "skip-witness-check", false,
 		"vote without a witness's confirmation that the disk is current; a rolled-back disk can then lose confirmed payments")
+	flags.DurationVar(&options.RecreationDelay, "recreate-after", recreation.DefaultDelay,
+		"how long a node must be silent before its replicas are re-created on others; 0 for never")
 	flags.StringVar(&options.ProfileAddress, "pprof", "", "loopback host:port on which to serve /debug/pprof/")
 	for _, name := range []string{"config", "name", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))

@@ -94,6 +94,15 @@ func (o *Operator) waitForCheck(ctx context.Context, check *HealthCheck) error {
 	return o.waitUntil(ctx, func() (string, error) {
 		statuses, statusErrors := o.fetchStatusesAndErrors(ctx, check.Region)
 		check.statusErrors = statusErrors
+		// The coordinator changes the placement by itself while it re-creates replicas.
+		for _, status := range statuses {
+			if status.GetMembershipVersion() > check.Cluster.Regions[check.Region].Version {
+				if err := o.fetchConfigurations(ctx); err != nil {
+					return "", err
+				}
+				check.Cluster, check.targetIndexes = o.Cluster, nil
+			}
+		}
 		return check.FindObstacle(statuses), nil
 	})
 }

@@ -40,11 +40,10 @@ func (o *Operator) Rebalance(ctx context.Context, region, moveLimit int) error {
 		return fmt.Errorf("the number of concurrent moves is %d, expected 1 or more", moveLimit)
 	}
 	for moveCount, totalCount := 0, countMoves(o.Cluster, region, moveLimit); ; {
-		checked := o.Cluster
-		if err := o.waitForCheck(ctx, &HealthCheck{Cluster: checked, Region: region, AllowsDraining: true}); err != nil {
+		if err := o.waitForCheck(ctx, &HealthCheck{Cluster: o.Cluster, Region: region, AllowsDraining: true}); err != nil {
 			return err
 		}
-		next, moves := PlanStep(checked, region, moveLimit)
+		next, moves := PlanStep(o.Cluster, region, moveLimit)
 		if next == nil {
 			return o.WaitUntilHealthy(ctx, region)
 		}

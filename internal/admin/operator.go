@@ -58,8 +58,7 @@ func ConnectToPeers(ctx context.Context, endpoints *client.Endpoints, excludedRe
 	if len(o.addresses) == 0 {
 		return nil, errors.New("the endpoints list no node of another region; to restore every region, pass the configuration file")
 	}
-	_, err := o.fetchConfigurations(ctx)
-	return o, err
+	return o, o.fetchConfigurations(ctx)
 }
 
 // answer is one node's result of a call.
@@ -92,8 +91,8 @@ func callNodes[Result any](ctx context.Context, o *Operator, names []string,
 
 func (o *Operator) listNodeNames() []string { return slices.Sorted(maps.Keys(o.addresses)) }
 
-// fetchConfigurations merges the nodes' configurations into o.Cluster, and returns that of each node.
-func (o *Operator) fetchConfigurations(ctx context.Context) (map[string]*answer[*config.Cluster], error) {
+// fetchConfigurations merges the nodes' configurations into o.Cluster.
+func (o *Operator) fetchConfigurations(ctx context.Context) error {
 	names := o.listNodeNames()
 	answers := callNodes(ctx, o, names, fetchConfiguration)
 	merged, answerCount := o.Cluster, 0
@@ -103,16 +102,16 @@ func (o *Operator) fetchConfigurations(ctx context.Context) (map[string]*answer[
 		}
 		merged = cmp.Or(merged, answers[name].result)
 		if err := merged.CheckSameCluster(answers[name].result); err != nil {
-			return nil, fmt.Errorf("%s belongs to another cluster: %w", name, err)
+			return fmt.Errorf("%s belongs to another cluster: %w", name, err)
 		}
 		merged = merged.Merge(answers[name].result)
 		answerCount++
 	}
 	if answerCount == 0 {
-		return nil, fmt.Errorf("no node returned its configuration; %s: %w", names[0], answers[names[0]].err)
+		return fmt.Errorf("no node returned its configuration; %s: %w", names[0], answers[names[0]].err)
 	}
 	o.adoptCluster(merged)
-	return answers, nil
+	return nil
 }
 
 // adoptCluster keeps the addresses of the endpoints, which may differ from the configuration's behind a proxy.

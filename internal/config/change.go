@@ -31,7 +31,7 @@ func cloneRegion(region Region) Region {
 		region.Nodes[index].PeerAddressFrom = maps.Clone(region.Nodes[index].PeerAddressFrom)
 	}
 	for index, group := range region.Groups {
-		region.Groups[index] = Group{slices.Clone(group.Replicas), slices.Clone(group.Departing)}
+		region.Groups[index] = Group{slices.Clone(group.Replicas), slices.Clone(group.Departing), group.IsRecreating}
 	}
 	return region
 }

@@ -55,6 +55,8 @@ type Group struct {
 	Replicas []Replica `json:"replicas"`
 	// Departing replicas keep running until the group has replaced them. A node deletes a replica that is in neither list.
 	Departing []Replica `json:"departing,omitempty"`
+	// IsRecreating marks a move that the coordinator has started, and will finish. It needs cluster version 4.
+	IsRecreating bool `json:"recreating,omitempty"`
 }
 
 // ListMembers returns Replicas followed by Departing.
@@ -90,7 +92,7 @@ func (c *Cluster) GetGroups(region int) []Group {
 // PlaceGroups returns the nodes of each group of GetGroups: ReplicaCount target replicas in different zones, the
 // preferred leader first, and then the departing ones.
 func (c *Cluster) PlaceGroups(region int) [][]NodeID {
-	indexes := c.Regions[region].indexNodesByName()
+	indexes := c.Regions[region].IndexNodesByName()
 	placement := make([][]NodeID, c.ShardCount+1)
 	for index, group := range c.GetGroups(region) {
 		for _, replica := range group.ListMembers() {
@@ -108,7 +110,8 @@ func (c *Cluster) GetGroupName(group int) string {
 	return fmt.Sprintf("shard-%d", group)
 }
 
-func (r *Region) indexNodesByName() map[string]int {
+// IndexNodesByName maps the name of each node to its index.
+func (r *Region) IndexNodesByName() map[string]int {
 	indexes := make(map[string]int, len(r.Nodes))
 	for index, node := range r.Nodes {
 		indexes[node.Name] = index
@@ -125,7 +128,7 @@ func (c *Cluster) validateGroups(region *Region) error {
 	if count := len(region.Groups); count != 0 && count != c.ShardCount+1 {
 		return fmt.Errorf("groups has %d entries, expected none or shard_count + 1 = %d", count, c.ShardCount+1)
 	}
-	indexes := region.indexNodesByName()
+	indexes := region.IndexNodesByName()
 	for groupIndex, group := range region.Groups {
 		if len(group.Replicas) != ReplicaCount {
 			return fmt.Errorf("groups[%d].replicas has %d entries, expected %d", groupIndex, len(group.Replicas), ReplicaCount)

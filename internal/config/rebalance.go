@@ -19,21 +19,36 @@ func (c *Cluster) PlanMoves(regionIndex, limit int) (moves []Move) {
 		if !found {
 			break
 		}
-		group := &region.Groups[move.Group]
-		target := Replica{Node: move.To, JoinVersion: region.Version}
-		if index := indexReplica(group.Departing, move.To); index >= 0 {
-			target = group.Departing[index]
-			group.Departing = slices.Delete(group.Departing, index, index+1)
-		}
-		index := indexReplica(group.Replicas, move.From)
-		group.Departing, group.Replicas[index] = append(group.Departing, group.Replicas[index]), target
+		region.Groups[move.Group].StartMove(move.From, move.To, region.Version)
 		moves = append(moves, move)
 	}
 	return moves
 }
 
+// StartMove replaces the target replica on node from with one on node to: its departing replica, or else a new one.
+func (g *Group) StartMove(from, to string, joinVersion uint64) {
+	target := Replica{Node: to, JoinVersion: joinVersion}
+	if index := indexReplica(g.Departing, to); index >= 0 {
+		target = g.Departing[index]
+		g.Departing = slices.Delete(g.Departing, index, index+1)
+	}
+	index := indexReplica(g.Replicas, from)
+	g.Departing, g.Replicas[index] = append(g.Departing, g.Replicas[index]), target
+}
+
+// FinishMove deletes the departing replicas. The group must have committed its target membership.
+func (g *Group) FinishMove() { g.Departing, g.IsRecreating = nil, false }
+
+// CanMove reports whether Nodes[to] is another active node, in a zone that the other target replicas of group do not use.
+// indexes is the result of IndexNodesByName.
+func (r *Region) CanMove(group Group, moved Replica, to int, indexes map[string]int) bool {
+	target := &r.Nodes[to]
+	sharesZone := func(other Replica) bool { return other != moved && r.Nodes[indexes[other.Node]].Zone == target.Zone }
+	return target.acceptsReplicas() && target.Name != moved.Node && !slices.ContainsFunc(group.Replicas, sharesZone)
+}
+
 func (r *Region) findBestMove(shardCount int, planned []Move) (best Move, found bool) {
-	indexes, loads := r.indexNodesByName(), make([]int, len(r.Nodes))
+	indexes, loads := r.IndexNodesByName(), make([]int, len(r.Nodes))
 	for _, group := range r.Groups[:shardCount] {
 		for _, replica := range group.Replicas {
 			loads[indexes[replica.Node]]++
@@ -54,8 +69,7 @@ func (r *Region) findBestMove(shardCount int, planned []Move) (best Move, found 
 				continue
 			}
 			for to, target := range r.Nodes {
-				sharesZone := func(other Replica) bool { return other != replica && r.Nodes[indexes[other.Node]].Zone == target.Zone }
-				if load-loads[to] > bestGain && target.acceptsReplicas() && !slices.ContainsFunc(group.Replicas, sharesZone) {
+				if load-loads[to] > bestGain && r.CanMove(group, replica, to, indexes) {
 					best, bestGain, found = Move{Group: groupIndex, From: replica.Node, To: target.Name}, load-loads[to], true
 				}
 			}
@@ -77,7 +91,8 @@ func (r *Region) HasDrainingTarget(group Group) bool {
 func (r *Region) FinishMoves() (finished bool) {
 	for index, group := range r.Groups {
 		if len(group.Departing) > 0 && !r.HasDrainingTarget(group) {
-			r.Groups[index].Departing, finished = nil, true
+			r.Groups[index].FinishMove()
+			finished = true
 		}
 	}
 	return finished

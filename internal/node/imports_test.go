@@ -21,7 +21,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",
 		"link router shard/call shard/proposal",
 		"outbox turn",
-		"diskrepair raftgroup rights witness",
+		"diskrepair raftgroup recreation rights witness",
 		"archive background ledger",
 		"cut pace stream storage walltime",
 		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan rawio token version wire",

@@ -112,6 +112,7 @@ type Group struct {
 	reads         readQueue
 	checkpoints   checkpointState
 	transfer      transferState
+	pacedCopy     pacedCopy
 	membership    membershipState
 	announcements announcements
 	speed         speedTracker

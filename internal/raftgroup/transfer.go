@@ -22,6 +22,9 @@ type transferState struct {
 	// snapshot is the withheld MsgSnap, or nil.
 	snapshot    *raftpb.Message
 	requestTime time.Duration
+	// dueRequest waits for RunCopyStep.
+	dueRequest   *wire.LogChunk
+	timeoutCount int
 	// syncing means that the running checkpoint started after the last byte was fetched.
 	syncing bool
 	// files is the result of the last SyncFiles.
@@ -39,6 +42,7 @@ func (g *Group) beginTransfer(message *raftpb.Message) bool {
 	}
 	if g.transfer.snapshot == nil || g.transfer.snapshot.GetTerm() < message.GetTerm() {
 		g.transfer = transferState{snapshot: message}
+		g.selectCopyPace(message.Snapshot.GetMetadata())
 		g.continueTransfer()
 	}
 	return true
@@ -47,6 +51,7 @@ func (g *Group) beginTransfer(message *raftpb.Message) bool {
 // continueTransfer requests the next missing chunk, or starts the sync after the last.
 func (g *Group) continueTransfer() {
 	transfer := &g.transfer
+	transfer.dueRequest = nil
 	if transfer.snapshot.GetTerm() < g.GetTerm() {
 		*transfer = transferState{}
 		return
@@ -61,20 +66,39 @@ func (g *Group) continueTransfer() {
 			transfer.syncing = true
 			g.StartCheckpoint()
 		}
-	case g.now >= transfer.requestTime && !g.machine.IsBacklogged():
-		missing.Group, transfer.requestTime = g.Group, g.now+historyFetchTimeout
-		envelope := g.Node.GetEnvelope(getNodeID(transfer.snapshot.GetFrom()), false)
-		envelope.LogRequests = append(envelope.LogRequests, missing)
+	case g.now < transfer.requestTime || g.machine.IsBacklogged():
+	case g.IsCopyPaced():
+		transfer.dueRequest = missing
+	default:
+		g.requestHistory(missing)
 	}
+}
+
+func (g *Group) requestHistory(request *wire.LogChunk) {
+	if g.transfer.requestTime != 0 {
+		g.transfer.timeoutCount++
+	}
+	request.Group, g.transfer.requestTime = g.Group, g.now+historyFetchTimeout
+	envelope := g.Node.GetEnvelope(g.selectHistorySource(request), false)
+	envelope.LogRequests = append(envelope.LogRequests, request)
 }
 
 // ServeHistory answers another replica's request for history.
 func (g *Group) ServeHistory(from config.NodeID, request *wire.LogChunk) {
+	if request.RemainingSize > 0 {
+		g.pacedCopy.request, g.pacedCopy.requester = request, from
+	} else {
+		g.sendHistory(from, request, historyChunkSize)
+	}
+}
+
+// sendHistory fills request with at most sizeLimit bytes, and sends it unless it stays empty.
+func (g *Group) sendHistory(to config.NodeID, request *wire.LogChunk, sizeLimit int) {
 	var err error
-	if request.Data, err = g.machine.ReadHistory(request, historyChunkSize); err != nil {
+	if request.Data, err = g.machine.ReadHistory(request, sizeLimit); err != nil {
 		g.Node.Fail(fmt.Errorf("read history of group %d: %w", g.Group, err))
 	} else if len(request.Data) > 0 || request.IsDeleted {
-		envelope := g.Node.GetEnvelope(from, true)
+		envelope := g.Node.GetEnvelope(to, true)
 		envelope.LogChunks = append(envelope.LogChunks, request)
 	}
 }
@@ -82,10 +106,12 @@ func (g *Group) ServeHistory(from config.NodeID, request *wire.LogChunk) {
 // ReceiveHistory processes the answer to a request for history.
 func (g *Group) ReceiveHistory(chunk *wire.LogChunk) {
 	if chunk.IsDeleted && !g.transfer.syncing {
-		g.transfer.snapshot = nil // The leader sends a newer one.
+		g.transfer.snapshot, g.transfer.dueRequest = nil, nil // The leader sends a newer one.
 	}
 	if g.transfer.snapshot != nil && g.machine.ExtendHistory(chunk) {
-		g.transfer.requestTime = 0
+		if g.transfer.requestTime = 0; chunk.RemainingSize > 0 {
+			g.transfer.requestTime = g.now + historyFetchTimeout
+		}
 		g.continueTransfer()
 	}
 }

@@ -17,6 +17,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	}
 	h.dispatchRaft(from, envelope)
 	h.receiveBlockMessages(from, envelope)
+	h.exchangeNodeReports(from, envelope)
 	h.receiveFingerprints(from, envelope.Fingerprints)
 	for _, notice := range envelope.LeaderNotices {
 		h.observeLeader(from, notice)

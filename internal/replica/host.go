@@ -198,6 +198,7 @@ func (h *Host) Tick() {
 	h.offerScrubStep()
 	h.runBackgroundSlice()
 	h.tickRepair()
+	h.tickRecreation()
 	for _, key := range h.disk.wal.GetStaleKeys() {
 		switch group := h.findGroup(key); {
 		case group != nil:

@@ -32,6 +32,7 @@ type membership struct {
 	isReconciled bool
 	// deletionCount is the number of deletions in progress, during which no replica is created.
 	deletionCount int
+	recreation    recreationState
 }
 
 // adoptCluster derives the placement and the witnesses from h.Cluster.

@@ -53,6 +53,11 @@ type Options struct {
 	Pacer *pace.Pacer
 	// OnCluster, if set, is called with each configuration that the Host switches to, which may come from a peer.
 	OnCluster func(cluster *config.Cluster)
+	// RecreationDelay is how long a node must be silent before this one, as the coordinator's leader, re-creates its replicas.
+	// With 0 it never does.
+	RecreationDelay time.Duration
+	// GetResources must not block. Without it, the node receives no re-created shard.
+	GetResources func() Resources
 	// SkipWitnessCheck is the operator's word that the disk is current, for a node that can reach no witness.
 	SkipWitnessCheck bool
 }

@@ -6,6 +6,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/link"
+	"woodhaven.example/escrowdb/internal/recreation"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
@@ -25,6 +26,8 @@ func (h *Host) getStatus() *pb.NodeStatus {
 	}
 	status.Counters["replica_mismatches"] = h.countMismatches()
 	status.Counters["pending_repairs"] = uint64(h.repair.fetcher.CountPending())
+	status.Counters["dead_replicas"] = uint64(h.membership.recreation.missingCount)
+	status.Counters["recreating_groups"] = uint64(recreation.CountRecreatingGroups(h.membership.groups))
 	status.Counters["configuration_digest"] = h.membership.digest >> 32 // A metric is a float64.
 	status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
 	for group, placement := range h.Placement[h.Region] {

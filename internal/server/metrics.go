@@ -23,6 +23,8 @@ const (
 // gaugeHelpTexts lists the entries of NodeStatus.counters that are not totals.
 var gaugeHelpTexts = map[string]string{
 	"configuration_digest": "Hash of the running configuration.",
+	"dead_replicas":        "Number of replicas on dead nodes whose re-creation has not started. Only the coordinator's leader counts them.",
+	"recreating_groups":    "Number of groups of the region with a replica that is being re-created.",
 	"pending_repairs":      "Number of damaged ranges of history that no other replica has supplied yet.",
 	"quarantined_disks":    "Number of quarantine-* subdirectories of the data directory.",
 	"payee_table_entries":  "Number of accounts of other shards in the payee table.",

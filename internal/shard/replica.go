@@ -124,7 +124,8 @@ func (s *Replica) Tick() {
 	for count := 1; count < urgentReplayStepCount && s.turn.Err == nil && !s.IsCurrent() && !s.turn.HasLeader(s.shard); count++ {
 		s.turn.RecordFailure(archive.IgnoreMiss(s.RunBackgroundWork()))
 	}
-	if s.turn.RecordFailure(archive.IgnoreMiss(s.RunBackgroundWork())); s.HasFileStep() {
+	s.offerCopyStep()
+	if s.turn.RecordFailure(archive.IgnoreMiss(s.runLedgerWork())); s.HasFileStep() {
 		s.turn.Background.OfferStep(func() bool {
 			s.turn.RecordFailure(s.RunFileStep())
 			return s.HasFileStep()

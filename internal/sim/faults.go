@@ -44,6 +44,7 @@ var faultKinds = []faultKind{
 	{"triggered", 14, (*injector).armTriggers},
 	{"link_delay", 4, (*injector).delayLinks},
 	{"slow_cpu", 4, (*injector).slowDownCPU},
+	{nodeLossFault, 10, (*injector).loseNode},
 }
 
 // ListFaults returns the names of all kinds of fault.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -122,8 +121,7 @@ func (o *regionOperator) followMembership(cluster *config.Cluster) {
 			target.cluster, target.isAbsent, home.servers = cluster, false, append(home.servers, target)
 			o.s.scheduleAfter(0, target.startProcess)
 		} else if settings.State == config.NodeRemoved && !target.isAbsent {
-			target.isAbsent = true
-			home.servers = slices.DeleteFunc(slices.Clone(home.servers), func(server *node) bool { return server == target })
+			target.markAbsent()
 			o.s.counters["sim_removed_nodes"]++
 		}
 	}

@@ -98,6 +98,8 @@ type simulation struct {
 	termWinners map[groupTerm]termWinner
 
 	clockMonitor clockMonitor
+	// recreationDelay is 0 unless the nodes re-create replicas.
+	recreationDelay time.Duration
 }
 
 // runFailure is the panic value that ends a run early.
@@ -154,6 +156,7 @@ func (s *simulation) runPhases() {
 	s.scenario.tuning.EnvelopeSize = s.options.EnvelopeSize
 	hasStaticRights := s.useStaticRights()
 	s.selectClusterVersion()
+	s.selectRecreationDelay()
 	s.logger.Info("scenario", "value", s.scenario.String())
 	injector := newInjector(s)
 	s.startCluster()
@@ -184,7 +187,7 @@ func (s *simulation) runPhases() {
 	s.setProcessors(false)
 	s.verifyCluster()
 	injector.verifyRepairs()
-	if injector.losesRegion && !s.options.ChangeMembership {
+	if injector.losesRegion && !s.options.ChangeMembership && s.recreationDelay == 0 {
 		s.loseAndRestoreRegion()
 	}
 	for _, node := range s.nodes {

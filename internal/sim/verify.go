@@ -43,7 +43,7 @@ func (s *simulation) findDefect(home *region) string {
 			return fmt.Sprintf("%s is not ready: %v", target.name, status.GetReplicas())
 		}
 	}
-	return ""
+	return s.findMissingReplica(home)
 }
 
 func (s *simulation) waitUntilRecovered() {

@@ -58,7 +58,10 @@ type Envelope struct {
 	MembershipVersion uint64 `protobuf:"varint,41,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	RestoreVersion    uint64 `protobuf:"varint,42,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	// For the leader of the coordinator.
-	MembershipProposal *Membership      `protobuf:"bytes,43,opt,name=membership_proposal,json=membershipProposal,proto3" json:"membership_proposal,omitempty"`
+	MembershipProposal *Membership `protobuf:"bytes,43,opt,name=membership_proposal,json=membershipProposal,proto3" json:"membership_proposal,omitempty"`
+	// From the leader of the coordinator, which node_report answers. Cluster version 4.
+	RequestsNodeReport bool             `protobuf:"varint,90,opt,name=requests_node_report,json=requestsNodeReport,proto3" json:"requests_node_report,omitempty"`
+	NodeReport         *NodeReport      `protobuf:"bytes,91,opt,name=node_report,json=nodeReport,proto3" json:"node_report,omitempty"`
 	Fragment           *Fragment        `protobuf:"bytes,22,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	BlockRequests      []*BlockRange    `protobuf:"bytes,50,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
 	BlockReplies       []*BlockRange    `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
@@ -289,6 +292,20 @@ func (x *Envelope) GetRestoreVersion() uint64 {
 func (x *Envelope) GetMembershipProposal() *Membership {
 	if x != nil {
 		return x.MembershipProposal
+	}
+	return nil
+}
+
+func (x *Envelope) GetRequestsNodeReport() bool {
+	if x != nil {
+		return x.RequestsNodeReport
+	}
+	return false
+}
+
+func (x *Envelope) GetNodeReport() *NodeReport {
+	if x != nil {
+		return x.NodeReport
 	}
 	return nil
 }
@@ -968,11 +985,13 @@ func (x *SpeedReport) GetDeclinesHandback() bool {
 
 // LogChunk is a range of one history log of a group. A request has no data.
 type LogChunk struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Group  uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Log    uint32                 `protobuf:"varint,2,opt,name=log,proto3" json:"log,omitempty"`
-	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data   []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Log   uint32                 `protobuf:"varint,2,opt,name=log,proto3" json:"log,omitempty"`
+	// In a request, the bytes to send as background work, in several chunks. In a chunk, the most that follow. Cluster version 4.
+	RemainingSize uint32 `protobuf:"varint,20,opt,name=remaining_size,json=remainingSize,proto3" json:"remaining_size,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// If set, the range is of the account image with this checksum instead.
 	ImageChecksum uint64 `protobuf:"fixed64,5,opt,name=image_checksum,json=imageChecksum,proto3" json:"image_checksum,omitempty"`
 	// Set in a reply whose sender no longer has the range.
@@ -1023,6 +1042,13 @@ func (x *LogChunk) GetGroup() uint32 {
 func (x *LogChunk) GetLog() uint32 {
 	if x != nil {
 		return x.Log
+	}
+	return 0
+}
+
+func (x *LogChunk) GetRemainingSize() uint32 {
+	if x != nil {
+		return x.RemainingSize
 	}
 	return 0
 }
@@ -2657,7 +2683,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x8c\x10\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xfa\x10\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -2690,7 +2716,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x14configuration_digest\x18( \x01(\x06R\x13configurationDigest\x12-\n" +
 	"\x12membership_version\x18) \x01(\x04R\x11membershipVersion\x12'\n" +
 	"\x0frestore_version\x18* \x01(\x04R\x0erestoreVersion\x12J\n" +
-	"\x13membership_proposal\x18+ \x01(\v2\x19.escrowdb.wire.MembershipR\x12membershipProposal\x123\n" +
+	"\x13membership_proposal\x18+ \x01(\v2\x19.escrowdb.wire.MembershipR\x12membershipProposal\x120\n" +
+	"\x14requests_node_report\x18Z \x01(\bR\x12requestsNodeReport\x12:\n" +
+	"\vnode_report\x18[ \x01(\v2\x19.escrowdb.wire.NodeReportR\n" +
+	"nodeReport\x123\n" +
 	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12@\n" +
 	"\x0eblock_requests\x182 \x03(\v2\x19.escrowdb.wire.BlockRangeR\rblockRequests\x12>\n" +
 	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12E\n" +
@@ -2754,10 +2783,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vSpeedReport\x12\x1d\n" +
 	"\n" +
 	"apply_cost\x18\x01 \x01(\rR\tapplyCost\x12+\n" +
-	"\x11declines_handback\x18\x02 \x01(\bR\x10declinesHandback\"\xc7\x01\n" +
+	"\x11declines_handback\x18\x02 \x01(\bR\x10declinesHandback\"\xee\x01\n" +
 	"\bLogChunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x10\n" +
-	"\x03log\x18\x02 \x01(\rR\x03log\x12\x16\n" +
+	"\x03log\x18\x02 \x01(\rR\x03log\x12%\n" +
+	"\x0eremaining_size\x18\x14 \x01(\rR\rremainingSize\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12%\n" +
 	"\x0eimage_checksum\x18\x05 \x01(\x06R\rimageChecksum\x12\x1d\n" +
@@ -2953,16 +2983,17 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*WitnessAnswer)(nil),   // 28: escrowdb.wire.WitnessAnswer
 	(*DiskPosition)(nil),    // 29: escrowdb.wire.DiskPosition
 	(*Membership)(nil),      // 30: escrowdb.wire.Membership
-	(*PayeeRequest)(nil),    // 31: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),       // 32: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),       // 33: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 34: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),  // 35: escrowdb.wire.SegmentObjects
-	(*Request)(nil),         // 36: escrowdb.wire.Request
-	(*Response)(nil),        // 37: escrowdb.wire.Response
-	(*Cursor)(nil),          // 38: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 39: escrowdb.wire.Cut
-	(*Hint)(nil),            // 40: escrowdb.wire.Hint
+	(*NodeReport)(nil),      // 31: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),    // 32: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),       // 33: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),       // 34: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 35: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),  // 36: escrowdb.wire.SegmentObjects
+	(*Request)(nil),         // 37: escrowdb.wire.Request
+	(*Response)(nil),        // 38: escrowdb.wire.Response
+	(*Cursor)(nil),          // 39: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 40: escrowdb.wire.Cut
+	(*Hint)(nil),            // 41: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	29, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -2984,47 +3015,48 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	28, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	5,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
 	30, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	4,  // 19: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	10, // 20: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	10, // 21: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	9,  // 22: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	31, // 23: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	32, // 24: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	2,  // 25: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	1,  // 26: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	33, // 27: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	34, // 28: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	7,  // 29: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	35, // 30: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	36, // 31: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	37, // 32: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	38, // 33: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	38, // 34: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	39, // 35: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	19, // 36: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	39, // 37: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	39, // 38: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	22, // 39: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	24, // 40: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	25, // 41: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	26, // 42: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	11, // 43: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	12, // 44: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	40, // 45: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	24, // 46: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	38, // 47: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	23, // 48: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	38, // 49: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	38, // 50: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	38, // 51: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	38, // 52: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	38, // 53: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	29, // 54: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	31, // 19: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	4,  // 20: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	10, // 21: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	10, // 22: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	9,  // 23: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	32, // 24: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	33, // 25: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	2,  // 26: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	1,  // 27: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	34, // 28: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	35, // 29: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	7,  // 30: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	36, // 31: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	37, // 32: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	38, // 33: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	39, // 34: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	39, // 35: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	40, // 36: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	19, // 37: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	40, // 38: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	40, // 39: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	22, // 40: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	24, // 41: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	25, // 42: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	26, // 43: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	11, // 44: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	12, // 45: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	41, // 46: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	24, // 47: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	39, // 48: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	23, // 49: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	39, // 50: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	39, // 51: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	39, // 52: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	39, // 53: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	39, // 54: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	29, // 55: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -3033,6 +3065,7 @@ func file_internal_wire_peer_proto_init() {
 		return
 	}
 	file_internal_wire_payee_proto_init()
+	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
 	file_internal_wire_peer_proto_msgTypes[22].OneofWrappers = []any{}

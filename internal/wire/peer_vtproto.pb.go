@@ -64,6 +64,30 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xfa
 		}
 	}
+	if m.NodeReport != nil {
+		size, err := m.NodeReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xda
+	}
+	if m.RequestsNodeReport {
+		i--
+		if m.RequestsNodeReport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.RunningCallIds) > 0 {
 		for iNdEx := len(m.RunningCallIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -990,6 +1014,13 @@ func (m *LogChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemainingSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingSize))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.NeedsSender {
 		i--
@@ -2632,6 +2663,13 @@ func (m *Envelope) SizeVT() (n int) {
 	if len(m.RunningCallIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RunningCallIds)*8)) + len(m.RunningCallIds)*8
 	}
+	if m.RequestsNodeReport {
+		n += 3
+	}
+	if m.NodeReport != nil {
+		l = m.NodeReport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.SegmentUploads) > 0 {
 		for _, e := range m.SegmentUploads {
 			l = e.SizeVT()
@@ -2873,6 +2911,9 @@ func (m *LogChunk) SizeVT() (n int) {
 	}
 	if m.NeedsSender {
 		n += 2
+	}
+	if m.RemainingSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4575,6 +4616,62 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunningCallIds", wireType)
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsNodeReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsNodeReport = bool(v != 0)
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NodeReport == nil {
+				m.NodeReport = &NodeReport{}
+			}
+			if err := m.NodeReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 95:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SegmentUploads", wireType)
@@ -6020,6 +6117,25 @@ func (m *LogChunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsSender = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingSize", wireType)
+			}
+			m.RemainingSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10667,6 +10783,62 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunningCallIds", wireType)
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsNodeReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsNodeReport = bool(v != 0)
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NodeReport == nil {
+				m.NodeReport = &NodeReport{}
+			}
+			if err := m.NodeReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 95:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SegmentUploads", wireType)
@@ -12100,6 +12272,25 @@ func (m *LogChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsSender = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingSize", wireType)
+			}
+			m.RemainingSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

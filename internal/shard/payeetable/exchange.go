@@ -13,9 +13,8 @@ import (
 
 const (
 	// The table takes at most 1/memoryDivisor of the node's memory. It also leaves a quarter free beside the node's own
-	// accounts, each of which takes about hostedAccountSize bytes.
-	memoryDivisor     = 6
-	hostedAccountSize = 100
+	// accounts.
+	memoryDivisor = 6
 
 	// For firstFillPeriod, a node inserts one page per tick outside the background budget. Under load, its share of the budget
 	// alone would take seven minutes for 30 million accounts, during which a leader looks up most payees.
@@ -87,7 +86,7 @@ func (e *Exchange) Tick() {
 	}
 	e.keepUpWithImport(openedCount * (e.turn.ShardCount - replicaCount) / replicaCount)
 	memorySize := e.turn.Tuning.MemorySize
-	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*hostedAccountSize))
+	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*ledger.AccountMemorySize))
 	// The last page exceeds sizeLimit by far less than this margin. Only the growth of the node's own accounts does more.
 	if e.GetTable().GetSize() > e.fetcher.sizeLimit+memorySize/16 {
 		e.fetcher.replaceTable()

@@ -1,0 +1,10 @@
+package ledger
+
+// AccountMemorySize is the approximate number of bytes of memory that a replica needs for each account.
+const AccountMemorySize = 100
+
+// EstimateMemorySize returns the number of bytes of memory that another replica of the shard would need.
+func (l *Ledger) EstimateMemorySize() uint64 { return uint64(l.CountAccounts()) * AccountMemorySize }
+
+// RunShortReplayStep is RunBackgroundWork, in a step that fits the background budget, for a replica that is not current.
+func (l *Ledger) RunShortReplayStep() error { return l.replayArrivals(arrivalsPerStep / 16) }
