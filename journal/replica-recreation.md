@@ -35,3 +35,9 @@ The leader compacts its log during a long copy, so a copy takes several snapshot
 A snapshot whose lag is no smaller than the previous one's is therefore not paced.
 
 The effect on payments at full size has not been measured.
+
+## State
+
+Not merged. Before history was archived, `escrowsim --faults node_loss` passed 24 of 24 seeds. After a rebase that included the archive, it
+passes 27 of 30: in seeds 17, 22 and 26 the regions converge after 5.2 to 6.1 s, against a limit of 5 s, and several shard copies have not
+finished by then. The cause is not known.
