@@ -24,6 +24,8 @@ tests:
       - {series: 'escrowdb_audits_completed_total{region="bad"}', values: 5x90}
       - {series: 'escrowdb_replica_voters{region="good", group="shard-0"}', values: 3x90}
       - {series: 'escrowdb_replica_voters{region="bad", group="shard-0"}', values: 2x90}
+      - {series: 'escrowdb_dead_replicas{region="good"}', values: 0x90}
+      - {series: 'escrowdb_dead_replicas{region="bad"}', values: 1x90}
       - {series: 'escrowdb_replica_is_leader{region="good", group="shard-0"}', values: 1x90}
       - {series: 'escrowdb_replica_is_leader{region="bad", group="shard-0"}', values: 1x90}
       - {series: 'escrowdb_elections_total{region="good"}', values: 1x90}
@@ -66,6 +68,7 @@ tests:
           - {labels: '{alertname="EscrowDBRegionNotReady", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBNodeDown", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBGroupUnderReplicated", region="bad"}', value: 1}
+          - {labels: '{alertname="EscrowDBRecreationBlocked", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBFrequentElections", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBRegionUnreachable", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBReplicationLag", region="bad"}', value: 1}

@@ -36,8 +36,10 @@ A snapshot whose lag is no smaller than the previous one's is therefore not pace
 
 The effect on payments at full size has not been measured.
 
-## State
+## Late convergence in the simulator
 
-Not merged. Before history was archived, `escrowsim --faults node_loss` passed 24 of 24 seeds. After a rebase that included the archive, it
-passes 27 of 30: in seeds 17, 22 and 26 the regions converge after 5.2 to 6.1 s, against a limit of 5 s, and several shard copies have not
-finished by then. The cause is not known.
+With `escrowsim --faults node_loss`, 3 of 30 seeds converged after 5.2 to 6.1 s, against a limit of 5 s. Two causes were fixed together, and 60 of 60 then passed.
+
+- A router offered each audit to the last replica of the placement. During a move that is the departing one, which is dead, so each audit waited 700 ms
+  for its repeat. The leader now names a follower that has caught up, in the answer that precedes the audit.
+- The last chunk of a paced request announced more chunks. The receiver waited 500 ms for them, after every MiB and at the end of every log.

@@ -28,6 +28,8 @@ type membershipState struct {
 	snapshotTime  time.Duration
 	// previousCommit is the commit index at the previous heartbeat. A follower that has reached it is caught up.
 	previousCommit uint64
+	// currentFollowers lists the other voters of the placement that had caught up then, and were able to lead.
+	currentFollowers []config.NodeID
 	// slowFor is how long this replica has not been caught up, and preferredFor how long the preferred leader has been.
 	slowFor, preferredFor time.Duration
 	// preferredUpFor is how long its node has been able to lead, caught up or not. It must exceed extraHandbackDelay too.
@@ -127,10 +129,11 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) {
 		state.slowFor = 0
 	}
-	successors := slices.DeleteFunc(slices.Clone(g.Placement), func(node config.NodeID) bool {
+	state.currentFollowers = slices.DeleteFunc(slices.Clone(g.Placement), func(node config.NodeID) bool {
 		id := g.getCurrentID(node)
 		return id == g.id || !g.isVoter(id) || !slices.Contains(caughtUp, id) || !g.Node.CanLead(node)
 	})
+	successors := slices.Clone(state.currentFollowers)
 	if g.isHandbackDeclined() && len(successors) > 1 && successors[0] == g.Placement[0] {
 		successors = append(successors[1:], successors[0])
 	}
@@ -157,6 +160,9 @@ func (g *Group) startHandover(successor config.NodeID) {
 	g.Node.IncrementCounter("leadership_handovers")
 	g.raft.TransferLeader(g.getCurrentID(successor))
 }
+
+// ListCurrentFollowers returns a leader's voting followers that had caught up at the last heartbeat, in the order of the placement.
+func (g *Group) ListCurrentFollowers() []config.NodeID { return g.membership.currentFollowers }
 
 // IsHandingOver reports whether this replica leads, and has begun to hand over.
 func (g *Group) IsHandingOver() bool { return g.raft.BasicStatus().LeadTransferee != raft.None }

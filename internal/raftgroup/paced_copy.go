@@ -69,7 +69,7 @@ func (g *Group) RunCopyStep() (isRequest bool) {
 		g.sendHistory(state.requester, chunk, historyStepSize)
 		g.Node.IncrementCounter("paced_history_chunks")
 		if len(chunk.Data) != historyStepSize || request.RemainingSize <= historyStepSize {
-			state.request = nil
+			state.request, chunk.RemainingSize = nil, 0
 		} else {
 			request.Offset, request.RemainingSize = request.Offset+historyStepSize, request.RemainingSize-historyStepSize
 			chunk.RemainingSize = request.RemainingSize

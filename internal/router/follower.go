@@ -4,24 +4,24 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// callFollower is callShard with the first attempt at a follower: the last, since the first is the proxy between the region's
-// leaders. Repeats go to the leader, so a follower that is silent or answers NOT_LEADER leaves the call to it.
-func (r *Router) callFollower(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) *pendingCall {
-	for _, node := range slices.Backward(r.turn.Placement[r.turn.Region][shard]) {
-		if node == r.turn.Leaders[shard].Node {
-			continue
-		}
-		call, envelope := r.addCall(shard, request, deadline, index, done), r.outbox.GetEnvelope(node, false)
-		call.resendTime = r.turn.Now + ResendInterval
-		envelope.Calls = append(envelope.Calls, &wire.Call{
-			Id: call.id, Shard: uint32(shard), TimeoutMs: r.turn.GetRemainingMilliseconds(deadline), Request: request,
-		})
-		return call
-	}
-	return r.callShard(shard, request, deadline, index, done)
+// callFollower is callShard with the first attempt at follower. Repeats go to the leader, so a follower that is silent or answers
+// NOT_LEADER leaves the call to it.
+func (r *Router) callFollower(follower config.NodeID, shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) {
+	call, envelope := r.addCall(shard, request, deadline, index, done), r.outbox.GetEnvelope(follower, false)
+	call.resendTime = r.turn.Now + ResendInterval
+	envelope.Calls = append(envelope.Calls, &wire.Call{
+		Id: call.id, Shard: uint32(shard), TimeoutMs: r.turn.GetRemainingMilliseconds(deadline), Request: request,
+	})
+}
+
+// findAuditFollower returns the follower that the leader of shard has named in position, if this node's placement has it too.
+func (r *Router) findAuditFollower(shard int, position *wire.Position) (follower config.NodeID, found bool) {
+	follower = config.NodeID(position.GetCurrentFollower())
+	return follower, position != nil && position.CurrentFollower != nil && slices.Contains(r.turn.Placement[r.turn.Region][shard], follower)
 }
 
 // PostponeResends restarts the ResendInterval of the calls that a node is still serving.

@@ -68,13 +68,14 @@ func (r *snapshotRead) readAtCut(positions []*wire.Response, chosen *wire.Positi
 			CutNumber: chosen.GetCutNumber(), Cut: chosen.GetCut(), ArrivalCount: positions[index].Position.GetArrivalCount(),
 		}}
 	}
-	send := r.router.callShard
-	if operation == wire.Operation_AUDIT_AT_CUT && !r.request.RequireLeader {
-		send = r.router.callFollower
-	}
 	collect := newCollector(len(requests), merge, r.done)
 	for index, shard := range r.shards {
-		send(shard, requests[index], r.deadline, index, collect)
+		follower, found := r.router.findAuditFollower(shard, positions[index].Position)
+		if found && operation == wire.Operation_AUDIT_AT_CUT && !r.request.RequireLeader {
+			r.router.callFollower(follower, shard, requests[index], r.deadline, index, collect)
+		} else {
+			r.router.callShard(shard, requests[index], r.deadline, index, collect)
+		}
 	}
 }
 

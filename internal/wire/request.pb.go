@@ -1661,9 +1661,11 @@ type Position struct {
 	// The FeedPage.restore_count of feed_positions.
 	RestoreCount uint32 `protobuf:"varint,9,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// The feed omits the changes with an earlier timestamp.
-	FeedStart     uint64 `protobuf:"fixed64,10,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeedStart uint64 `protobuf:"fixed64,10,opt,name=feed_start,json=feedStart,proto3" json:"feed_start,omitempty"`
+	// In the answer to GET_POSITION: the config.NodeID of a follower that has caught up, if there is one.
+	CurrentFollower *uint32 `protobuf:"varint,15,opt,name=current_follower,json=currentFollower,proto3,oneof" json:"current_follower,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -1741,6 +1743,13 @@ func (x *Position) GetRestoreCount() uint32 {
 func (x *Position) GetFeedStart() uint64 {
 	if x != nil {
 		return x.FeedStart
+	}
+	return 0
+}
+
+func (x *Position) GetCurrentFollower() uint32 {
+	if x != nil && x.CurrentFollower != nil {
+		return *x.CurrentFollower
 	}
 	return 0
 }
@@ -2024,7 +2033,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rResolvedPayee\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\x06R\x05clock\"\xf6\x01\n" +
+	"\x05clock\x18\x03 \x01(\x06R\x05clock\"\xbb\x02\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
 	"cut_number\x18\x01 \x01(\x04R\tcutNumber\x12\x10\n" +
@@ -2035,7 +2044,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rrestore_count\x18\t \x01(\rR\frestoreCount\x12\x1d\n" +
 	"\n" +
 	"feed_start\x18\n" +
-	" \x01(\x06R\tfeedStart\"j\n" +
+	" \x01(\x06R\tfeedStart\x12.\n" +
+	"\x10current_follower\x18\x0f \x01(\rH\x00R\x0fcurrentFollower\x88\x01\x01B\x13\n" +
+	"\x11_current_follower\"j\n" +
 	"\fCurrencySums\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x1f\n" +
 	"\vbalance_sum\x18\x02 \x01(\tR\n" +
@@ -2206,6 +2217,7 @@ func file_internal_wire_request_proto_init() {
 		return
 	}
 	file_internal_wire_request_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

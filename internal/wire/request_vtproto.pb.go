@@ -1411,6 +1411,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CurrentFollower != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CurrentFollower))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.FeedStart != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FeedStart))
@@ -2164,6 +2169,9 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.FeedStart != 0 {
 		n += 9
+	}
+	if m.CurrentFollower != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CurrentFollower))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6086,6 +6094,26 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FeedStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentFollower", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CurrentFollower = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10328,6 +10356,26 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FeedStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentFollower", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CurrentFollower = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
