@@ -7,4 +7,9 @@ const AccountMemorySize = 100
 func (l *Ledger) EstimateMemorySize() uint64 { return uint64(l.CountAccounts()) * AccountMemorySize }
 
 // RunShortReplayStep is RunBackgroundWork, in a step that fits the background budget, for a replica that is not current.
-func (l *Ledger) RunShortReplayStep() error { return l.replayArrivals(arrivalsPerStep / 16) }
+func (l *Ledger) RunShortReplayStep() error {
+	if l.images.isLoading {
+		return l.continueImageLoad()
+	}
+	return l.replayArrivals(arrivalsPerStep / 16)
+}

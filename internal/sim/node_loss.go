@@ -10,7 +10,7 @@ import (
 
 const (
 	nodeLossFault = "node_loss"
-	// nodeLossSeedInterval selects the seeds that re-create replicas, unless nodeLossFault is the only fault.
+	// nodeLossSeedInterval selects the seeds that re-create replicas, unless the run has at most one other kind of fault.
 	nodeLossSeedInterval = 5
 	// shortRecreationDelay is below the duration of many faults, so nodes also return during and after a copy.
 	shortRecreationDelay = 1500 * time.Millisecond
@@ -22,7 +22,7 @@ func getAmpleResources() replica.Resources {
 
 // selectRecreationDelay must precede startCluster.
 func (s *simulation) selectRecreationDelay() {
-	if faults := s.options.Faults; slices.Contains(faults, nodeLossFault) && (len(faults) == 1 || s.options.Seed%nodeLossSeedInterval == 0) {
+	if faults := s.options.Faults; slices.Contains(faults, nodeLossFault) && (len(faults) <= 2 || s.options.Seed%nodeLossSeedInterval == 0) {
 		s.recreationDelay = shortRecreationDelay
 	}
 }
