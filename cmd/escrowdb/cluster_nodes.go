@@ -46,15 +46,9 @@ func (f *newNodeFlags) addNode(ctx context.Context, s *adminSession, region int)
 		return f.addDevNode(ctx, s, region, isRepeated)
 	case isRepeated && f.configPath == "":
 		return nil
-	case f.configPath == "":
-		return errors.New("--config is missing, expected the cluster.json beside the credentials that init wrote")
 	}
-	local, err := config.Load(f.configPath)
-	if err != nil {
+	if err := checkLocalConfiguration(s.Cluster, f.configPath); err != nil {
 		return err
-	}
-	if local.ID != s.Cluster.ID {
-		return fmt.Errorf("%s has id %q, expected the running cluster's %q", f.configPath, local.ID, s.Cluster.ID)
 	}
 	if !isRepeated {
 		if err := f.publishNode(ctx, s, region); err != nil {
@@ -65,9 +59,21 @@ func (f *newNodeFlags) addNode(ctx context.Context, s *adminSession, region int)
 		return err
 	}
 	s.updateEndpointsFile(region)
-	s.logger.Printf("Copy %s, credentials/ca.pem and credentials/nodes/%s.pem to the host of %[2]s, "+
+	s.logger.Printf("Copy %s, credentials/ca.pem, any credentials/archive.key and credentials/nodes/%s.pem to the host of %[2]s, "+
 		"and start it on an empty data directory, without --format.", f.configPath, f.node.Name)
 	return nil
+}
+
+// checkLocalConfiguration returns an error unless configPath, the value of --config, belongs to the running cluster.
+func checkLocalConfiguration(running *config.Cluster, configPath string) error {
+	if configPath == "" {
+		return errors.New("--config is missing, expected the cluster.json beside the credentials that init wrote")
+	}
+	local, err := config.Load(configPath)
+	if err == nil && local.ID != running.ID {
+		return fmt.Errorf("%s has id %q, expected the running cluster's %q", configPath, local.ID, running.ID)
+	}
+	return err
 }
 
 // compareWithNode returns an error if a flag that is set differs from the existing node of that name.

@@ -35,6 +35,7 @@ func newDevCommand() *cobra.Command {
 	shardCount := flags.Int("shards", devcluster.DefaultShardCount, "shards per region")
 	basePort := flags.Int("base-port", devcluster.DefaultBasePort, "start of the port range; 0 selects free ports")
 	topologyPath := flags.String("topology", "", "JSON file of regions and links (default: five regions)")
+	registerLocalHistoryFlag(command, &options.LocalHistory)
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

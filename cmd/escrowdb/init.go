@@ -20,6 +20,7 @@ func newInitCommand() *cobra.Command {
 		hostsPath, outputDirectory string
 		hostFlags                  []string
 		shardCount                 int
+		archive                    archiveFlags
 	)
 	command := &cobra.Command{
 		Use:   "init (--hosts FILE | --host REGION,ADDRESS...) [--output-dir D]",
@@ -42,6 +43,9 @@ different zones. A region of exactly three also gets a witness-only node on its 
 			if err != nil {
 				return err
 			}
+			if err := archive.editCluster(cluster); err != nil {
+				return err
+			}
 			if err := writeClusterFiles(outputDirectory, cluster); err != nil {
 				return err
 			}
@@ -54,6 +58,7 @@ different zones. A region of exactly three also gets a witness-only node on its 
 	flags.StringVar(&outputDirectory, "output-dir", "cluster", "directory to write to")
 	flags.IntVar(&shardCount, "shards", 0,
 		"shards per region, which cannot change later (default: a third of the nodes in the largest region, at least 4)")
+	archive.registerFlags(command)
 	command.MarkFlagsOneRequired("hosts", "host")
 	command.MarkFlagsMutuallyExclusive("hosts", "host")
 	return command
@@ -121,7 +126,8 @@ func printInitSummary(output io.Writer, directory string, cluster *config.Cluste
 		fmt.Fprintf(table, "%s\t%s\t%s\n", node.Name, node.Zone, node.PeerAddress)
 	}
 	fmt.Fprint(table, `
-Copy cluster.json, credentials/ca.pem and credentials/nodes/NODE.pem to each node's host, then run there:
+Back up credentials/archive.key: archived history is unreadable without it.
+Copy cluster.json and credentials/{ca.pem,archive.key,nodes/NODE.pem} to each node's host, then run there:
   escrowdb node --config cluster.json --name NODE --data-dir D --format   # once, for this new cluster only
   escrowdb node --config cluster.json --name NODE --data-dir D
 `)

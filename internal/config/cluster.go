@@ -34,6 +34,9 @@ type Cluster struct {
 	// RightsPolicy may change at any time. A shard adopts it with its next leader.
 	RightsPolicy      RightsPolicy `json:"rights_policy,omitempty"`
 	RightsPolicyStamp Stamp        `json:"rights_policy_stamp,omitzero"`
+	// Archive is nil if nodes keep all history. ArchiveStamp is then zero, so Merge never removes an archive.
+	Archive      *Archive `json:"archive,omitempty"`
+	ArchiveStamp Stamp    `json:"archive_stamp,omitzero"`
 	// RevokedCertificates lists the serial numbers of node certificates that no node accepts.
 	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
 	// ClusterVersion enables the commands and formats of that version. It only rises. Zero stands for version.Negotiated.

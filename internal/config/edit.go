@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -17,7 +18,7 @@ func (c *Cluster) CheckEdit(next *Cluster) error {
 	case next.GetClusterVersion() < c.GetClusterVersion():
 		return fmt.Errorf("cluster_version is %d, expected at least %d", next.GetClusterVersion(), c.GetClusterVersion())
 	}
-	if err := c.checkOmittedCredentials(next); err != nil {
+	if err := cmp.Or(c.checkOmittedCredentials(next), c.checkArchiveEdit(next)); err != nil {
 		return err
 	}
 	if merged := c.Merge(next); merged.ComputeDigest() != next.ComputeDigest() {
@@ -47,6 +48,9 @@ func (c *Cluster) checkOmittedCredentials(next *Cluster) error {
 func explainDiscardedEdit(merged, edited *Cluster) error {
 	if merged.RightsPolicy != edited.RightsPolicy {
 		return fmt.Errorf("rights_policy is outdated: %w", ErrConcurrentChange)
+	}
+	if merged.ArchiveStamp.isAfter(edited.Clone().ArchiveStamp) {
+		return fmt.Errorf("archive is outdated: %w", ErrConcurrentChange)
 	}
 	for _, token := range edited.Tokens {
 		if index := merged.indexToken(token.SHA256); index < 0 {

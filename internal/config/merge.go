@@ -18,8 +18,8 @@ func (c *Cluster) ComputeDigest() uint64 { return xxhash.Sum64(encodeJSON(c.Clon
 //     coordinator commits one membership per version, so the later one descends from the earlier.
 //   - A restored region is open if either side has opened it after that restore.
 //   - A token stays unless either side has revoked it. Revoked certificates are a union. Versions take the maximum.
-//   - A node's addresses, a token's name and scope, and the rights policy are those with the later Stamp. A restore
-//     also replaces its region's addresses.
+//   - A node's addresses, a token's name and scope, the rights policy and the archive are those with the later Stamp.
+//     A restore also replaces its region's addresses.
 func (c *Cluster) Merge(other *Cluster) *Cluster {
 	return c.mergeRegions(other, func(int) bool { return true })
 }
@@ -30,6 +30,9 @@ func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool
 	merged.ClusterVersion = max(c.ClusterVersion, other.ClusterVersion)
 	if other.RightsPolicyStamp.isAfter(merged.RightsPolicyStamp) {
 		merged.RightsPolicy, merged.RightsPolicyStamp = other.RightsPolicy, other.RightsPolicyStamp
+	}
+	if other.ArchiveStamp.isAfter(merged.ArchiveStamp) {
+		merged.Archive, merged.ArchiveStamp = other.Archive, other.ArchiveStamp
 	}
 	for index := range merged.Regions {
 		kept, discarded := &merged.Regions[index], &other.Regions[index]

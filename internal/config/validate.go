@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -57,7 +58,7 @@ func (c *Cluster) Validate() error {
 			return fmt.Errorf("revoked_certificates[%d] is %q, expected 40 lower-case hexadecimal digits", index, serialNumber)
 		}
 	}
-	return c.validateTokens()
+	return cmp.Or(c.validateTokens(), c.validateArchive())
 }
 
 func (c *Cluster) validateNodeNames() error {

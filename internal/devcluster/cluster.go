@@ -35,6 +35,8 @@ type Options struct {
 	// BasePort is the start of the cluster's port range. Zero selects a free range.
 	BasePort *int
 	Topology *topology.Topology
+	// LocalHistory, unless 0, replaces config.Archive.LocalHistory.
+	LocalHistory uint64
 	// Log receives progress messages. The default discards them.
 	Log io.Writer
 }
@@ -102,6 +104,9 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 		if c.configuration, err = LoadConfiguration(c.directory); err != nil {
 			return err
 		}
+	}
+	if err := c.configureArchive(layout.IsFormatted, options.LocalHistory); err != nil {
+		return err
 	}
 	if c.ports, err = reservePorts(ctx, layout.BasePort, layout.LastBasePort, countNodes(c.configuration)); err != nil {
 		return err
@@ -221,9 +226,8 @@ func (c *Cluster) formatCluster(ctx context.Context, layout *layout) error {
 	if err := provision.CheckAbsent(paths...); err != nil {
 		return fmt.Errorf("%w; %s is missing, so use another --data-dir", err, layoutFileName)
 	}
-	// provision.Write replaces the ID. Validating first keeps a rejected layout from being stored.
-	c.configuration.ID = "unassigned"
-	if err := c.configuration.Validate(); err != nil {
+	// Validating first keeps a rejected layout from being stored.
+	if err := provision.ValidateNew(c.configuration); err != nil {
 		return err
 	}
 	if err := layout.save(c.directory); err != nil {

@@ -15,7 +15,7 @@ func TestImportsPointDownward(t *testing.T) {
 	layers := map[string]int{}
 	for layer, names := range []string{
 		"node",
-		"server transport console credentials statementcsv",
+		"server transport console credentials objectstore statementcsv",
 		"replica",
 		"shard coordinator",
 		"shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",

@@ -194,10 +194,18 @@ func (r *reloader) setAlarm(cause error) {
 type reloadingHost struct {
 	*replica.Host
 	reloader *reloader
+	archive  *archiveStore
+}
+
+func (h reloadingHost) Close() {
+	h.archive.stop()
+	h.Host.Close()
 }
 
 func (h reloadingHost) Tick() {
-	h.SetCluster(h.reloader.current.Load())
+	cluster := h.reloader.current.Load()
+	h.SetCluster(cluster)
+	h.Tuning.LocalHistory = cluster.GetLocalHistory()
 	if proposal := h.reloader.proposal.Swap(nil); proposal != nil {
 		h.ProposeMembership(proposal)
 	}

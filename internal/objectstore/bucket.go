@@ -17,6 +17,7 @@ import (
 	"gocloud.dev/gcerrors"
 
 	"woodhaven.example/escrowdb/internal/archive"
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
@@ -52,6 +53,12 @@ func Open(ctx context.Context, rawURL, prefix string, key []byte) (*Bucket, erro
 		return nil, fmt.Errorf("open the object store: %w", err)
 	}
 	return bucket, nil
+}
+
+// OpenArchive returns the part of cluster.Archive, which must be set, that holds the segments of region.
+func OpenArchive(ctx context.Context, cluster *config.Cluster, region int, key []byte) (*Bucket, error) {
+	name := cluster.Regions[region].Name
+	return Open(ctx, cluster.Archive.URLs[name], cluster.ID+"/"+name+"/", key)
 }
 
 func openS3Bucket(ctx context.Context, location *url.URL) (*blob.Bucket, error) {

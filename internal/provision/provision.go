@@ -31,7 +31,7 @@ func Write(directory string, cluster *config.Cluster) (adminToken string, err er
 		return "", err
 	}
 	cluster.ID, cluster.ClusterVersion = config.FormatClusterID(time.Now(), strings.ToLower(rand.Text())), version.Latest
-	if err := cluster.Validate(); err != nil {
+	if err := ValidateNew(cluster); err != nil {
 		return "", err
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -45,6 +45,16 @@ func Write(directory string, cluster *config.Cluster) (adminToken string, err er
 		return "", errors.Join(err, os.RemoveAll(credentialsDirectory))
 	}
 	return ReadToken(directory, config.ScopeAdmin)
+}
+
+// ValidateNew is Cluster.Validate without the fields that Write assigns.
+func ValidateNew(cluster *config.Cluster) error {
+	completed := *cluster
+	completed.ID, completed.ClusterVersion = "unassigned", version.Latest
+	if completed.Archive != nil {
+		completed.EditArchive().KeySHA256 = credentials.ArchiveKey{}.ComputeSHA256()
+	}
+	return completed.Validate()
 }
 
 // ReplaceCredentials is Write for a cluster of which every region has just been restored. It adds new tokens to cluster,
@@ -71,6 +81,13 @@ func writeFiles(directory string, cluster *config.Cluster) error {
 	configPath := GetConfigPath(directory)
 	if err := credentials.Generate(credentials.GetDirectory(configPath), cluster); err != nil {
 		return err
+	}
+	key, err := credentials.EnsureArchiveKey(credentials.GetDirectory(configPath))
+	if err != nil {
+		return err
+	}
+	if cluster.Archive != nil {
+		cluster.EditArchive().KeySHA256 = key.ComputeSHA256()
 	}
 	for scope := config.ScopeRead; scope <= config.ScopeAdmin; scope++ {
 		secret := cluster.AddToken(scope.String(), scope)

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/objectstore"
+)
+
+const (
+	archiveTimeout         = 10 * time.Second
+	maxArchiveRequestCount = 32
+)
+
+// bucketOpener opens the bucket of the running configuration on demand. So a node starts while its store is down, and adopts
+// a new or moved archive without a restart.
+type bucketOpener struct {
+	getCluster           func() *config.Cluster
+	region               int
+	credentialsDirectory string
+
+	mutex   sync.Mutex
+	archive *config.Archive
+	// opened belongs to archive. It holds only idle connections, which time out, so it is not closed.
+	opened *objectstore.Bucket
+}
+
+func (o *bucketOpener) openBucket(ctx context.Context) (*objectstore.Bucket, error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	cluster := o.getCluster()
+	if cluster.Archive == nil {
+		return nil, errors.New("the configuration has no archive")
+	}
+	if cluster.Archive != o.archive {
+		key, err := credentials.ReadArchiveKey(o.credentialsDirectory, cluster.Archive.KeySHA256)
+		if err != nil {
+			return nil, err
+		}
+		opened, err := objectstore.OpenArchive(ctx, cluster, o.region, key)
+		if err != nil {
+			return nil, err
+		}
+		o.archive, o.opened = cluster.Archive, opened
+	}
+	return o.opened, nil
+}
+
+// checkArchiveKey returns an error if a node lacks the key of its archive. A witness needs none.
+func checkArchiveKey(cluster *config.Cluster, id config.NodeID, credentialsDirectory string) (err error) {
+	if cluster.Archive != nil && !cluster.GetNode(id).Witness {
+		_, err = credentials.ReadArchiveKey(credentialsDirectory, cluster.Archive.KeySHA256)
+	}
+	return err
+}
+
+// archiveStore implements archive.Store with a goroutine per request. It serves one host, which bounds their number.
+type archiveStore struct {
+	inbox      *inbox
+	openBucket func(ctx context.Context) (*objectstore.Bucket, error)
+	timeout    time.Duration
+	// slots has an element for each request in progress.
+	slots chan struct{}
+	// ctx ends with stop, which the event loop calls. No completion runs afterwards.
+	ctx  context.Context
+	stop context.CancelFunc
+}
+
+func newArchiveStore(inbox *inbox, openBucket func(ctx context.Context) (*objectstore.Bucket, error)) *archiveStore {
+	s := &archiveStore{inbox: inbox, openBucket: openBucket, timeout: archiveTimeout, slots: make(chan struct{}, maxArchiveRequestCount)}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// PutObject implements archive.Store.
+func (s *archiveStore) PutObject(name string, data []byte, done func(err error)) {
+	s.startRequest(func(ctx context.Context, opened *objectstore.Bucket) ([]byte, error) {
+		return nil, opened.PutObject(ctx, name, data)
+	},
+		func(_ []byte, err error) { done(err) })
+}
+
+// GetRange implements archive.Store.
+func (s *archiveStore) GetRange(name string, offset, length int, done func(data []byte, err error)) {
+	s.startRequest(func(ctx context.Context, opened *objectstore.Bucket) ([]byte, error) {
+		return opened.GetRange(ctx, name, offset, length)
+	}, done)
+}
+
+type archiveRequest func(ctx context.Context, opened *objectstore.Bucket) ([]byte, error)
+
+// startRequest calls done at the timeout even if request ignores its context, as a call to a stalled file system does.
+func (s *archiveStore) startRequest(request archiveRequest, done func(data []byte, err error)) {
+	completeRequest := func(data []byte, err error) {
+		s.inbox.addCompletion(completion{done: func() {
+			if s.ctx.Err() == nil {
+				done(data, err)
+			}
+		}})
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, s.timeout)
+	stopTimeout := context.AfterFunc(ctx, func() { completeRequest(nil, fmt.Errorf("no response within %v: %w", s.timeout, ctx.Err())) })
+	go func() {
+		defer cancel()
+		select {
+		case s.slots <- struct{}{}:
+			defer func() { <-s.slots }()
+		case <-ctx.Done():
+			return
+		}
+		var data []byte
+		opened, err := s.openBucket(ctx)
+		if err == nil {
+			data, err = request(ctx, opened)
+		}
+		if stopTimeout() {
+			completeRequest(data, err)
+		}
+	}()
+}
