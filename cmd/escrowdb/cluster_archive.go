@@ -26,7 +26,7 @@ func (s *sizeFlag) String() string { return fmt.Sprint(uint64(*s)) }
 func (s *sizeFlag) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size == 0 || strings.Contains(text, ",") {
-		return errors.New("expected a positive size, such as 512MiB or 20GB")
+		return errors.New("invalid size")
 	}
 	*s = sizeFlag(size)
 	return nil

@@ -18,6 +18,7 @@ var expectedFlagForms = map[string]string{
 	"int":      "an integer",
 	"uint":     "a non-negative integer",
 	"float":    "a number",
+	"size":     "a positive size, such as 512MiB or 20GB",
 	"duration": "a number with one of the units ms, s, m and h, such as 90s",
 	"time":     "an RFC 3339 time such as 2027-01-31T00:00:00Z, or a date such as 2027-01-31",
 }

@@ -23,7 +23,10 @@ func GetArchiveDirectory(directory string) string {
 // configureArchive gives every region the default archive, unless it has another. The data directory may have moved since the
 // last start. localHistory is 0 to keep the stored value.
 func (c *Cluster) configureArchive(isFormatted bool, localHistory uint64) error {
-	if isFormatted && c.configuration.GetClusterVersion() < version.V4 {
+	if !isFormatted {
+		c.configuration.ClusterVersion = version.Latest
+	}
+	if c.configuration.GetClusterVersion() < version.V4 {
 		if localHistory != 0 {
 			return fmt.Errorf("--local-history needs cluster version %d; omit it, and run `escrowdb cluster upgrade`", version.V4)
 		}

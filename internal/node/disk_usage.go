@@ -64,8 +64,9 @@ func (u *diskUsage) addSample(usedSize, availableSize uint64) {
 	u.availableSize = availableSize
 }
 
-// addCounters sets disk_seconds_left to math.MaxUint32 if the files have not grown.
-func (u *diskUsage) addCounters(counters map[string]uint64) {
+// addCounters sets disk_seconds_left to math.MaxUint32 if the files have not grown, or localHistory bounds them.
+func (u *diskUsage) addCounters(counters map[string]uint64, localHistory uint64) {
+	counters["local_history_bytes"] = localHistory
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	last := len(u.usedSizes) - 1
@@ -74,7 +75,7 @@ func (u *diskUsage) addCounters(counters map[string]uint64) {
 	}
 	counters["disk_used_bytes"], counters["disk_available_bytes"] = u.usedSizes[last], u.availableSize
 	counters["disk_seconds_left"] = math.MaxUint32
-	if u.usedSizes[last] > u.usedSizes[0] {
+	if localHistory == 0 && u.usedSizes[last] > u.usedSizes[0] {
 		bytesPerSecond := float64(u.usedSizes[last]-u.usedSizes[0]) / (float64(last) * diskSampleInterval.Seconds())
 		counters["disk_seconds_left"] = uint64(min(float64(u.availableSize)/bytesPerSecond, math.MaxUint32))
 	}

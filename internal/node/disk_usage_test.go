@@ -11,21 +11,24 @@ import (
 
 func getDiskCounters(usage *diskUsage) map[string]uint64 {
 	counters := map[string]uint64{}
-	usage.addCounters(counters)
+	usage.addCounters(counters, 0)
 	return counters
 }
 
 func TestDiskForecastFollowsTheLastHour(t *testing.T) {
 	usage := new(diskUsage)
-	require.Empty(t, getDiskCounters(usage))
+	require.NotContains(t, getDiskCounters(usage), "disk_used_bytes")
 	usage.addSample(5000, 501_000)
 	usage.addSample(6000, 500_000)
 	require.EqualValues(t, 5000, getDiskCounters(usage)["disk_seconds_left"])
+	archiving := map[string]uint64{}
+	usage.addCounters(archiving, 1<<30)
+	require.Equal(t, uint64(math.MaxUint32), archiving["disk_seconds_left"])
 	for range maxDiskSampleCount - 1 {
 		usage.addSample(6000, 500_000)
 	}
-	require.Equal(t, map[string]uint64{"disk_used_bytes": 6000, "disk_available_bytes": 500_000, "disk_seconds_left": math.MaxUint32},
-		getDiskCounters(usage))
+	require.Subset(t, getDiskCounters(usage),
+		map[string]uint64{"disk_used_bytes": 6000, "disk_available_bytes": 500_000, "disk_seconds_left": math.MaxUint32})
 }
 
 func TestDiskUsageOmitsHoles(t *testing.T) {

@@ -32,6 +32,7 @@ var gaugeHelpTexts = map[string]string{
 	"disk_used_bytes":      "Allocated size of the shards' files.",
 	"disk_available_bytes": "Free space in the data directory's file system.",
 	"disk_seconds_left":    "Time until the disk is full, at the growth of the last hour.",
+	"local_history_bytes":  "Limit on the local history, or 0 without an archive.",
 	"heap_bytes":           "Size of the objects on the heap.",
 	"resident_bytes":       "Resident memory of the process.",
 	"conservation_failed":  "1 if this node's last audit found balances that differ from the net inflow.",
