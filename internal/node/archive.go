@@ -92,6 +92,14 @@ func (s *archiveStore) GetRange(name string, offset, length int, done func(data 
 	}, done)
 }
 
+// DeleteObject implements archive.Store.
+func (s *archiveStore) DeleteObject(name string, done func(err error)) {
+	s.startRequest(func(ctx context.Context, opened *objectstore.Bucket) ([]byte, error) {
+		return nil, opened.DeleteObject(ctx, name)
+	},
+		func(_ []byte, err error) { done(err) })
+}
+
 type archiveRequest func(ctx context.Context, opened *objectstore.Bucket) ([]byte, error)
 
 // startRequest calls done at the timeout even if request ignores its context, as a call to a stalled file system does.

@@ -92,6 +92,19 @@ func (b *Bucket) PutObject(ctx context.Context, name string, data []byte) error 
 	return b.directory.syncObject(name)
 }
 
+// DeleteObject removes an object, unless it is missing.
+func (b *Bucket) DeleteObject(ctx context.Context, name string) error {
+	name = b.prefix + name
+	err := b.objects.Delete(ctx, name)
+	if err != nil {
+		err = b.convertReadError(name, err)
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
 // GetRange reads length bytes of an object from offset, or fewer if the object ends before. Both are multiples of
 // archive.PageSize. The error wraps os.ErrNotExist for a missing object, and storage.ErrCorrupt for a page that fails authentication.
 func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {

@@ -34,6 +34,12 @@ func putRandomObject(t *testing.T, bucket *Bucket, size int) []byte {
 
 // checkRangeReads checks the contract of archive.Store on an empty bucket.
 func checkRangeReads(t *testing.T, bucket *Bucket) {
+	require.NoError(t, bucket.PutObject(t.Context(), "deleted", []byte("content")))
+	for range 2 {
+		require.NoError(t, bucket.DeleteObject(t.Context(), "deleted"))
+		_, err := bucket.GetRange(t.Context(), "deleted", 0, archive.PageSize)
+		require.ErrorIs(t, err, os.ErrNotExist)
+	}
 	_, err := bucket.GetRange(t.Context(), testName, 0, archive.PageSize)
 	require.ErrorIs(t, err, os.ErrNotExist)
 	for _, size := range []int{archive.MaxObjectSize, 0, 1, archive.PageSize, 2*archive.PageSize + 1} {
