@@ -303,6 +303,8 @@ type Result struct {
 	HoldDeadline cut.Timestamp
 	// PaidAmount is the part of an undecided write that a restore has kept.
 	PaidAmount int64
+	// Remaining is the rest of the hold or payment that a refused amount exceeds. Only postWrite reads it.
+	Remaining int64
 	// Account is set for ShareTooSmall.
 	Account AccountKey
 	// IDHash is the HashWriteID of a deferred write.

@@ -18,6 +18,7 @@ const fingerprintWindowSize = 512
 func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 	window = uint32(round % uint64(slices.Max(l.accounts.counts[:])/fingerprintWindowSize+1))
 	state := l.buildState()
+	state.TimeMarks = nil
 	for _, origin := range state.Origins {
 		origin.OffsetBounds = nil // They decide no outcome, and a checkpoint may lack them.
 	}

@@ -162,7 +162,7 @@ func (l *Ledger) prepareRefund(write *Write, exists bool) (Result, error) {
 		progress, err = l.sumRefunds(write)
 	}
 	if err != nil || write.Amount > progress.Remaining {
-		return Result{Refusal: pb.Reason_amount_exceeds_payment}, err
+		return Result{Refusal: pb.Reason_amount_exceeds_payment, Remaining: progress.Remaining}, err
 	}
 	l.setProgress(&write.Posting, &Progress{Sequence: progress.Sequence + 1, Remaining: progress.Remaining - write.Amount})
 	return l.checkWrite(write, write.Account, exists), nil

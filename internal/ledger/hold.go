@@ -130,7 +130,7 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	case progress.Remaining == 0:
 		return Result{Refusal: pb.Reason_hold_closed}, nil
 	case write.Amount > progress.Remaining:
-		return Result{Refusal: pb.Reason_amount_exceeds_hold}, nil
+		return Result{Refusal: pb.Reason_amount_exceeds_hold, Remaining: progress.Remaining}, nil
 	}
 	next := progress.getNext(write.Amount, write.keepsHoldOpen())
 	if write.Kind == KindCapture {

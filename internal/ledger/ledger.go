@@ -48,15 +48,16 @@ type Options struct {
 type Ledger struct {
 	options Options
 
-	version  version.Number
-	clock    cut.Timestamp
-	expiry   expiryClock
-	cut      cut.Cut
-	origins  []originLog
-	arrivals historyLog
-	credits  []creditStream
-	totals   totals
-	advances advanceTable
+	version   version.Number
+	clock     cut.Timestamp
+	expiry    expiryClock
+	cut       cut.Cut
+	origins   []originLog
+	arrivals  historyLog
+	credits   []creditStream
+	totals    totals
+	advances  advanceTable
+	timeMarks timeMarks
 	// replay is nil unless the region was restored at cluster version 4 or later.
 	replay *wire.ReplayState
 

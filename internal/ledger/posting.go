@@ -95,6 +95,7 @@ type Posting struct {
 	Annotation []byte
 	// Derived is what the ledger worked out, and is not part of the body: the Progress of a hold, capture, void, expiry
 	// or refund, the source of a credit that no transfer made (see GetSource), and the freezes that are lifted (see Freeze).
+	// That of a refusal is its GetAmountLimit.
 	Derived []byte
 }
 
@@ -318,9 +319,9 @@ func (p *Posting) visitPayees(visit func(accountID []byte, amount int64)) {
 	case KindRefund:
 		reader.ReadBytes()
 	case KindCapture:
-		// A refused capture has no Progress. Refusal does not tell, since a Write has one that may not be used.
-		if len(p.Derived) > 0 {
-			visit(p.GetProgress().PayeeID, p.Amount)
+		// A refused capture has no PayeeID. Refusal does not tell, since a Write has one that may not be used.
+		if payeeID := p.GetProgress().PayeeID; len(payeeID) > 0 {
+			visit(payeeID, p.Amount)
 		}
 		return
 	default:

@@ -76,6 +76,8 @@ type Audit struct {
 	runSum        money.Sum
 	accountCount  uint64
 	balanceDigest uint64
+	// undoneOpeningCount is the number of accounts whose opening a Rewind has undone. balanceDigest ignores a Rewind.
+	undoneOpeningCount uint64
 }
 
 // StartAudit starts an audit of snapshot.
@@ -163,7 +165,7 @@ func (l *Ledger) getBalance(key AccountKey, account row) (balance money.Sum) {
 func (a *Audit) getResult() *wire.ShardAudit {
 	a.finishRun()
 	result := &wire.ShardAudit{
-		AccountCount: a.accountCount, PaymentCount: a.totals.paymentCount,
+		AccountCount: a.accountCount - a.undoneOpeningCount, PaymentCount: a.totals.paymentCount,
 		BalanceDigest: a.balanceDigest, HistoryDigest: a.totals.historyDigest,
 	}
 	for currency, inflow := range a.totals.inflows {

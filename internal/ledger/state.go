@@ -25,7 +25,7 @@ func (l *Ledger) buildState() *wire.LedgerState {
 	state := &wire.LedgerState{
 		Clock: l.clock, Cut: l.cut.Encode(regionCount), ArrivalCount: l.GetArrivalCount(),
 		PaymentCount: l.totals.paymentCount, HistoryDigest: l.totals.historyDigest, ExpiryClock: l.expiry.encodeState(), Debts: l.advances.encodeDebts(),
-		Replay: l.replay, Version: l.version, Archive: l.archive.encodeState(),
+		Replay: l.replay, Version: l.version, Archive: l.archive.encodeState(), TimeMarks: l.timeMarks.encodeState(),
 	}
 	for index := range l.origins {
 		state.Origins = append(state.Origins, l.origins[index].encodeState(regionCount))
@@ -92,6 +92,7 @@ func (l *Ledger) restoreState(state *wire.LedgerState, lengths []uint64) error {
 		}
 	}
 	l.advances.decodeDebts(state.Debts)
+	l.timeMarks = decodeTimeMarks(state.TimeMarks)
 	l.replay, l.version = state.Replay, state.Version
 	clear(l.credits)
 	for _, stored := range state.CreditStreams {

@@ -72,6 +72,8 @@ type StatementQuery struct {
 	Start, End cut.Timestamp
 	// First is where the page starts. Its timestamp is in the period, or equals Start.
 	First SortKey
+	// NewestFirst selects the entries before First, in descending order. First may then equal End.
+	NewestFirst bool
 	// Limit is the most records to return. With 0, only the balances are computed.
 	Limit int
 }
@@ -94,7 +96,7 @@ type Statement struct {
 	cache     *SummaryCache
 	summaries *[]blockSummary
 	isPlanned bool
-	// boundaryBlocks must all be read. innerBlocks lie between First and End, and are sorted by earliest timestamp.
+	// boundaryBlocks must all be read. innerBlocks lie between First and the end of the listing, in its order.
 	boundaryBlocks, innerBlocks []int
 }
 
@@ -120,7 +122,7 @@ func (s *Statement) RunStep(budget int) (done bool, err error) {
 			if err = s.readBlock(s.boundaryBlocks[0], true); err == nil {
 				s.boundaryBlocks = s.boundaryBlocks[1:]
 			}
-		case len(s.innerBlocks) > 0 && s.canPageInclude((*s.summaries)[s.innerBlocks[0]].earliest):
+		case len(s.innerBlocks) > 0 && s.canPageInclude(s.getLeadingKey(s.innerBlocks[0])):
 			if err = s.readBlock(s.innerBlocks[0], false); err == nil {
 				s.innerBlocks = s.innerBlocks[1:]
 			}
@@ -162,26 +164,43 @@ func (s *Statement) planReads() {
 	if query.PostingCount%blockSize != 0 {
 		s.boundaryBlocks = append(s.boundaryBlocks, len(summaries))
 	}
-	slices.SortFunc(s.innerBlocks, func(a, b int) int { return cmp.Compare(summaries[a].earliest, summaries[b].earliest) })
+	slices.SortFunc(s.innerBlocks, func(a, b int) int { return s.compareKeys(s.getLeadingKey(a), s.getLeadingKey(b)) })
 }
 
-// addChange adds a change at key to the balances that include it, and reports whether key is between First and End.
+// compareKeys compares in the order of the listing.
+func (s *Statement) compareKeys(a, b SortKey) int {
+	if s.query.NewestFirst {
+		return b.compare(a)
+	}
+	return a.compare(b)
+}
+
+// getLeadingKey returns a key that precedes all entries of a block in the order of the listing.
+func (s *Statement) getLeadingKey(block int) SortKey {
+	if s.query.NewestFirst {
+		return SortKey{Timestamp: (*s.summaries)[block].latest + 1}
+	}
+	return SortKey{Timestamp: (*s.summaries)[block].earliest}
+}
+
+// addChange adds a change at key to the balances that include it, and reports whether the listing has key from First on.
 func (s *Statement) addChange(key SortKey, change money.Sum) bool {
 	if key.Timestamp >= s.query.End {
 		return false
 	}
 	s.Closing = s.Closing.Add(change)
 	if key.compare(s.query.First) >= 0 {
-		return true
+		return !s.query.NewestFirst
 	}
 	if s.BeforePage = s.BeforePage.Add(change); key.Timestamp < s.query.Start {
 		s.Opening = s.Opening.Add(change)
+		return false
 	}
-	return false
+	return s.query.NewestFirst
 }
 
-func (s *Statement) canPageInclude(timestamp cut.Timestamp) bool {
-	return len(s.Records) < s.query.Limit || (len(s.Records) > 0 && timestamp <= s.Records[len(s.Records)-1].Timestamp)
+func (s *Statement) canPageInclude(key SortKey) bool {
+	return len(s.Records) < s.query.Limit || (len(s.Records) > 0 && s.compareKeys(key, s.Records[len(s.Records)-1].GetSortKey()) <= 0)
 }
 
 // readBlock merges a block's entries into the page. Those of a boundary block are not in the balances yet.
@@ -194,7 +213,7 @@ func (s *Statement) readBlock(block int, isBoundary bool) error {
 			s.Records = append(s.Records, record)
 		}
 	}
-	slices.SortFunc(s.Records, func(a, b *Record) int { return a.GetSortKey().compare(b.GetSortKey()) })
+	slices.SortFunc(s.Records, func(a, b *Record) int { return s.compareKeys(a.GetSortKey(), b.GetSortKey()) })
 	s.Records = s.Records[:min(len(s.Records), s.query.Limit)]
 	return err
 }

@@ -20,7 +20,7 @@ func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done fu
 	for region := range r.turn.Cluster.Regions {
 		restoreCount += uint32(r.turn.Cluster.Regions[region].Restore.Count)
 	}
-	if request.Position != nil && request.Position.RestoreCount != restoreCount {
+	if len(request.Position.GetFeedPositions()) > 0 && request.Position.RestoreCount != restoreCount {
 		done(wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("cursor has restore_count %d, and the cluster has %d: a region was restored; "+
 			"discard what the feed gave, and rebuild it from the empty cursor", request.Position.RestoreCount, restoreCount)))
 		return
@@ -28,7 +28,7 @@ func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done fu
 	shards, requests := make([]int, shardCount), make([]*wire.Request, shardCount)
 	for shard := range shards {
 		shards[shard], requests[shard] = shard, &wire.Request{
-			Operation: wire.Operation_READ_ARRIVALS, Token: request.Token,
+			Operation: wire.Operation_READ_ARRIVALS, Token: request.Token, Position: &wire.Position{FeedStart: request.Position.GetFeedStart()},
 			PageSize: (request.PageSize + uint32(shardCount) - 1) / uint32(shardCount),
 		}
 		if positions := request.Position.GetFeedPositions(); len(positions) == shardCount {

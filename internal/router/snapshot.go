@@ -27,6 +27,8 @@ type snapshotRead struct {
 	shards []int
 	// accountIDs is, for each of shards, the requested accounts that it holds.
 	accountIDs [][]string
+	// cut is the chosen one, by region.
+	cut []cut.Timestamp
 }
 
 func (r *snapshotRead) start() {
@@ -58,13 +60,14 @@ func (r *snapshotRead) chooseCut(positions []*wire.Response) {
 }
 
 func (r *snapshotRead) readAtCut(positions []*wire.Response, chosen *wire.Position) {
+	r.cut = chosen.GetCut()
 	operation, merge := wire.Operation_READ_AT_CUT, r.mergeAccounts
 	if r.request.Operation == wire.Operation_AUDIT {
 		operation, merge = wire.Operation_AUDIT_AT_CUT, r.mergeAudits
 	}
 	requests := make([]*wire.Request, len(r.shards))
 	for index := range requests {
-		requests[index] = &wire.Request{Operation: operation, Accounts: r.accountIDs[index], Position: &wire.Position{
+		requests[index] = &wire.Request{Operation: operation, Accounts: r.accountIDs[index], CutOff: r.request.CutOff, Position: &wire.Position{
 			CutNumber: chosen.GetCutNumber(), Cut: chosen.GetCut(), ArrivalCount: positions[index].Position.GetArrivalCount(),
 		}}
 	}
@@ -122,5 +125,11 @@ func (r *snapshotRead) mergeAudits(responses []*wire.Response) {
 		})
 	}
 	audit.Digest = fmt.Sprintf("%016x%016x", balanceDigest, historyDigest)
+	if cutOff := r.request.CutOff; cutOff != nil {
+		audit.Digest = fmt.Sprintf("%016x", historyDigest)
+		audit.Final = new(!slices.ContainsFunc(r.cut, func(component cut.Timestamp) bool { return component < cutOff.Timestamp }))
+		// Regions differ in the currencies that they know from after the cut-off.
+		audit.Totals = slices.DeleteFunc(audit.Totals, func(total *pb.CurrencyTotal) bool { return total.BalanceSum == "0" && total.NetInflow == "0" })
+	}
 	r.done(&wire.Response{Audit: audit})
 }

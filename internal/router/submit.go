@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/token"
+	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -22,16 +24,28 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	case !hasPriority(request, r.countPending()) && !r.admission.admitRequest(r.countPending()):
 		r.turn.Counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
+	case r.turn.ClusterVersion < version.V4 && isReadOfV4(request):
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the cluster version is %d, but this read needs %d; run escrowdb cluster upgrade",
+			r.turn.ClusterVersion, version.V4)))
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:
 		read := &snapshotRead{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
 		read.start()
 	case request.Operation == wire.Operation_LIST_CHANGES:
 		r.readFeed(request, deadline, func(response *wire.Response) { done(index, response) })
+	case request.Operation == wire.Operation_LIST_REFUNDS:
+		listing := &refundListing{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
+		listing.start()
 	case request.Operation == wire.Operation_READ_STREAM:
 		r.callShard(int(request.Stream.GetShard()), request, deadline, index, done)
 	default:
 		r.callShard(r.turn.GetShard(request.Account), request, deadline, index, done).isFromClient = true
 	}
+}
+
+// isReadOfV4 reports whether request has an operation or a field that a node of an earlier version does not know.
+func isReadOfV4(request *wire.Request) bool {
+	return request.Operation == wire.Operation_LIST_HOLDS || request.Operation == wire.Operation_LIST_REFUNDS ||
+		request.CutOff != nil || request.Position.GetFeedStart() > 0 || (request.Statement != nil && request.NewestFirst)
 }
 
 // CallAll sends requests[i] to shards[i]. It calls succeed with all the responses, or fail with the first failure.

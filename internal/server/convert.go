@@ -178,9 +178,12 @@ func (c *Converter) ConvertListEntries(source *pb.ListEntriesRequest, target *wi
 }
 
 // ConvertGetAudit converts to an AUDIT request.
-func (c *Converter) ConvertGetAudit(_ *pb.GetAuditRequest, target *wire.Request) error {
-	target.Operation = wire.Operation_AUDIT
-	return nil
+func (c *Converter) ConvertGetAudit(source *pb.GetAuditRequest, target *wire.Request) (err error) {
+	if target.Operation = wire.Operation_AUDIT; source.GetTime() != nil {
+		target.CutOff = &wire.CutOff{Requested: source.Time}
+		target.CutOff.Timestamp, err = convertTime("time", source.Time)
+	}
+	return err
 }
 
 // ConvertGetStatus converts to a STATUS request.

@@ -52,6 +52,7 @@ func convertTime(field string, value *timestamppb.Timestamp) (uint64, error) {
 func (c *Converter) ConvertGetStatement(source *pb.GetStatementRequest, target *wire.Request) (err error) {
 	query := &wire.StatementQuery{RequestedStart: source.GetStartTime(), RequestedEnd: source.GetEndTime()}
 	target.Operation, target.Account, target.Statement = wire.Operation_GET_STATEMENT, source.GetAccountId(), query
+	target.NewestFirst = source.GetNewestFirst()
 	if err := c.validateID("account_id", target.Account); err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func (c *Converter) ConvertGetStatement(source *pb.GetStatementRequest, target *
 	if source.PageToken == "" {
 		return nil
 	}
-	payload, err := c.parseListingToken(source.PageToken, getStatementScope(target.Account))
+	payload, err := c.parseListingToken(source.PageToken, getStatementScope(target))
 	if err != nil {
 		return err
 	}
@@ -94,8 +95,8 @@ func changesBound(requested, tokenRequested *timestamppb.Timestamp, timestamp, t
 	return requested != nil && (timestamp != tokenTimestamp || (tokenRequested != nil && !proto.Equal(requested, tokenRequested)))
 }
 
-func getStatementScope(account string) string {
-	return fmt.Sprintf("a statement of account %q", account)
+func getStatementScope(request *wire.Request) string {
+	return "a statement of " + getEntriesScope(request)
 }
 
 // RenderStatement returns the result of a GET_STATEMENT request whose response has code OK.
@@ -109,7 +110,7 @@ func (c *Converter) RenderStatement(request *wire.Request, response *wire.Respon
 	if next := response.Statement.GetNext(); next != nil {
 		next = proto.CloneOf(next)
 		next.RequestedStart, next.RequestedEnd = request.Statement.RequestedStart, request.Statement.RequestedEnd
-		statement.NextPageToken = c.formatListingToken(wire.Marshal(next), getStatementScope(request.Account))
+		statement.NextPageToken = c.formatListingToken(wire.Marshal(next), getStatementScope(request))
 	}
 	return statement
 }
@@ -151,6 +152,14 @@ func (c *Converter) ConvertListChanges(source *pb.ListChangesRequest, target *wi
 	if target.PageSize, err = convertPageSize(source.GetPageSize(), DefaultFeedPageSize, MaxFeedPageSize); err != nil {
 		return err
 	}
+	if source.GetStartTime() != nil {
+		if source.Cursor != "" {
+			return newFieldError("cursor", source.Cursor, "set either cursor or start_time; a cursor keeps the start_time of its first page")
+		}
+		target.Position = new(wire.Position)
+		target.Position.FeedStart, err = convertTime("start_time", source.StartTime)
+		return err
+	}
 	switch source.GetCursor() {
 	case "":
 		return nil
@@ -170,8 +179,10 @@ func (c *Converter) ConvertListChanges(source *pb.ListChangesRequest, target *wi
 }
 
 // RenderChanges returns the result of a LIST_CHANGES request whose response has code OK.
-func (c *Converter) RenderChanges(_ *wire.Request, response *wire.Response) *pb.ListChangesResponse {
-	position := &wire.Position{FeedPositions: response.Feed.GetPositions(), RestoreCount: response.Feed.GetRestoreCount()}
+func (c *Converter) RenderChanges(request *wire.Request, response *wire.Response) *pb.ListChangesResponse {
+	position := &wire.Position{
+		FeedPositions: response.Feed.GetPositions(), RestoreCount: response.Feed.GetRestoreCount(), FeedStart: request.Position.GetFeedStart(),
+	}
 	return &pb.ListChangesResponse{
 		Changes: response.Feed.GetPayments(), HasMore: response.Feed.GetHasMore(), RestoreCount: position.RestoreCount,
 		NextCursor: c.formatToken(wire.Marshal(position), feedScope),

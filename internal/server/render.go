@@ -47,7 +47,15 @@ func (c *Converter) RenderEntries(request *wire.Request, response *wire.Response
 	}
 }
 
-func renderAudit(_ *wire.Request, response *wire.Response) *pb.Audit { return response.Audit }
+// RenderAudit returns the result of an AUDIT request whose response has code OK.
+func (c *Converter) RenderAudit(request *wire.Request, response *wire.Response) *pb.Audit {
+	if request.CutOff == nil {
+		return response.Audit
+	}
+	audit := proto.CloneOf(response.Audit)
+	audit.Time = request.CutOff.Requested
+	return audit
+}
 
 func renderStatus(_ *wire.Request, response *wire.Response) *pb.NodeStatus { return response.Status }
 

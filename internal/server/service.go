@@ -73,7 +73,7 @@ func (s *service) ListEntries(ctx context.Context, message *pb.ListEntriesReques
 }
 
 func (s *service) GetAudit(ctx context.Context, message *pb.GetAuditRequest) (*pb.Audit, error) {
-	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetAudit, renderAudit)
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetAudit, s.converter.RenderAudit)
 }
 
 func (s *service) GetStatus(ctx context.Context, message *pb.GetStatusRequest) (*pb.NodeStatus, error) {

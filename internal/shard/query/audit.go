@@ -27,7 +27,11 @@ type Auditor struct {
 
 	// waiting holds the operations whose position the ledger has not reached.
 	waiting []*call.Operation
-	running []runningAudit
+	// rewinding holds the operations with a cut-off whose rewind is behind their position.
+	rewinding []*call.Operation
+	running   []runningAudit
+	// rewinds outlive their operations. The most recently used is first.
+	rewinds []*ledger.Rewind
 }
 
 type runningAudit struct {
@@ -45,9 +49,8 @@ func NewAuditor(context *turn.Context, state *ledger.Ledger, reply call.ReplyFun
 func (a *Auditor) StartAudit(operation *call.Operation) {
 	isRepeat := func(other *call.Operation) bool { return other.CallID == operation.CallID }
 	switch {
-	case slices.ContainsFunc(a.waiting, isRepeat):
-	case slices.ContainsFunc(a.running, func(running runningAudit) bool { return isRepeat(running.operation) }):
-	case len(a.waiting)+len(a.running) >= maxAuditCount:
+	case slices.ContainsFunc(a.waiting, isRepeat), slices.ContainsFunc(a.ListRunning(), isRepeat):
+	case len(a.waiting)+len(a.rewinding)+len(a.running) >= maxAuditCount:
 		a.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d is running %d audits", a.ledger.GetShard(), maxAuditCount)
 	default:
 		a.waiting = append(a.waiting, operation)
@@ -55,7 +58,7 @@ func (a *Auditor) StartAudit(operation *call.Operation) {
 }
 
 // DropAudits ends all audits without a reply, so that their callers repeat them. Call it when the ledger's state is replaced.
-func (a *Auditor) DropAudits() { a.waiting, a.running = nil, nil }
+func (a *Auditor) DropAudits() { a.waiting, a.rewinding, a.running = nil, nil, nil }
 
 // Tick offers the steps of audits to the background budget, and runs those that cannot wait for it.
 func (a *Auditor) Tick() {
@@ -65,6 +68,10 @@ func (a *Auditor) Tick() {
 	a.waiting = slices.DeleteFunc(a.waiting, func(operation *call.Operation) bool {
 		return operation.IsExpired(a.turn.Now) || a.startIfApplied(operation)
 	})
+	a.rewinding = slices.DeleteFunc(a.rewinding, func(operation *call.Operation) bool { return operation.IsExpired(a.turn.Now) })
+	if len(a.rewinding) > 0 {
+		a.turn.Background.OfferStep(a.continueRewinds)
+	}
 	for count := 0; count < maxUnpacedSteps && a.isBehind(); count++ {
 		a.runStep()
 	}
@@ -81,7 +88,7 @@ func (a *Auditor) ListRunning() (operations []*call.Operation) {
 	for _, running := range a.running {
 		operations = append(operations, running.operation)
 	}
-	return operations
+	return append(operations, a.rewinding...)
 }
 
 // startIfApplied requires the position's arrivals too, since a backfill adds some between two cuts.
@@ -89,7 +96,11 @@ func (a *Auditor) startIfApplied(operation *call.Operation) bool {
 	if a.ledger.GetCut().Number < operation.Position.GetCutNumber() || a.ledger.GetArrivalCount() < operation.Position.GetArrivalCount() {
 		return false
 	}
-	a.running = append(a.running, runningAudit{operation, a.turn.Now, a.ledger.StartAudit(getSnapshot(operation))})
+	if operation.CutOff != nil {
+		a.rewinding = append(a.rewinding, operation)
+	} else {
+		a.running = append(a.running, runningAudit{operation, a.turn.Now, a.ledger.StartAudit(getSnapshot(operation))})
+	}
 	return true
 }
 

@@ -107,7 +107,7 @@ func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
 	payment.Reference, payment.Metadata = annotation.Decode(record.Annotation)
 	r.describeFreezeChange(record, payment)
 	if record.IsRefused() {
-		payment.Status, payment.AccountId = pb.Status_refused, string(record.AccountID)
+		payment.Status, payment.AccountId, payment.AmountLimit = pb.Status_refused, string(record.AccountID), record.GetAmountLimit()
 		return payment
 	}
 	payment.AccountId, payment.Currency = string(r.ledger.GetAccountID(record.Account)), r.ledger.GetCurrency(record.Account).String()

@@ -58,6 +58,11 @@ func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
 // startFeedScan returns nil after an error, or if it has rejected operation.
 func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 	index, arrivalCount := operation.PageStart>>feedChecksumBits, r.ledger.GetArrivalCount()
+	startTimestamp := operation.Position.GetFeedStart()
+	skipsToStart := operation.PageStart == 0 && startTimestamp > 0
+	if skipsToStart {
+		index = r.ledger.FindTimeFloor(startTimestamp - 1)
+	}
 	if operation.PageSize == 0 || index > arrivalCount {
 		index = arrivalCount
 	}
@@ -65,7 +70,7 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if operation.PageSize > 0 && position != operation.PageStart {
+	if operation.PageSize > 0 && !skipsToStart && position != operation.PageStart {
 		r.reply.SendFailure(operation, wire.Code_RESTORED, "the history of shard %d has been replaced since cursor was issued; "+
 			"discard what the feed gave, and rebuild it from the empty cursor", r.shard)
 		return nil, nil
@@ -96,7 +101,7 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 			return false, err
 		}
 		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindRecorded &&
-			(record.Kind != ledger.KindGrant || record.GetFeedCorrection() != 0) {
+			(record.Kind != ledger.KindGrant || record.GetFeedCorrection() != 0) && record.Timestamp >= operation.Position.GetFeedStart() {
 			payment := r.DescribePayment(&record)
 			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, scan.position)
 			scan.remainingBytes -= payment.SizeVT()

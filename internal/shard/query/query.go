@@ -134,14 +134,22 @@ func (r *Reader) sendEntries(operation *call.Operation, key ledger.AccountKey, l
 // RequireHistory reports whether the shard's history has every posting that its balances include. If not, it fails
 // the operation with a retryable error.
 func (r *Reader) RequireHistory(operation *call.Operation) bool {
-	origin, isIncomplete := r.ledger.FindIncompleteOrigin()
-	if isIncomplete {
-		r.turn.Counters["history_reads_deferred"]++
-		r.reply.SendFailure(operation, wire.Code_UNAVAILABLE,
-			"the history from region %s is being backfilled after a partition, with %d bytes left on shard %d",
-			r.turn.Cluster.Regions[origin].Name, r.ledger.GetMissingHistory(origin).Size, r.shard)
+	failure := checkHistory(r.turn, r.ledger)
+	if failure != nil {
+		r.reply(operation, failure)
 	}
-	return !isIncomplete
+	return failure == nil
+}
+
+// checkHistory returns a retryable failure if the history of state lacks postings that its balances include, or else nil.
+func checkHistory(context *turn.Context, state *ledger.Ledger) *wire.Response {
+	origin, isIncomplete := state.FindIncompleteOrigin()
+	if !isIncomplete {
+		return nil
+	}
+	context.Counters["history_reads_deferred"]++
+	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the history from region %s is being backfilled after a partition, with %d bytes left on shard %d",
+		context.Cluster.Regions[origin].Name, state.GetMissingHistory(origin).Size, state.GetShard()))
 }
 
 // checkSnapshot returns a retryable failure if state cannot derive the operation's snapshot, or else nil.

@@ -30,10 +30,12 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 		r.reply.SendFailure(operation, wire.Code_INVALID, "invalid page_token: it is past the history of account %q", operation.Account)
 		return
 	case requested.GetPostingCount() == 0:
-		requested = r.fixPeriod(key, requested)
+		if requested = r.fixPeriod(key, requested); operation.NewestFirst {
+			requested.FirstTimestamp = requested.End
+		}
 	}
 	query := ledger.StatementQuery{
-		Account: key, PostingCount: requested.PostingCount, Start: requested.Start, End: requested.End,
+		Account: key, PostingCount: requested.PostingCount, Start: requested.Start, End: requested.End, NewestFirst: operation.NewestFirst,
 		First: ledger.SortKey{Timestamp: requested.FirstTimestamp, Origin: int(requested.FirstOrigin), Offset: requested.FirstOffset},
 	}
 	if operation.PageSize > 0 {
@@ -74,6 +76,9 @@ func (r *Reader) describeStatement(statement runningStatement) *wire.StatementPa
 	balance, byteCount := statement.BeforePage, 0
 	for index, record := range statement.Records {
 		if first := record.GetSortKey(); index == int(statement.operation.PageSize) || byteCount >= wire.MaxPageBytes {
+			if statement.operation.NewestFirst {
+				first = statement.Records[index-1].GetSortKey()
+			}
 			page.Next = &wire.StatementQuery{
 				Start: query.Start, End: query.End, PostingCount: query.PostingCount, Final: query.Final,
 				FirstTimestamp: first.Timestamp, FirstOrigin: uint32(first.Origin), FirstOffset: first.Offset,
@@ -81,8 +86,12 @@ func (r *Reader) describeStatement(statement runningStatement) *wire.StatementPa
 			break
 		}
 		entry := r.describeEntry(record)
-		balance = balance.AddAmount(entry.Amount)
-		entry.Balance = new(balance.String())
+		if statement.operation.NewestFirst {
+			entry.Balance, balance = new(balance.String()), balance.AddAmount(-entry.Amount)
+		} else {
+			balance = balance.AddAmount(entry.Amount)
+			entry.Balance = new(balance.String())
+		}
 		page.Statement.Entries, byteCount = append(page.Statement.Entries, entry), byteCount+entry.SizeVT()
 	}
 	return page

@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"math"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// HoldScan finds the holds that were open at one point of an account's chain. It walks the chain backward until their
+// remaining amounts add up to what the account held then, so it reads nothing older than the oldest open hold.
+type HoldScan struct {
+	// ArrivalCount is the length that the arrival log had with the account's newest posting at the start of the scan.
+	ArrivalCount uint64
+	// Ordinal is that of the next posting to examine.
+	Ordinal uint64
+	// UnlistedAmount is what the holds that are not yet found reserve. math.MaxInt64 stands for any larger sum too.
+	UnlistedAmount int64
+}
+
+// StartHoldScan returns a scan of the holds that are open now. The history must be complete.
+func (l *Ledger) StartHoldScan(key AccountKey) HoldScan {
+	return HoldScan{uint64(l.accounts.getRow(key).getNewest()), l.GetPostingCount(key), l.GetAccount(key).Held.Clamp()}
+}
+
+// IsDone reports whether s has found all open holds.
+func (s *HoldScan) IsDone() bool { return s.Ordinal == 0 || s.UnlistedAmount <= 0 }
+
+// ContinueHoldScan examines the postings down to the previous anchor, and calls visit with each open hold until that returns false.
+// It may be called again after an archive.Miss.
+func (l *Ledger) ContinueHoldScan(key AccountKey, scan *HoldScan, visit func(hold *Hold) (hasMore bool)) error {
+	cursor, batchSize := l.NewPostingCursor(key, scan.Ordinal, true), int((scan.Ordinal-1)%anchorInterval+1)
+	for count := 0; count < batchSize && !scan.IsDone(); count++ {
+		ordinal, record, err := cursor.ReadPosting(batchSize)
+		if record == nil {
+			return err
+		}
+		var hold Hold
+		isOpen := false
+		if record.Kind == KindHold {
+			if isOpen, err = l.findOpenHold(record, link(scan.ArrivalCount), &hold); err != nil {
+				return err
+			}
+		}
+		if scan.Ordinal = ordinal - 1; isOpen && scan.UnlistedAmount != math.MaxInt64 {
+			scan.UnlistedAmount -= hold.Last.GetProgress().Remaining
+		}
+		if isOpen && !visit(&hold) {
+			break
+		}
+	}
+	return nil
+}
+
+// findOpenHold reads into hold the state that the hold in record had when newest ended its account's chain, and reports
+// whether it was open. Of the parts of a hold that a restore has split, only one counts.
+func (l *Ledger) findOpenHold(record *Record, newest link, hold *Hold) (bool, error) {
+	found, err := l.FindHold(l.GetAccountID(record.Account), record.origin, []byte(record.PaymentName.String()), hold)
+	if !found || err != nil || hold.offset != record.offset {
+		return false, err
+	}
+	for hold.Last.Kind != KindHold && hold.Last.previous >= newest {
+		later := hold.Last
+		sequence := later.GetProgress().Sequence - 1
+		if found = false; sequence > hold.GetProgress().Sequence {
+			if found, err = l.findFollowUp(&later.Posting, hold.origin, sequence, &hold.Last); err != nil {
+				return false, err
+			}
+		}
+		if !found {
+			hold.Last = hold.Record
+		}
+	}
+	return hold.Last.GetProgress().Remaining > 0 && !l.IsHoldStateUnknown(hold), nil
+}
+
+// FindRefund reads into record the refund with the given sequence number, from 1, that the account key has made of the
+// payment paymentName of origin and payerID.
+func (l *Ledger) FindRefund(key AccountKey, origin int, payerID, paymentName string, sequence uint64, record *Record) (bool, error) {
+	sibling := Posting{Kind: KindRefund, Account: key, Detail: AppendRefundDetail(nil, paymentName, []*pb.Payee{{To: payerID}})}
+	return l.findFollowUp(&sibling, origin, sequence, record)
+}
