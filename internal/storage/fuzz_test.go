@@ -75,12 +75,12 @@ func FuzzDecodeManifest(f *testing.F) {
 func FuzzDecodeIndexState(f *testing.F) {
 	f.Add([]byte{9, 2, 1, 0, 30, 2, 5, 6, 1})
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		state, err := decodeIndexState(addTrailer(payload))
+		state, err := decodeIndexState(addTrailer(payload), len(payload)%2 == 0)
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 			return
 		}
-		decoded, err := decodeIndexState(encodeIndexState(state))
+		decoded, err := decodeIndexState(encodeIndexState(state, len(payload)%2 == 0), len(payload)%2 == 0)
 		require.NoError(t, err)
 		require.Equal(t, state, decoded)
 	})
@@ -123,6 +123,16 @@ func FuzzReadRun(f *testing.F) {
 		require.NoError(t, err)
 		for _, value := range values {
 			require.Contains(t, entries, indexEntry{hash, value})
+		}
+	})
+}
+
+func FuzzDecodeCompactBlock(f *testing.F) {
+	f.Add(bytes.Repeat([]byte{1}, runBlockSize), uint32(1000), uint32(7))
+	f.Fuzz(func(t *testing.T, data []byte, entryCount, maxValue uint32) {
+		r := &run{runInfo: runInfo{entryCount: uint64(entryCount) + 1, values: valueRange{0, uint64(maxValue)}}, isCompact: true}
+		if _, _, err := r.decodeCompactBlock(nil, slices.Concat(data, make([]byte, runBlockSize))[:runBlockSize], 0, 1<<63); err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
 		}
 	})
 }

@@ -34,6 +34,9 @@ type IndexOptions struct {
 	RunLimits []uint64
 	// IsPaced makes flushes, merges and removals wait for calls of StartStep, unless the inserts outrun them.
 	IsPaced bool
+	// IsCompact suits many entries per value. It selects runs of about 4 bytes per entry, whose number does not grow. They ignore the
+	// last of the IndexHashBits, and may have some entries of the value GetCoveredLimit.
+	IsCompact bool
 }
 
 // Index is an on-disk multimap from hashes to 40-bit values. Only whole runs are deleted.
@@ -50,6 +53,7 @@ type Index struct {
 	prefix          string
 	memtableEntries int
 	isPaced         bool
+	isCompact       bool
 
 	active       *memtable
 	flushing     []*memtable // oldest first
@@ -70,7 +74,7 @@ type Index struct {
 // OpenIndex opens the index that state, a result of Checkpoint, describes. A nil state is an empty index. Its files are
 // named prefix + ".run-" + a number, and those that state does not list are removed.
 func OpenIndex(fs FS, s Scheduler, prefix string, state []byte, o IndexOptions) (*Index, error) {
-	x := &Index{fs: fs, scheduler: s, prefix: prefix, memtableEntries: o.MemtableEntries, isPaced: o.IsPaced, active: &memtable{}}
+	x := &Index{fs: fs, scheduler: s, prefix: prefix, memtableEntries: o.MemtableEntries, isPaced: o.IsPaced, isCompact: o.IsCompact, active: &memtable{}}
 	if x.memtableEntries <= 0 {
 		x.memtableEntries = defaultMemtableEntries
 	}
@@ -88,7 +92,7 @@ func OpenIndex(fs FS, s Scheduler, prefix string, state []byte, o IndexOptions) 
 }
 
 func (x *Index) restoreState(encoded []byte, discardRuns bool) error {
-	state, err := decodeIndexState(encoded)
+	state, err := decodeIndexState(encoded, x.isCompact)
 	if err != nil {
 		return err
 	}
@@ -112,7 +116,7 @@ func (x *Index) restoreState(encoded []byte, discardRuns bool) error {
 
 func (x *Index) newRun(info runInfo) *run {
 	name := fmt.Sprintf("%s%s%06d", x.prefix, runNameInfix, info.id)
-	return &run{runInfo: info, name: name, seed: getNameSeed(name)}
+	return &run{runInfo: info, name: name, seed: getNameSeed(name), isCompact: x.isCompact}
 }
 
 // allocateRun returns the output of a flush or merge, with the next ID.
@@ -127,7 +131,7 @@ func (x *Index) Insert(key IndexKey, value uint64) {
 	if value < x.lastValue || value > MaxIndexValue {
 		panic(fmt.Sprintf("index %s: value %d is outside [%d, %d]", x.prefix, value, x.lastValue, uint64(MaxIndexValue)))
 	}
-	if len(x.active.entries) >= x.memtableEntries && value > x.lastValue {
+	if len(x.active.entries) >= x.memtableEntries && (value > x.lastValue || x.isCompact) {
 		x.flushMemtable(value)
 	}
 	x.lastValue = value
@@ -146,8 +150,9 @@ func (x *Index) flushMemtable(covered uint64) {
 		x.active = &memtable{}
 		x.active.reserveEntries(x.memtableEntries)
 	}
-	output := x.allocateRun(runInfo{entryCount: uint64(len(table.entries)), orders: table.orders})
-	x.builds = append(x.builds, &runBuild{output: output, covered: covered, stream: &memtableReader{table: table}})
+	values := valueRange{table.entries[0].value, table.entries[len(table.entries)-1].value}
+	output := x.allocateRun(runInfo{entryCount: uint64(len(table.entries)), orders: table.orders, values: values})
+	x.builds = append(x.builds, &runBuild{output: output, table: table, stream: &memtableReader{table: table}})
 	x.continueUnpacedBuilds()
 }
 
@@ -190,7 +195,7 @@ func (x *Index) Checkpoint() (state []byte, release func()) {
 		current.runs = append(current.runs, r.runInfo)
 	}
 	obsoleteCount := x.removedCount + len(x.obsoleteNames)
-	return encodeIndexState(current), func() {
+	return encodeIndexState(current, x.isCompact), func() {
 		if count := obsoleteCount - x.removedCount; count > 0 && !x.isClosed {
 			if x.isPaced {
 				x.remover.AddFiles(x.obsoleteNames[:count]...)

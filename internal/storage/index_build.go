@@ -14,9 +14,9 @@ const (
 // runBuild is a flush or a merge in progress. It runs in steps, and the steps of other builds run between them.
 type runBuild struct {
 	output *run
-	// inputs is empty for a flush, whose memtable ends below the value covered.
+	// A merge has inputs, and a flush has a table.
 	inputs      []*run
-	covered     uint64
+	table       *memtable
 	isScheduled bool
 
 	// Owned by LaneBulk while a step is scheduled.
@@ -72,11 +72,11 @@ func (x *Index) HasPendingStep() bool {
 	return !x.isClosed && (x.remover.HasPendingStep() || slices.ContainsFunc(x.builds, x.canStartStep))
 }
 
-// StartStep schedules one short step of the build on the lowest level, which is due first, or of a removal.
+// StartStep schedules one short step of the smallest build, which is due first, or of a removal.
 func (x *Index) StartStep() {
 	var next *runBuild
 	for _, build := range x.builds {
-		if x.canStartStep(build) && (next == nil || build.output.level < next.output.level) {
+		if x.canStartStep(build) && (next == nil || build.output.entryCount < next.output.entryCount) {
 			next = build
 		}
 	}
@@ -94,7 +94,7 @@ func (x *Index) scheduleStep(build *runBuild, divisor int) {
 
 // canStartStep makes flushes finish in order, so that the runs cover a prefix of the values.
 func (x *Index) canStartStep(build *runBuild) bool {
-	return !build.isScheduled && (len(build.inputs) > 0 || build.covered == x.flushing[0].covered)
+	return !build.isScheduled && (len(build.inputs) > 0 || build.table == x.flushing[0])
 }
 
 // isBehind reports whether half of the input of the next build on the same level has arrived.
@@ -103,7 +103,7 @@ func (x *Index) isBehind(build *runBuild) bool {
 		return len(x.active.entries) >= x.memtableEntries/2
 	}
 	index := slices.Index(x.runs, build.inputs[0]) + len(build.inputs)*3/2 - 1
-	return index < len(x.runs) && x.runs[index].level == build.inputs[0].level
+	return !x.isCompact && index < len(x.runs) && x.runs[index].level == build.inputs[0].level
 }
 
 // continueUnpacedBuilds schedules the builds that must not wait for StartStep.
@@ -141,7 +141,7 @@ func (x *Index) adoptOutput(build *runBuild) {
 		x.flushing = slices.Delete(x.flushing, 0, 1)
 		clear(table.slots)
 		x.spare = &memtable{entries: table.entries[:0], slots: table.slots}
-		x.runs, x.covered, build.output.limit = append(x.runs, build.output), build.covered, build.covered
+		x.runs, x.covered, build.output.limit = append(x.runs, build.output), table.covered, table.covered
 		return
 	}
 	build.output.limit = build.inputs[len(build.inputs)-1].limit

@@ -21,12 +21,19 @@ func getFilterBit(hash uint64, probe int) (byteIndex uint64, mask byte) {
 
 // getFilterBlockCount returns the number of blocks that the filter occupies before the first block of entries.
 func (r *run) getFilterBlockCount() uint64 {
+	if r.isCompact {
+		return 0
+	}
 	return divideRoundingUp(r.getHomeBlockCount(), runBlockSize/filterLineSize)
 }
 
 func (r *run) mapFilter() error {
+	blockCount := r.getFilterBlockCount()
+	if r.isCompact {
+		blockCount = r.blockCount
+	}
 	if mapper, canMap := r.file.(prefixMapper); canMap {
-		return mapper.mapPrefix(int64(r.getFilterBlockCount()) * runBlockSize)
+		return mapper.mapPrefix(int64(blockCount) * runBlockSize)
 	}
 	return nil
 }

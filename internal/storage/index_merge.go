@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"slices"
 )
 
@@ -41,16 +42,24 @@ func (r *runReader) readBatch() ([]indexEntry, error) {
 			return nil, err
 		}
 		for ; len(blocks) > 0; blocks, r.nextBlock = blocks[runBlockSize:], r.nextBlock+1 {
-			entries, err := r.run.getBlockEntries(blocks)
-			if err != nil {
+			if err := r.addBlock(blocks[:runBlockSize]); err != nil {
 				return nil, err
-			}
-			for ; len(entries) > 0; entries = entries[runEntrySize:] {
-				r.batch = append(r.batch, decodeRunEntry(entries))
 			}
 		}
 	}
 	return r.batch, nil
+}
+
+func (r *runReader) addBlock(block []byte) (err error) {
+	if r.run.isCompact {
+		r.batch, _, err = r.run.decodeCompactBlock(r.batch, block, 0, math.MaxUint64)
+		return err
+	}
+	entries, err := r.run.getBlockEntries(block)
+	for ; len(entries) > 0; entries = entries[runEntrySize:] {
+		r.batch = append(r.batch, decodeRunEntry(entries))
+	}
+	return err
 }
 
 // merger merges two streams.
@@ -104,6 +113,10 @@ func (m *merger) readBatch() (batch []indexEntry, err error) {
 
 // startMerges starts a merge on each level that has enough runs and no merge in progress.
 func (x *Index) startMerges() {
+	if x.isCompact {
+		x.startCompactMerge()
+		return
+	}
 	for start, oldest := range x.runs {
 		end, level := start+idleFanIn, oldest.level
 		if oldest.probeCount*entriesPerProbe >= oldest.entryCount {
@@ -115,11 +128,19 @@ func (x *Index) startMerges() {
 		if slices.ContainsFunc(x.builds, func(build *runBuild) bool { return build.output.level == level+1 }) {
 			continue
 		}
-		inputs, info := x.runs[start:end], runInfo{level: level + 1}
-		for _, input := range inputs {
-			info.entryCount += input.entryCount
-			info.orders.merge(input.orders)
-		}
-		x.builds = append(x.builds, &runBuild{inputs: slices.Clone(inputs), output: x.allocateRun(info), stream: newMergedStream(inputs)})
+		x.startMerge(x.runs[start:end], level+1)
 	}
+}
+
+func (x *Index) startMerge(inputs []*run, level uint64) {
+	info := runInfo{level: level, values: valueRange{inputs[0].values.minimum, inputs[len(inputs)-1].values.maximum}}
+	for _, input := range inputs {
+		info.entryCount += input.entryCount
+		info.orders.merge(input.orders)
+	}
+	x.builds = append(x.builds, &runBuild{inputs: slices.Clone(inputs), output: x.allocateRun(info), stream: newMergedStream(inputs)})
+}
+
+func (x *Index) isMerging(r *run) bool {
+	return slices.ContainsFunc(x.builds, func(build *runBuild) bool { return slices.Contains(build.inputs, r) })
 }

@@ -14,8 +14,7 @@ func (x *Index) ListRunLimits() (limits []uint64) {
 
 // DropRunsBelow deletes the oldest runs whose values are all below limit, up to one that is being merged.
 func (x *Index) DropRunsBelow(limit uint64) {
-	isMergingOldest := func(build *runBuild) bool { return slices.Contains(build.inputs, x.runs[0]) }
-	for len(x.runs) > 0 && x.runs[0].limit <= limit && !slices.ContainsFunc(x.builds, isMergingOldest) {
+	for len(x.runs) > 0 && x.runs[0].limit <= limit && !x.isMerging(x.runs[0]) {
 		x.retireRuns(x.runs[0])
 		x.runs = slices.Delete(x.runs, 0, 1)
 	}

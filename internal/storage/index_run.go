@@ -32,13 +32,15 @@ type runInfo struct {
 	entryCount uint64
 	blockCount uint64 // of entries, without the filter
 	orders     orderRange
+	values     valueRange // stored for a compact run only
 }
 
 type run struct {
 	runInfo
-	name string
-	seed uint32
-	file File
+	name      string
+	seed      uint32
+	file      File
+	isCompact bool
 	// limit is above all values of the run.
 	limit uint64
 	// probeCount is the number of lookups in the run since it was written or opened.
@@ -46,6 +48,9 @@ type run struct {
 }
 
 func (r *run) getHomeBlockCount() uint64 {
+	if r.isCompact {
+		return r.getCompactHomeBlockCount()
+	}
 	return divideRoundingUp(r.entryCount, runBlockLoad)
 }
 
@@ -75,6 +80,9 @@ func decodeRunEntry(encoded []byte) indexEntry {
 
 // findValues appends the values stored under hash. buffer is scratch space of whole blocks.
 func (r *run) findValues(hash uint64, values []uint64, buffer []byte) ([]uint64, error) {
+	if r.isCompact {
+		return r.findCompactValues(hash, values, buffer)
+	}
 	hash &= storedHashMask
 	home := getHomeBlock(hash, r.getHomeBlockCount())
 	isCandidate, err := r.mayContain(hash, home, buffer)

@@ -18,7 +18,7 @@ const (
 	maxRunLevel = 48
 )
 
-func encodeIndexState(state indexState) []byte {
+func encodeIndexState(state indexState, isCompact bool) []byte {
 	fields := []uint64{state.covered, state.nextRunID}
 	for _, info := range state.runs {
 		var hasZero uint64
@@ -26,6 +26,9 @@ func encodeIndexState(state indexState) []byte {
 			hasZero = 1
 		}
 		fields = append(fields, info.id, info.level, info.entryCount, info.blockCount, info.orders.minimum, info.orders.maximum, hasZero)
+		if isCompact {
+			fields = append(fields, info.values.minimum, info.values.maximum)
+		}
 	}
 	var payload []byte
 	for _, field := range fields {
@@ -34,7 +37,7 @@ func encodeIndexState(state indexState) []byte {
 	return addTrailer(payload)
 }
 
-func decodeIndexState(encoded []byte) (indexState, error) {
+func decodeIndexState(encoded []byte, isCompact bool) (indexState, error) {
 	if len(encoded) == 0 {
 		return indexState{}, nil
 	}
@@ -50,14 +53,21 @@ func decodeIndexState(encoded []byte) (indexState, error) {
 		}
 		fields, payload = append(fields, field), payload[size:]
 	}
-	if len(fields)%stateRunFieldCount != stateHeaderFieldCount {
+	runFieldCount := stateRunFieldCount
+	if isCompact {
+		runFieldCount += 2
+	}
+	if len(fields)%runFieldCount != stateHeaderFieldCount {
 		return indexState{}, newCorruptError("index state has an invalid field count %d", len(fields))
 	}
 	state := indexState{covered: fields[0], nextRunID: fields[1]}
 	previousLevel := uint64(maxRunLevel)
-	for fields = fields[stateHeaderFieldCount:]; len(fields) > 0; fields = fields[stateRunFieldCount:] {
-		info := runInfo{fields[0], fields[1], fields[2], fields[3], orderRange{fields[4], fields[5], fields[6] != 0}}
-		if info.id >= state.nextRunID || info.level > previousLevel ||
+	for fields = fields[stateHeaderFieldCount:]; len(fields) > 0; fields = fields[runFieldCount:] {
+		info := runInfo{fields[0], fields[1], fields[2], fields[3], orderRange{fields[4], fields[5], fields[6] != 0}, valueRange{}}
+		if isCompact {
+			info.values = valueRange{fields[stateRunFieldCount], fields[stateRunFieldCount+1]}
+		}
+		if info.values.maximum-info.values.minimum > MaxIndexValue || info.id >= state.nextRunID || info.level > previousLevel ||
 			min(info.entryCount, info.blockCount) == 0 || max(info.entryCount, info.blockCount) > MaxIndexValue {
 			return indexState{}, newCorruptError("index state has an invalid run %+v", info)
 		}

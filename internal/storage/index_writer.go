@@ -56,6 +56,8 @@ type runWriter struct {
 	filter     blockWriter
 	blocks     blockWriter
 	entryCount int // in the current block
+	// position is the next bit in the current block of a compact run, and lastHash the hash before it.
+	position, lastHash uint64
 }
 
 func newRunWriter(fs FS, r *run) (*runWriter, error) {
@@ -72,6 +74,9 @@ func newRunWriter(fs FS, r *run) (*runWriter, error) {
 }
 
 func (w *runWriter) addEntries(entries []indexEntry) error {
+	if w.run.isCompact {
+		return w.addCompactEntries(entries)
+	}
 	homeBlockCount, firstBlock := w.run.getHomeBlockCount(), w.run.getFilterBlockCount()
 	line, block := w.filter.getBlock(), w.blocks.getBlock()
 	for _, entry := range entries {
@@ -109,12 +114,11 @@ func (w *runWriter) finishBlock() error {
 
 // writeRemainder writes the buffered blocks. Home blocks after the last entry are omitted.
 func (w *runWriter) writeRemainder() error {
-	for _, step := range []func() error{
-		w.finishBlock,
-		w.blocks.writeBuffer,
-		func() error { return w.filter.advanceTo(w.run.getHomeBlockCount()) },
-		w.filter.writeBuffer,
-	} {
+	steps := []func() error{w.finishBlock, w.blocks.writeBuffer}
+	if !w.run.isCompact {
+		steps = append(steps, func() error { return w.filter.advanceTo(w.run.getHomeBlockCount()) }, w.filter.writeBuffer)
+	}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}

@@ -119,7 +119,10 @@ func (x *Index) AppendRanges(ranges []FileRange) []FileRange {
 		entries := filter
 		filter.End, filter.blockSize = int64(r.getHomeBlockCount())*filterLineSize, filterLineSize
 		entries.Start, entries.End, entries.blockSize = int64(r.getFilterBlockCount())*runBlockSize, size, runBlockSize
-		ranges = append(ranges, filter, entries)
+		if !r.isCompact {
+			ranges = append(ranges, filter)
+		}
+		ranges = append(ranges, entries)
 	}
 	return ranges
 }
