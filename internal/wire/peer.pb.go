@@ -1095,7 +1095,9 @@ type SegmentUpload struct {
 	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	IsReply bool                   `protobuf:"varint,3,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
 	// Set once the upload is verified.
-	Objects       *SegmentObjects `protobuf:"bytes,4,opt,name=objects,proto3" json:"objects,omitempty"`
+	Objects *SegmentObjects `protobuf:"bytes,4,opt,name=objects,proto3" json:"objects,omitempty"`
+	// If set, the message only asks the leader to repair this object of the segment.
+	Damaged       *DamagedObject `protobuf:"bytes,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1160,66 @@ func (x *SegmentUpload) GetObjects() *SegmentObjects {
 	return nil
 }
 
+func (x *SegmentUpload) GetDamaged() *DamagedObject {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
+}
+
+// DamagedObject identifies an object within a segment.
+type DamagedObject struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Section       uint32                 `protobuf:"varint,1,opt,name=section,proto3" json:"section,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DamagedObject) Reset() {
+	*x = DamagedObject{}
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DamagedObject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DamagedObject) ProtoMessage() {}
+
+func (x *DamagedObject) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DamagedObject.ProtoReflect.Descriptor instead.
+func (*DamagedObject) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DamagedObject) GetSection() uint32 {
+	if x != nil {
+		return x.Section
+	}
+	return 0
+}
+
+func (x *DamagedObject) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // BlockRange asks for the blocks between two offsets of a history log's file. A reply has the first of them.
 type BlockRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1172,7 +1234,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1246,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1259,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1248,7 +1310,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1322,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1335,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1314,7 +1376,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1388,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1401,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1367,7 +1429,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1441,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1454,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -1424,7 +1486,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1498,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1511,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -1508,7 +1570,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1582,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1595,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -1582,7 +1644,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1656,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1669,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -1666,7 +1728,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1740,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1753,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -1752,7 +1814,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1826,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1839,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1862,7 +1924,7 @@ type StagedNetReport struct {
 
 func (x *StagedNetReport) Reset() {
 	*x = StagedNetReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1936,7 @@ func (x *StagedNetReport) String() string {
 func (*StagedNetReport) ProtoMessage() {}
 
 func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1949,7 @@ func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
 func (*StagedNetReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StagedNetReport) GetOrigin() uint32 {
@@ -1921,7 +1983,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1995,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2008,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -1991,7 +2053,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2065,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2078,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -2148,7 +2210,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2222,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2235,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -2280,7 +2342,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2354,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2367,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -2381,7 +2443,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2455,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2468,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -2469,7 +2531,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2543,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2556,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -2523,7 +2585,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2597,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2610,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -2584,7 +2646,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2658,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2671,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -2637,7 +2699,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2711,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2724,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -2793,12 +2855,16 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eimage_checksum\x18\x05 \x01(\x06R\rimageChecksum\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x06 \x01(\bR\tisDeleted\x12!\n" +
-	"\fneeds_sender\x18\a \x01(\bR\vneedsSender\"\x91\x01\n" +
+	"\fneeds_sender\x18\a \x01(\bR\vneedsSender\"\xc9\x01\n" +
 	"\rSegmentUpload\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bis_reply\x18\x03 \x01(\bR\aisReply\x127\n" +
-	"\aobjects\x18\x04 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\"\x7f\n" +
+	"\aobjects\x18\x04 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x126\n" +
+	"\adamaged\x18\x05 \x01(\v2\x1c.escrowdb.wire.DamagedObjectR\adamaged\"?\n" +
+	"\rDamagedObject\x12\x18\n" +
+	"\asection\x18\x01 \x01(\rR\asection\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x7f\n" +
 	"\n" +
 	"BlockRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
@@ -2950,7 +3016,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
 	(*ProxiedEnvelope)(nil), // 1: escrowdb.wire.ProxiedEnvelope
@@ -2962,101 +3028,103 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*SpeedReport)(nil),     // 7: escrowdb.wire.SpeedReport
 	(*LogChunk)(nil),        // 8: escrowdb.wire.LogChunk
 	(*SegmentUpload)(nil),   // 9: escrowdb.wire.SegmentUpload
-	(*BlockRange)(nil),      // 10: escrowdb.wire.BlockRange
-	(*Call)(nil),            // 11: escrowdb.wire.Call
-	(*Reply)(nil),           // 12: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),    // 13: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),     // 14: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),       // 15: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),     // 16: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),       // 17: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),     // 18: escrowdb.wire.ShardReport
-	(*StagedNetReport)(nil), // 19: escrowdb.wire.StagedNetReport
-	(*CutBatch)(nil),        // 20: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),   // 21: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),      // 22: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),   // 23: escrowdb.wire.CatchUpStatus
-	(*StreamBatch)(nil),     // 24: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 25: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 26: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 27: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 28: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 29: escrowdb.wire.DiskPosition
-	(*Membership)(nil),      // 30: escrowdb.wire.Membership
-	(*NodeReport)(nil),      // 31: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),    // 32: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),       // 33: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),       // 34: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 35: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),  // 36: escrowdb.wire.SegmentObjects
-	(*Request)(nil),         // 37: escrowdb.wire.Request
-	(*Response)(nil),        // 38: escrowdb.wire.Response
-	(*Cursor)(nil),          // 39: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 40: escrowdb.wire.Cut
-	(*Hint)(nil),            // 41: escrowdb.wire.Hint
+	(*DamagedObject)(nil),   // 10: escrowdb.wire.DamagedObject
+	(*BlockRange)(nil),      // 11: escrowdb.wire.BlockRange
+	(*Call)(nil),            // 12: escrowdb.wire.Call
+	(*Reply)(nil),           // 13: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),    // 14: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),     // 15: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),       // 16: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),     // 17: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),       // 18: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),     // 19: escrowdb.wire.ShardReport
+	(*StagedNetReport)(nil), // 20: escrowdb.wire.StagedNetReport
+	(*CutBatch)(nil),        // 21: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),   // 22: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),      // 23: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),   // 24: escrowdb.wire.CatchUpStatus
+	(*StreamBatch)(nil),     // 25: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 26: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 27: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 28: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 29: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 30: escrowdb.wire.DiskPosition
+	(*Membership)(nil),      // 31: escrowdb.wire.Membership
+	(*NodeReport)(nil),      // 32: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),    // 33: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),       // 34: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),       // 35: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 36: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),  // 37: escrowdb.wire.SegmentObjects
+	(*Request)(nil),         // 38: escrowdb.wire.Request
+	(*Response)(nil),        // 39: escrowdb.wire.Response
+	(*Cursor)(nil),          // 40: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 41: escrowdb.wire.Cut
+	(*Hint)(nil),            // 42: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	29, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	30, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	3,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
 	6,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	11, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	12, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	13, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	14, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	15, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	16, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	17, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	18, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	20, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	21, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	12, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	13, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	14, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	15, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	16, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	17, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	18, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	19, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	21, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	22, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	8,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	8,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	27, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	28, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	28, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	29, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	5,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	30, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	31, // 19: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	31, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	32, // 19: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
 	4,  // 20: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	10, // 21: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	10, // 22: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	11, // 21: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	11, // 22: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
 	9,  // 23: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	32, // 24: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	33, // 25: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	33, // 24: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	34, // 25: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
 	2,  // 26: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
 	1,  // 27: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	34, // 28: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	35, // 29: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	35, // 28: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	36, // 29: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
 	7,  // 30: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	36, // 31: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	37, // 32: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	38, // 33: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	39, // 34: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	39, // 35: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	40, // 36: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	19, // 37: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	40, // 38: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	40, // 39: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	22, // 40: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	24, // 41: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	25, // 42: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	26, // 43: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	11, // 44: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	12, // 45: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	41, // 46: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	24, // 47: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	39, // 48: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	23, // 49: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	39, // 50: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	39, // 51: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	39, // 52: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	39, // 53: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	39, // 54: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	29, // 55: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	37, // 31: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	10, // 32: escrowdb.wire.SegmentUpload.damaged:type_name -> escrowdb.wire.DamagedObject
+	38, // 33: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	39, // 34: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	40, // 35: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	40, // 36: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	41, // 37: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	20, // 38: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	41, // 39: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	41, // 40: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	23, // 41: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	25, // 42: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	26, // 43: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	27, // 44: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	12, // 45: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	13, // 46: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	42, // 47: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
+	25, // 48: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	40, // 49: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	24, // 50: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	40, // 51: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	40, // 52: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	40, // 53: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	40, // 54: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	40, // 55: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	30, // 56: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -3068,14 +3136,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

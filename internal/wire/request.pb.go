@@ -89,6 +89,8 @@ const (
 	Operation_AUDIT_AT_CUT Operation = 36
 	// page_start, page_size, position.feed_start; returns feed.
 	Operation_READ_ARRIVALS Operation = 40
+	// key_query; returns found_postings. Another region sends it while it cannot read its archive. Cluster version 4.
+	Operation_FIND_POSTINGS Operation = 80
 	// account (the payee), payees (the payer), terms.related_id, page_start (the refunds to skip), page_size; returns listing.
 	Operation_READ_REFUNDS Operation = 52
 )
@@ -128,6 +130,7 @@ var (
 		35: "READ_AT_CUT",
 		36: "AUDIT_AT_CUT",
 		40: "READ_ARRIVALS",
+		80: "FIND_POSTINGS",
 		52: "READ_REFUNDS",
 	}
 	Operation_value = map[string]int32{
@@ -163,6 +166,7 @@ var (
 		"READ_AT_CUT":        35,
 		"AUDIT_AT_CUT":       36,
 		"READ_ARRIVALS":      40,
+		"FIND_POSTINGS":      80,
 		"READ_REFUNDS":       52,
 	}
 )
@@ -296,8 +300,9 @@ type Request struct {
 	RequireLeader bool                  `protobuf:"varint,34,opt,name=require_leader,json=requireLeader,proto3" json:"require_leader,omitempty"`
 	Stream        *v1.ReadStreamRequest `protobuf:"bytes,40,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Set if a write is a replay.
-	Replay *Replay `protobuf:"bytes,45,opt,name=replay,proto3" json:"replay,omitempty"`
-	CutOff *CutOff `protobuf:"bytes,60,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	Replay   *Replay   `protobuf:"bytes,45,opt,name=replay,proto3" json:"replay,omitempty"`
+	KeyQuery *KeyQuery `protobuf:"bytes,80,opt,name=key_query,json=keyQuery,proto3" json:"key_query,omitempty"`
+	CutOff   *CutOff   `protobuf:"bytes,60,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Absent on the first page.
 	Listing       *ListingPosition `protobuf:"bytes,61,opt,name=listing,proto3" json:"listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -484,6 +489,13 @@ func (x *Request) GetStream() *v1.ReadStreamRequest {
 func (x *Request) GetReplay() *Replay {
 	if x != nil {
 		return x.Replay
+	}
+	return nil
+}
+
+func (x *Request) GetKeyQuery() *KeyQuery {
+	if x != nil {
+		return x.KeyQuery
 	}
 	return nil
 }
@@ -1241,8 +1253,9 @@ type Response struct {
 	// The write's timestamp, if timestamp was raised for the consistency token.
 	WriteTimestamp uint64 `protobuf:"fixed64,47,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
 	// The deadline of a confirmed hold, unless its date may lag.
-	HoldDeadline uint64       `protobuf:"fixed64,48,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
-	Listing      *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	HoldDeadline  uint64          `protobuf:"fixed64,48,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
+	FoundPostings []*FoundPosting `protobuf:"bytes,80,rep,name=found_postings,json=foundPostings,proto3" json:"found_postings,omitempty"`
+	Listing       *ListingPage    `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The token name that a write has recorded.
 	TokenName     string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1445,6 +1458,13 @@ func (x *Response) GetHoldDeadline() uint64 {
 		return x.HoldDeadline
 	}
 	return 0
+}
+
+func (x *Response) GetFoundPostings() []*FoundPosting {
+	if x != nil {
+		return x.FoundPostings
+	}
+	return nil
 }
 
 func (x *Response) GetListing() *ListingPage {
@@ -1890,11 +1910,141 @@ func (x *ShardAudit) GetHistoryDigest() uint64 {
 	return 0
 }
 
+// KeyQuery selects the postings of one origin under an index key, whose timestamps are above start and at most end.
+type KeyQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Order         uint64                 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
+	Start         uint64                 `protobuf:"fixed64,4,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"fixed64,5,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyQuery) Reset() {
+	*x = KeyQuery{}
+	mi := &file_internal_wire_request_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyQuery) ProtoMessage() {}
+
+func (x *KeyQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
+func (*KeyQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *KeyQuery) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *KeyQuery) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *KeyQuery) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *KeyQuery) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *KeyQuery) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// FoundPosting is a stream record and its offset.
+type FoundPosting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundPosting) Reset() {
+	*x = FoundPosting{}
+	mi := &file_internal_wire_request_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundPosting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundPosting) ProtoMessage() {}
+
+func (x *FoundPosting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundPosting.ProtoReflect.Descriptor instead.
+func (*FoundPosting) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FoundPosting) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FoundPosting) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\a\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xea\a\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1922,7 +2072,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x15allow_pending_credits\x18! \x01(\bR\x13allowPendingCredits\x12%\n" +
 	"\x0erequire_leader\x18\" \x01(\bR\rrequireLeader\x126\n" +
 	"\x06stream\x18( \x01(\v2\x1e.escrowdb.v1.ReadStreamRequestR\x06stream\x12-\n" +
-	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x12.\n" +
+	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x124\n" +
+	"\tkey_query\x18P \x01(\v2\x17.escrowdb.wire.KeyQueryR\bkeyQuery\x12.\n" +
 	"\acut_off\x18< \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x128\n" +
 	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\xe8\x02\n" +
 	"\x06Replay\x12+\n" +
@@ -1985,7 +2136,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xa4\t\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xe8\t\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2012,7 +2163,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ereplay_outcome\x18- \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\rreplayOutcome\x12*\n" +
 	"\x11lifted_freeze_ids\x18. \x03(\tR\x0fliftedFreezeIds\x12'\n" +
 	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\x12#\n" +
-	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\x124\n" +
+	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\x12B\n" +
+	"\x0efound_postings\x18P \x03(\v2\x1b.escrowdb.wire.FoundPostingR\rfoundPostings\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\"\xf1\x02\n" +
@@ -2059,7 +2211,16 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12#\n" +
 	"\rpayment_count\x18\x03 \x01(\x04R\fpaymentCount\x12%\n" +
 	"\x0ebalance_digest\x18\x04 \x01(\x06R\rbalanceDigest\x12%\n" +
-	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest*\x8f\x04\n" +
+	"\x0ehistory_digest\x18\x05 \x01(\x06R\rhistoryDigest\"t\n" +
+	"\bKeyQuery\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\x04R\x05order\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x06R\x05start\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\x06R\x03end\">\n" +
+	"\fFoundPosting\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record*\xa2\x04\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -2097,7 +2258,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\fWAIT_FOR_CUT\x10\"\x12\x0f\n" +
 	"\vREAD_AT_CUT\x10#\x12\x10\n" +
 	"\fAUDIT_AT_CUT\x10$\x12\x11\n" +
-	"\rREAD_ARRIVALS\x10(\x12\x10\n" +
+	"\rREAD_ARRIVALS\x10(\x12\x11\n" +
+	"\rFIND_POSTINGS\x10P\x12\x10\n" +
 	"\fREAD_REFUNDS\x104*\x84\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
@@ -2125,7 +2287,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),                // 0: escrowdb.wire.Operation
 	(Code)(0),                     // 1: escrowdb.wire.Code
@@ -2145,70 +2307,74 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*Position)(nil),              // 15: escrowdb.wire.Position
 	(*CurrencySums)(nil),          // 16: escrowdb.wire.CurrencySums
 	(*ShardAudit)(nil),            // 17: escrowdb.wire.ShardAudit
-	(*v1.Payee)(nil),              // 18: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),  // 19: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                // 20: escrowdb.v1.Reason
-	(*v1.AdjustedHold)(nil),       // 21: escrowdb.v1.AdjustedHold
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 23: escrowdb.v1.Statement
-	(*v1.Hold)(nil),               // 24: escrowdb.v1.Hold
-	(*v1.Payment)(nil),            // 25: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 26: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 27: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 28: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),     // 29: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 30: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 31: escrowdb.v1.ReplayOutcome
-	(*v1.Freeze)(nil),             // 32: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 33: escrowdb.v1.PlacementHint
+	(*KeyQuery)(nil),              // 18: escrowdb.wire.KeyQuery
+	(*FoundPosting)(nil),          // 19: escrowdb.wire.FoundPosting
+	(*v1.Payee)(nil),              // 20: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 21: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                // 22: escrowdb.v1.Reason
+	(*v1.AdjustedHold)(nil),       // 23: escrowdb.v1.AdjustedHold
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 25: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 26: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 27: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 28: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 29: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 30: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 31: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 32: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 33: escrowdb.v1.ReplayOutcome
+	(*v1.Freeze)(nil),             // 34: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 35: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	18, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	20, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
 	15, // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
 	5,  // 3: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
 	6,  // 4: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
 	4,  // 5: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	19, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	21, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
 	3,  // 7: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
-	8,  // 8: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
-	9,  // 9: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
-	20, // 10: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
-	21, // 11: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	22, // 12: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	22, // 13: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	23, // 14: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	6,  // 15: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	22, // 16: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	24, // 17: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	25, // 18: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	9,  // 19: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	25, // 20: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
-	1,  // 21: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	20, // 22: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	13, // 23: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	25, // 24: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	26, // 25: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	27, // 26: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	28, // 27: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	14, // 28: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	15, // 29: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	17, // 30: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	24, // 31: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	29, // 32: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	7,  // 33: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	11, // 34: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	30, // 35: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	31, // 36: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	10, // 37: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	32, // 38: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	33, // 39: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	16, // 40: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	18, // 8: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
+	8,  // 9: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
+	9,  // 10: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
+	22, // 11: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
+	23, // 12: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	24, // 13: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	24, // 14: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	25, // 15: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	6,  // 16: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	24, // 17: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	26, // 18: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	27, // 19: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	9,  // 20: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	27, // 21: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
+	1,  // 22: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	22, // 23: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	13, // 24: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	27, // 25: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	28, // 26: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	29, // 27: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	30, // 28: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	14, // 29: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	15, // 30: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	17, // 31: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	26, // 32: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	31, // 33: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	7,  // 34: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	11, // 35: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	32, // 36: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	33, // 37: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	19, // 38: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	10, // 39: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	34, // 40: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	35, // 41: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	16, // 42: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -2224,7 +2390,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -672,7 +672,10 @@ type ArchiveState struct {
 	// The number of segments that the state machine no longer reads.
 	Horizon uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The freezes and unfreezes of the accounts that have one of the first release, in order of arrival for each account.
-	FreezeChanges []*FreezeChange `protobuf:"bytes,4,rep,name=freeze_changes,json=freezeChanges,proto3" json:"freeze_changes,omitempty"`
+	FreezeChanges   []*FreezeChange `protobuf:"bytes,4,rep,name=freeze_changes,json=freezeChanges,proto3" json:"freeze_changes,omitempty"`
+	SubtotalsLength uint64          `protobuf:"varint,5,opt,name=subtotals_length,json=subtotalsLength,proto3" json:"subtotals_length,omitempty"`
+	// The order of a time-ordered ID that was minted at the shard's first posting.
+	FirstOrder    uint64 `protobuf:"varint,6,opt,name=first_order,json=firstOrder,proto3" json:"first_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +738,20 @@ func (x *ArchiveState) GetFreezeChanges() []*FreezeChange {
 	return nil
 }
 
+func (x *ArchiveState) GetSubtotalsLength() uint64 {
+	if x != nil {
+		return x.SubtotalsLength
+	}
+	return 0
+}
+
+func (x *ArchiveState) GetFirstOrder() uint64 {
+	if x != nil {
+		return x.FirstOrder
+	}
+	return 0
+}
+
 // Segment is the next range of each history log.
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -743,7 +760,11 @@ type Segment struct {
 	// The order of a time-ordered ID that was minted at the shard's clock.
 	Order uint64 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
 	// Absent until the segment is in the catalog.
-	Objects       *SegmentObjects `protobuf:"bytes,3,opt,name=objects,proto3" json:"objects,omitempty"`
+	Objects *SegmentObjects `protobuf:"bytes,3,opt,name=objects,proto3" json:"objects,omitempty"`
+	// The shard's clock at the seal.
+	Clock uint64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	// By origin, a timestamp below those of all later arrivals.
+	Floors        []uint64 `protobuf:"fixed64,5,rep,packed,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +816,20 @@ func (x *Segment) GetOrder() uint64 {
 func (x *Segment) GetObjects() *SegmentObjects {
 	if x != nil {
 		return x.Objects
+	}
+	return nil
+}
+
+func (x *Segment) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Segment) GetFloors() []uint64 {
+	if x != nil {
+		return x.Floors
 	}
 	return nil
 }
@@ -2587,16 +2622,21 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aarchive\x18\x1e \x01(\v2\x1b.escrowdb.wire.ArchiveStateR\aarchive\x12,\n" +
 	"\x04base\x18\x1f \x01(\v2\x18.escrowdb.wire.LocalBaseR\x04base\x12\x1d\n" +
 	"\n" +
-	"time_marks\x182 \x03(\x04R\ttimeMarks\"\xc3\x01\n" +
+	"time_marks\x182 \x03(\x04R\ttimeMarks\"\x8f\x02\n" +
 	"\fArchiveState\x12.\n" +
 	"\x06sealed\x18\x01 \x03(\v2\x16.escrowdb.wire.SegmentR\x06sealed\x12%\n" +
 	"\x0ecatalog_length\x18\x02 \x01(\x04R\rcatalogLength\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12B\n" +
-	"\x0efreeze_changes\x18\x04 \x03(\v2\x1b.escrowdb.wire.FreezeChangeR\rfreezeChanges\"s\n" +
+	"\x0efreeze_changes\x18\x04 \x03(\v2\x1b.escrowdb.wire.FreezeChangeR\rfreezeChanges\x12)\n" +
+	"\x10subtotals_length\x18\x05 \x01(\x04R\x0fsubtotalsLength\x12\x1f\n" +
+	"\vfirst_order\x18\x06 \x01(\x04R\n" +
+	"firstOrder\"\xa1\x01\n" +
 	"\aSegment\x12\x19\n" +
 	"\blog_ends\x18\x01 \x03(\x04R\alogEnds\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x127\n" +
-	"\aobjects\x18\x03 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\"\xb1\x01\n" +
+	"\aobjects\x18\x03 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x16\n" +
+	"\x06floors\x18\x05 \x03(\x06R\x06floors\"\xb1\x01\n" +
 	"\x0eSegmentObjects\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1b\n" +
