@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/google/btree"
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/money"
@@ -48,6 +49,12 @@ const (
 	rowHasFreezeRegister = 1 << 41
 	rowFrozen            = 1 << 42
 	rowHasFreezeList     = 1 << 43
+	// rowOpenedWithRegions means that a list of rights regions follows the ID in idChunks.
+	rowOpenedWithRegions = 1 << 44
+	// rowHasRightsRegister and rowHasHints mean that the map of that name in accountTable has the account.
+	rowHasRightsRegister = 1 << 45
+	rowHasHints          = 1 << 46
+	rowPlacementFlags    = rowOpenedWithRegions | rowHasRightsRegister | rowHasHints
 	heldMaskShift        = 48
 )
 
@@ -92,6 +99,11 @@ type accountTable struct {
 	heldAmounts     map[shareKey]money.Sum
 	freezeRegisters map[AccountKey]freezeRegister
 	freezeLists     map[AccountKey][]byte
+	rightsRegisters map[AccountKey]rightsRegister
+	hints           map[AccountKey][]Hint
+	hintExpiries    *btree.BTreeG[hintExpiry]
+	// hasPlacements means that an account has had one of rowPlacementFlags.
+	hasPlacements bool
 	// timeOrderedFreezes is the cache of listTimeOrderedFreezes.
 	timeOrderedFreezes map[AccountKey][]Freeze
 	// digestCaches is indexed like rowChunks. Only audits use it.
@@ -105,6 +117,9 @@ func newAccountTable(regionCount int) accountTable {
 		heldAmounts:        map[shareKey]money.Sum{},
 		freezeRegisters:    map[AccountKey]freezeRegister{},
 		freezeLists:        map[AccountKey][]byte{},
+		rightsRegisters:    map[AccountKey]rightsRegister{},
+		hints:              map[AccountKey][]Hint{},
+		hintExpiries:       newHintExpiries(),
 		timeOrderedFreezes: map[AccountKey][]Freeze{},
 	}
 }
@@ -146,7 +161,8 @@ func (t *accountTable) addRow(owner int, accountID []byte, currency money.Curren
 	*rows = append(*rows, make([]uint64, t.rowWords)...)
 	t.counts[owner]++
 
-	if len(t.idChunks) == 0 || len(t.idChunks[len(t.idChunks)-1])+1+len(accountID) > idChunkSize {
+	// The chunk must also have room for setOpeningRegions.
+	if len(t.idChunks) == 0 || len(t.idChunks[len(t.idChunks)-1])+1+len(accountID)+1+config.MaxRegions > idChunkSize {
 		t.idChunks = append(t.idChunks, makeChunk[byte](len(t.idChunks), idChunkSize))
 	}
 	idChunk := &t.idChunks[len(t.idChunks)-1]

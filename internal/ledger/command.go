@@ -311,6 +311,8 @@ type Result struct {
 	IDHash uint64
 	// PayeeID is set for a confirmed capture, whose request names no payee.
 	PayeeID []byte
+	// Author is the Posting.Author of a decided write.
+	Author []byte
 }
 
 // GrantResult answers one grant command. Amount is 0 if there was nothing to grant.

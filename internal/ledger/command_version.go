@@ -45,6 +45,9 @@ func GetCommandVersion(command []byte) version.Number {
 		if used.flags = posting.readFields(&reader, false); reader.Err() != nil {
 			return version.Latest
 		}
+		if len(posting.GetRightsRegions()) > 0 {
+			return version.V4
+		}
 		used.kind, used.nameEncoding = posting.Kind, nameEncoding(command[1]>>nameEncodingShift)
 		used.role, used.reason = posting.Role, toStoredReason(posting.Refusal)
 	}

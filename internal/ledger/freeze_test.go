@@ -28,9 +28,8 @@ func (c *testCluster) applyTimeOrdered(region int, write Write) {
 	require.Equal(c.t, expected.AppendTo(nil), record.AppendTo(nil))
 }
 
-// requireFreezes replicates, and checks both regions live, from an account image, and from a replay of the history.
-func (c *testCluster) requireFreezes(expectedNames ...string) {
-	c.t.Helper()
+// visitRecoveredStates replicates, and calls check for both regions live, from an account image, and from a replay of the history.
+func (c *testCluster) visitRecoveredStates(check func(region int)) {
 	for index := range 25 {
 		c.requireConfirmed(us, newWrite(KindDeposit, alice, fmt.Sprint(c.now, index), 1, nil))
 	}
@@ -45,16 +44,23 @@ func (c *testCluster) requireFreezes(expectedNames ...string) {
 	for region := range testRegionCount {
 		for _, prepare := range []func(region, shard int){writeImage, c.restartReplica, c.replaceReplica} {
 			prepare(region, ids.GetShard(alice, testShardCount))
-			freezes, err := c.getReplica(region, alice).ListFreezes(c.getKey(region, alice))
-			require.NoError(c.t, err)
-			var names []string
-			for _, freeze := range freezes {
-				names = append(names, freeze.Name)
-			}
-			require.ElementsMatch(c.t, expectedNames, names)
-			require.Equal(c.t, len(expectedNames) > 0, c.getAccount(region, alice).Frozen)
+			check(region)
 		}
 	}
+}
+
+func (c *testCluster) requireFreezes(expectedNames ...string) {
+	c.t.Helper()
+	c.visitRecoveredStates(func(region int) {
+		freezes, err := c.getReplica(region, alice).ListFreezes(c.getKey(region, alice))
+		require.NoError(c.t, err)
+		var names []string
+		for _, freeze := range freezes {
+			names = append(names, freeze.Name)
+		}
+		require.ElementsMatch(c.t, expectedNames, names)
+		require.Equal(c.t, len(expectedNames) > 0, c.getAccount(region, alice).Frozen)
+	})
 }
 
 func TestUnfreezeOfVersion3LiftsOnlyTheFreezesThatItsRegionHasApplied(t *testing.T) {

@@ -16,5 +16,6 @@ func (l *Ledger) checkFrozenOpening(write *Write) (Result, error) {
 func (l *Ledger) appendOpeningFreeze(opening *Posting) error {
 	return l.appendPosting(&Posting{
 		Kind: KindFreeze, Timestamp: opening.Timestamp, Account: opening.Account, PaymentName: openingFreezeName, Derived: encodeFreezeList(nil),
+		Author: opening.Author,
 	})
 }

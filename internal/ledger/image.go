@@ -148,7 +148,7 @@ func (l *Ledger) appendImageAccount(block []byte, key AccountKey) []byte {
 			block = appendSum(block, l.accounts.getHeld(key, account, region))
 		}
 	}
-	return l.accounts.appendImageFreezes(block, key, account)
+	return l.accounts.appendImagePlacement(l.accounts.appendImageFreezes(block, key, account), key, account)
 }
 
 func appendSum(block []byte, sum money.Sum) []byte {
@@ -202,6 +202,7 @@ func (l *Ledger) loadImageBlock(block []byte) error {
 			}
 		}
 		l.accounts.loadImageFreezes(&reader, key, account)
+		l.loadImagePlacement(&reader, key, account)
 	}
 	return reader.Err()
 }

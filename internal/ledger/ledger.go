@@ -189,6 +189,8 @@ type Account struct {
 	Frozen bool
 	// IsAnnotated means that the account's opening has an annotation.
 	IsAnnotated bool
+	// HasPlacement is false if GetPlacement would return the zero value.
+	HasPlacement bool
 }
 
 // GetAvailable returns the sum of the shares.
@@ -208,6 +210,7 @@ func (l *Ledger) GetAccount(key AccountKey) Account {
 	l.foldAccount(key)
 	stored := l.accounts.getRow(key)
 	account := Account{Currency: stored.getCurrency(), Frozen: stored[2]&rowFrozen != 0, IsAnnotated: stored[2]&rowAnnotated != 0}
+	account.HasPlacement = stored[2]&rowPlacementFlags != 0
 	for region := range l.origins {
 		account.Shares[region] = l.accounts.getShare(key, stored, region)
 		account.Held = account.Held.Add(l.accounts.getHeld(key, stored, region))
@@ -287,6 +290,7 @@ func (l *Ledger) resolveAccount(record *Record) (row, error) {
 	}
 	if record.Kind == KindOpening && record.Account == l.accounts.getNextKey(record.origin) {
 		l.accounts.add(record.origin, record.AccountID, record.getCurrency())
+		l.accounts.setOpeningRegions(l.accounts.getRow(record.Account), l.newValidRegionList(record.GetRightsRegions()))
 		if len(record.Annotation) > 0 || record.IsPartial() {
 			l.accounts.getRow(record.Account)[2] |= rowAnnotated
 		}
@@ -318,6 +322,9 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 		if err := l.applyFreezeChange(record, account); err != nil {
 			return err
 		}
+	}
+	if record.Kind == KindRightsChange || record.Kind == KindHint || account[2]&rowHasHints != 0 {
+		l.updatePlacement(record, account)
 	}
 	valid := true
 	record.visitChanges(record.origin, func(region int, share, held int64) {

@@ -24,7 +24,11 @@ const (
 
 // isSummable reports whether all effects of p on its account are additions. A net change carries the others verbatim.
 func (p *Posting) isSummable() bool {
-	return p.IsRefused() || (p.Kind != KindOpening && !p.Kind.changesFreezes())
+	return p.IsRefused() || p.Kind.isSummable()
+}
+
+func (k Kind) isSummable() bool {
+	return k != KindOpening && k != KindRightsChange && k != KindHint && !k.changesFreezes()
 }
 
 // A cell numbers one share or held amount of a shard: by owner, then by the account's counter, then by column. Column

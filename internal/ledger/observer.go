@@ -11,7 +11,9 @@ type Activity struct {
 	Currency money.Currency
 	// IsRefused marks a debit that was refused for lack of funds or rights. It is demand, but changed no share.
 	IsRefused bool
-	Origin    int
+	// HasPlacement is as in Account.
+	HasPlacement bool
+	Origin       int
 	// Change is the addition to the origin's share: negative for a debit, and positive for a credit.
 	Change int64
 	// Share is the origin's share before the posting. It may lack a net change that was applied seconds ago.
@@ -21,6 +23,8 @@ type Activity struct {
 // Observer learns of the debits and credits of every origin. It is called during Apply, before payments are answered.
 type Observer interface {
 	ObserveActivity(activity Activity)
+	// ObservePlacementChange is called when an account's rights regions change, and when one of its hints starts or expires.
+	ObservePlacementChange(account AccountKey)
 }
 
 // SetObserver replaces the observer, which may be nil. It has no effect on the replicated state.
@@ -30,8 +34,7 @@ func (l *Ledger) notifyObserver(record *Record) {
 	if record.Kind == KindOpening || record.Kind == KindGrant {
 		return
 	}
-	activity := Activity{Account: record.Account, Origin: record.origin}
-	record.visitChanges(record.origin, func(_ int, share, _ int64) { activity.Change += share })
+	activity := Activity{Account: record.Account, Origin: record.origin, Change: record.getShareChange()}
 	switch record.Refusal {
 	case pb.Reason_none:
 	case pb.Reason_insufficient_funds, pb.Reason_rights_unavailable:
@@ -44,6 +47,7 @@ func (l *Ledger) notifyObserver(record *Record) {
 	if activity.Change != 0 {
 		account := l.accounts.getRow(activity.Account)
 		activity.Currency, activity.Share = account.getCurrency(), max(0, l.accounts.getShare(activity.Account, account, record.origin).Clamp())
+		activity.HasPlacement = account[2]&rowPlacementFlags != 0
 		l.observer.ObserveActivity(activity)
 	}
 }

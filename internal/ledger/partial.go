@@ -116,7 +116,7 @@ func (l *Ledger) completeWrite(write Write, partial Record) error {
 	if l.replay != nil && partial.Timestamp <= l.GetSummaryTimestamp(l.options.Region) {
 		return l.addResult(Result{Outcome: Summarized})
 	}
-	rest, result := write, Result{Timestamp: partial.Timestamp}
+	rest, result := write, Result{Timestamp: partial.Timestamp, Author: write.Author}
 	rest.Role, rest.Account, rest.WholeAmount, rest.Amount = RoleCompletion, partial.Account, write.Amount, write.Amount-partial.Amount
 	var err error
 	hasRest := true
@@ -158,6 +158,9 @@ func (l *Ledger) completeWrite(write Write, partial Record) error {
 		err = l.issueCredits(&rest)
 	} else if err == nil && posting.OpensFrozen {
 		err = l.appendOpeningFreeze(&posting)
+	}
+	if err == nil {
+		err = l.appendOpeningRegions(&posting)
 	}
 	return cmp.Or(err, l.addResult(result))
 }

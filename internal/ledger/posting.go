@@ -20,7 +20,7 @@ type Kind uint8
 // Each comment gives the layout of Posting.Detail.
 const (
 	KindMarker            Kind = 1  // not a posting; see appendMarker
-	KindOpening           Kind = 2  // the currency (2 bytes), then a share list
+	KindOpening           Kind = 2  // the currency (2 bytes), optionally rights regions (see splitOpeningDetail), then a share list
 	KindDeposit           Kind = 3  // empty
 	KindWithdrawal        Kind = 4  // empty
 	KindDebit             Kind = 5  // a payee list
@@ -40,7 +40,9 @@ const (
 	KindSummaryDeposit    Kind = 22 // a summaryDetail; see markExternalSummaries
 	KindSummaryWithdrawal Kind = 23 // a summaryDetail
 	KindUnfreeze          Kind = 24 // empty, or the origin (1 byte) and the name of a freeze
-	kindLimit             Kind = 25
+	KindRightsChange      Kind = 28 // one region index per byte
+	KindHint              Kind = 29 // the region (1 byte), then the duration in seconds
+	kindLimit             Kind = 30
 )
 
 // The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Amount. For a
@@ -62,7 +64,7 @@ const (
 	flagDerived
 	flagOpensFrozen
 	flagRole
-	flagLimit
+	flagAuthor
 )
 
 // headerSize covers the kind and the timestamp, which start every stream record.
@@ -97,6 +99,8 @@ type Posting struct {
 	// or refund, the source of a credit that no transfer made (see GetSource), and the freezes that are lifted (see Freeze).
 	// That of a refusal is its GetAmountLimit.
 	Derived []byte
+	// Author names the API token that made the write (see AppendAuthor). It is not part of the body.
+	Author []byte
 }
 
 // AppendTo appends the encoded posting to buffer.
@@ -115,7 +119,7 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	buffer[kindIndex] |= byte(encoding) << nameEncodingShift
 	buffer = codec.AppendBytes(buffer, p.Detail)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.Account)), uint64(p.Amount))
-	if !p.LocalOnly && !p.OpensFrozen && p.Role == 0 && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived) == 0 {
+	if !p.LocalOnly && !p.OpensFrozen && p.Role == 0 && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived)+len(p.Author) == 0 {
 		return buffer
 	}
 	buffer[kindIndex] |= hasFlagsBit
@@ -146,6 +150,10 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	if p.Role != 0 {
 		buffer[flagsIndex] |= flagRole
 		buffer = binary.AppendUvarint(append(buffer, byte(p.Role)), uint64(p.WholeAmount))
+	}
+	if len(p.Author) > 0 {
+		buffer[flagsIndex] |= flagAuthor
+		buffer = codec.AppendBytes(buffer, p.Author)
 	}
 	return buffer
 }
@@ -183,8 +191,8 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 	if flags&flagRole != 0 {
 		p.Role, p.WholeAmount = RepairRole(reader.ReadUvarint(uint64(RoleUnreserved))), int64(reader.ReadUvarint(math.MaxInt64))
 	}
-	if flags >= flagLimit {
-		reader.FailWith(fmt.Errorf("posting flags %#x are %w", flags, version.ErrUnsupported))
+	if flags&flagAuthor != 0 {
+		p.Author = reader.ReadBytes()
 	}
 	if p.Kind <= KindMarker || (p.Kind == KindOpening && len(p.Detail) < currencySize) {
 		reader.Fail()
@@ -223,7 +231,7 @@ func (p *Posting) IsRefused() bool { return p.Refusal != pb.Reason_none }
 
 // isRequested reports whether a client's request made p, so that a retry must find it.
 func (p *Posting) isRequested() bool {
-	return p.Kind != KindCredit && p.Kind != KindGrant && p.Kind != KindExpiry && !p.IsSummary()
+	return p.Kind != KindCredit && p.Kind != KindGrant && p.Kind != KindExpiry && !p.IsSummary() && !p.IsPlacementOnly()
 }
 
 // HasSameBody reports whether p and other, which have the same ID, stand for the same request.
@@ -234,7 +242,7 @@ func (p *Posting) HasSameBody(other *Posting) bool {
 		return false
 	}
 	if p.Kind == KindOpening {
-		return p.getCurrency() == other.getCurrency()
+		return p.getCurrency() == other.getCurrency() && bytes.Equal(p.GetRightsRegions(), other.GetRightsRegions())
 	}
 	return bytes.Equal(p.Detail, other.Detail)
 }
@@ -261,7 +269,8 @@ func (p *Posting) visitChanges(origin int, visit func(region int, share, held in
 	addShare := func(region int, amount int64) { visit(region, amount, 0) }
 	switch p.Kind {
 	case KindOpening:
-		visitShareList(p.Detail[currencySize:], addShare)
+		_, shareList := splitOpeningDetail(p.Detail)
+		visitShareList(shareList, addShare)
 	case KindGrant:
 		visit(origin, -p.Amount, 0)
 		visitShareList(p.Detail, addShare)
@@ -278,9 +287,18 @@ func (p *Posting) visitChanges(origin int, visit func(region int, share, held in
 	}
 }
 
+// getShareChange returns what r adds to the sum of its account's shares.
+func (r *Record) getShareChange() (change int64) {
+	r.visitChanges(r.origin, func(_ int, share, _ int64) { change += share })
+	return change
+}
+
 // AppendOpeningDetail appends the Detail of an opening whose balance is split into shares, by region.
-func AppendOpeningDetail(buffer []byte, currency money.Currency, shares []int64) []byte {
-	return appendShareList(binary.LittleEndian.AppendUint16(buffer, uint16(currency)), shares)
+func AppendOpeningDetail(buffer []byte, currency money.Currency, shares []int64, rightsRegions ...byte) []byte {
+	if buffer = binary.LittleEndian.AppendUint16(buffer, uint16(currency)); len(rightsRegions) > 0 {
+		buffer = codec.AppendBytes(append(buffer, openingRegionsTag), rightsRegions)
+	}
+	return appendShareList(buffer, shares)
 }
 
 func appendShareList(buffer []byte, amounts []int64) []byte {

@@ -109,6 +109,7 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 	l.advanceOffsetBounds()
 	l.cut, l.origins[l.options.Region].marker = *next, *next
 	l.clock = max(l.clock, next.Clock) + 1
+	l.expireHints()
 	l.timeMarks.addMark(timeMark{l.GetArrivalCount(), l.clock})
 	l.payloadBuffer = appendMarker(l.payloadBuffer[:0], next, l.options.Region, len(l.origins))
 	l.appendOwnRecord(l.payloadBuffer)

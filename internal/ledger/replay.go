@@ -170,11 +170,11 @@ func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
 }
 
 // locateAnswer reports whether a summary has the effect of a confirmed write without a record, or whether that is unknown.
-// Openings and freezes keep their records in a summarized period.
+// Openings, freezes and rights changes keep their records in a summarized period.
 func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
 	answer := write.Answer
 	switch {
-	case write.Kind == KindOpening || write.Kind.changesFreezes():
+	case !write.Kind.isSummable():
 		// An answer without a timestamp does not list the lifted freezes either.
 		return false, write.Kind.isUnfreeze() && answer.Bound == BoundUpper
 	case answer.Bound == BoundLower:

@@ -1,6 +1,7 @@
 package rights
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -15,7 +16,7 @@ const (
 	refillDelay     = 50 * time.Millisecond
 )
 
-// staticPolicy moves rights only for a debit that waits. It ignores hints.
+// staticPolicy moves rights only for a debit that waits. It ignores hints, and rights regions after the opening.
 type staticPolicy struct {
 	Options
 	// splitsEvenly is false if an opening balance stays at home.
@@ -23,16 +24,16 @@ type staticPolicy struct {
 	surplusDivisor int64
 }
 
-func (p *staticPolicy) ObserveActivity(ledger.Activity)      {}
-func (p *staticPolicy) ObserveRead(ledger.AccountKey)        {}
-func (p *staticPolicy) SetHint(ledger.AccountKey, Hint) bool { return true }
-func (p *staticPolicy) Rebalance(time.Duration)              {}
+func (p *staticPolicy) ObserveActivity(ledger.Activity)          {}
+func (p *staticPolicy) ObserveRead(ledger.AccountKey)            {}
+func (p *staticPolicy) ObservePlacementChange(ledger.AccountKey) {}
+func (p *staticPolicy) Rebalance(time.Duration)                  {}
 
-func (p *staticPolicy) SplitOpening(_ money.Currency, balance int64) Amounts {
+func (p *staticPolicy) SplitOpening(_ money.Currency, balance int64, regions ledger.RegionList) Amounts {
 	if p.splitsEvenly {
-		return p.splitWithReserve(balance, balance/int64(p.RegionCount))
+		return p.splitWithReserve(balance, balance/int64(cmp.Or(len(regions.GetRegions()), p.RegionCount)), &regions)
 	}
-	return p.splitWithReserve(balance, 0)
+	return p.splitWithReserve(balance, 0, &regions)
 }
 
 func (p *staticPolicy) GetCreditRate(ledger.AccountKey) float64 { return 0 }
@@ -41,23 +42,25 @@ func (p *staticPolicy) PlanBorrow(_ ledger.AccountKey, view *View, shortfall int
 	return p.borrowFromRichest(view, shortfall, p.surplusDivisor)
 }
 
-// homePolicy returns every credit that arrives elsewhere to the account's owner region.
+// homePolicy returns every credit that arrives elsewhere to the account's home.
 type homePolicy struct {
 	staticPolicy
 	returns delayQueue
 }
 
 func (p *homePolicy) ObserveActivity(activity ledger.Activity) {
-	if activity.Change > 0 && activity.Origin == p.Region && activity.Account.GetOwner() != p.Region {
+	if activity.Change > 0 && activity.Origin == p.Region && p.getHome(&activity) != p.Region {
 		p.returns.add(activity.Account, activity.Origin)
 	}
 }
 
 func (p *homePolicy) Rebalance(now time.Duration) {
 	p.returns.visitDue(now, func(account ledger.AccountKey, _ int) {
-		if view := p.Shard.GetView(account); !view.IsBorrowing && view.Reachable[account.GetOwner()] && view.Shares[p.Region] > 0 {
+		placement := p.Shard.GetPlacement(account)
+		home := placement.Regions.GetHome(account.GetOwner())
+		if view := p.Shard.GetView(account); !view.IsBorrowing && view.Reachable[home] && view.Shares[p.Region] > 0 {
 			var amounts Amounts
-			amounts[account.GetOwner()] = math.MaxInt64
+			amounts[home] = math.MaxInt64
 			p.Shard.Grant(account, &amounts, 0)
 		}
 	})

@@ -75,9 +75,9 @@ func (t *busyTable) find(account ledger.AccountKey) *busyAccount {
 }
 
 // countDebit scores a debit of an account that is not busy, and reports whether the account should become busy.
-func (t *busyTable) countDebit(account ledger.AccountKey, origin int, epoch uint8) bool {
+func (t *busyTable) countDebit(account ledger.AccountKey, isAtHome bool, epoch uint8) bool {
 	slot, points := &t.sketch[hashAccount(account, sketchBits)], uint8(awayDebitScore)
-	if origin == account.GetOwner() {
+	if isAtHome {
 		points = homeDebitScore
 	}
 	slot.score, slot.epoch = slot.score>>(epoch-slot.epoch), epoch

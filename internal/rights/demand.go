@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -18,12 +19,10 @@ const (
 	slackFraction   = 1.0 / 256
 	// ordinaryReviewDelay gives a new leader the time to notice that an account is busy.
 	ordinaryReviewDelay = 200 * time.Millisecond
-	// returnDelay is how long a credit outside the owner region stays where it arrived.
+	// returnDelay is how long a credit away from home stays where it arrived.
 	returnDelay = 5 * time.Second
 	// lateReturnDelay follows returnDelay. After it, a surplus returns even if typical debits do not need it.
 	lateReturnDelay = time.Minute
-	// hintSweepInterval and hintSweepCount check a full table in 100 s.
-	hintSweepInterval = 100 * time.Millisecond
 
 	// minPrefetchGain is the least fall in the miss rate that is worth a request, a grant, and perhaps one to undo it.
 	minPrefetchGain = 0.03
@@ -46,21 +45,21 @@ const (
 // The targets come from:
 //
 //   - hints, which claim their part of the balance first;
+//   - the account's rights regions, outside of which the other targets are 0 (placement.go);
 //   - for a busy account, its measured demand per region (spread.go);
 //   - for any other account, the split that minimises the chance that its next debit must borrow, under a model of all
 //     ordinary debits (ordinary.go). That needs no state per account.
 //
-// Only payments and hints cause reviews, never grants, so regions whose estimates differ cannot start a cycle.
+// Only payments and placements cause reviews, never grants, so regions whose estimates differ cannot start a cycle.
 type demandPolicy struct {
 	Options
 	busy    busyTable
-	hints   hintTable
 	amounts map[money.Currency]*amountModel
 	travel  travelModel
 	budget  grantBudget
 	reads   readModel
 
-	urgentReviews, busyReviews, lazyReviews, ordinaryReviews, returns, lateReturns delayQueue
+	placementChanges, urgentReviews, busyReviews, lazyReviews, ordinaryReviews, returns, lateReturns delayQueue
 	// prefetches holds the accounts whose rights a read has asked for, until they return if no debit has followed.
 	prefetches delayQueue
 
@@ -68,22 +67,21 @@ type demandPolicy struct {
 	activities  []ledger.Activity
 	dueAccounts []ledger.AccountKey
 
-	now, hintSweepTime time.Duration
-	scoreEpoch         uint8
-	debitCount         uint32
+	now, scanTime time.Duration
+	scoreEpoch    uint8
+	debitCount    uint32
 }
 
 func newDemandPolicy(options Options) *demandPolicy {
 	return &demandPolicy{
 		Options:       options,
 		busy:          busyTable{expiries: newDelayQueue(busyLifetime)},
-		hints:         hintTable{byAccount: map[ledger.AccountKey][]Hint{}},
 		amounts:       map[money.Currency]*amountModel{},
 		travel:        travelModel{awayRate: average{priorAwayRate, priorWeight}, repeatRate: average{priorRepeatRate, weakPriorWeight}},
 		reads:         readModel{followRate: average{0, weakPriorWeight}},
 		urgentReviews: newDelayQueue(0), busyReviews: newDelayQueue(busyReviewDelay), lazyReviews: newDelayQueue(lazyReviewDelay),
 		ordinaryReviews: newDelayQueue(ordinaryReviewDelay), returns: newDelayQueue(returnDelay),
-		lateReturns: newDelayQueue(lateReturnDelay), prefetches: newDelayQueue(readLifetime),
+		lateReturns: newDelayQueue(lateReturnDelay), prefetches: newDelayQueue(readLifetime), placementChanges: newDelayQueue(0),
 	}
 }
 
@@ -96,17 +94,20 @@ func (p *demandPolicy) getAmountModel(currency money.Currency) *amountModel {
 	return model
 }
 
-func (p *demandPolicy) SplitOpening(currency money.Currency, balance int64) Amounts {
-	var view View
+func (p *demandPolicy) SplitOpening(currency money.Currency, balance int64, regions ledger.RegionList) Amounts {
+	var candidates [config.MaxRegions]bool
 	for region := range p.RegionCount {
-		view.Reachable[region] = true
+		candidates[region] = regions.Allows(region)
 	}
-	next := p.travel.getForecast(p.getAmountModel(currency), p.Region, p.Region, 0, view.Reachable[:p.RegionCount])
-	return p.splitWithReserve(balance, convertToAmount(next.findBestSplit(float64(balance))[(p.Region+1)%p.RegionCount]))
+	home := regions.GetHome(p.Region)
+	next := p.travel.getForecast(p.getAmountModel(currency), home, home, 0, candidates[:p.RegionCount])
+	reserves := next.findBestSplit(float64(balance))
+	reserves[home] = 0
+	return p.splitWithReserve(balance, convertToAmount(slices.Max(reserves[:])), &regions)
 }
 
 func (p *demandPolicy) PlanBorrow(account ledger.AccountKey, view *View, shortfall int64) Amounts {
-	if p.busy.find(account) != nil {
+	if p.busy.find(account) != nil && p.mayKeepRights(account) {
 		return p.borrowFromRichest(view, shortfall, busySurplusDivisor)
 	}
 	return p.borrowFromRichest(view, shortfall, 0)
@@ -117,11 +118,6 @@ func (p *demandPolicy) GetCreditRate(account ledger.AccountKey) float64 {
 		return busy.localCredits.getRate(p.now)
 	}
 	return 0
-}
-
-func (p *demandPolicy) SetHint(account ledger.AccountKey, hint Hint) bool {
-	p.urgentReviews.add(account, account.GetOwner())
-	return p.hints.set(account, hint)
 }
 
 // ObserveActivity leaves its work to Rebalance, since payments wait for it.
@@ -155,28 +151,25 @@ func (p *demandPolicy) preloadSlots(activities []ledger.Activity) {
 }
 
 func (p *demandPolicy) processActivity(activity *ledger.Activity) {
-	account, busy := activity.Account, p.busy.find(activity.Account)
+	account, busy, isAtHome := activity.Account, p.busy.find(activity.Account), activity.Origin == p.getHome(activity)
 	if activity.Origin == p.Region {
 		p.budget.recordPosting()
 	}
-	if activity.Change < 0 {
-		if len(p.hints.accounts) > 0 && !activity.IsRefused {
-			p.hints.recordDebit(account, activity.Origin, -activity.Change)
-		}
-		if busy == nil && p.busy.countDebit(account, activity.Origin, p.scoreEpoch) {
-			busy = p.busy.add(account, &p.Options)
-		}
+	if activity.Change < 0 && busy == nil && p.busy.countDebit(account, isAtHome, p.scoreEpoch) {
+		busy = p.busy.add(account, &p.Options)
 	}
 	switch {
+	case activity.HasPlacement && activity.Change > 0 && activity.Origin == p.Region && !p.mayKeepRights(account):
+		p.ordinaryReviews.add(account, noVisit)
 	case busy != nil:
 		p.observeBusy(activity, busy)
 	case activity.Change < 0:
-		p.observeOrdinaryDebit(activity)
+		p.observeOrdinaryDebit(activity, !isAtHome)
 	case activity.Origin != p.Region || !isSignificant(activity):
-	case activity.Origin == account.GetOwner() || len(p.hints.byAccount[account]) > 0:
-		p.ordinaryReviews.add(account, account.GetOwner())
+	case isAtHome || (activity.HasPlacement && len(p.Shard.GetPlacement(account).Hints) > 0):
+		p.ordinaryReviews.add(account, noVisit)
 	default:
-		p.returns.add(account, account.GetOwner())
+		p.returns.add(account, noVisit)
 	}
 }
 
@@ -207,9 +200,8 @@ func (p *demandPolicy) observeBusy(activity *ledger.Activity, busy *busyAccount)
 	}
 }
 
-func (p *demandPolicy) observeOrdinaryDebit(activity *ledger.Activity) {
-	isAway := activity.Origin != activity.Account.GetOwner()
-	p.travel.observeDebit(activity.Account, activity.Origin, p.now)
+func (p *demandPolicy) observeOrdinaryDebit(activity *ledger.Activity, isAway bool) {
+	p.travel.observeDebit(activity.Account, activity.Origin, isAway, p.now)
 	if isAway && activity.Origin == p.Region {
 		p.reads.observeDebit(activity.Account, p.now)
 	}
@@ -235,10 +227,8 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	p.preloadDueViews(now)
 	p.now, p.scoreEpoch = now, uint8(now/scoreHalfLife)
 	p.busy.dropIdle(now)
-	if now >= p.hintSweepTime {
-		p.hintSweepTime = now + hintSweepInterval
-		p.hints.removeExpired(now, func(account ledger.AccountKey) { p.returns.add(account, account.GetOwner()) })
-	}
+	p.scanPlacements()
+	p.placementChanges.visitDue(now, p.reviewLate)
 	p.urgentReviews.visitDue(now, p.reviewOwnAccount)
 	p.busyReviews.visitDue(now, p.reviewOwnAccount)
 	p.lazyReviews.visitDue(now, p.reviewOwnAccount)
@@ -248,7 +238,7 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 		p.lateReturns.add(account, home)
 		p.reviewOwnAccount(account, home)
 	})
-	p.lateReturns.visitDue(now, func(account ledger.AccountKey, home int) { p.reviewAccount(account, home, true) })
+	p.lateReturns.visitDue(now, p.reviewLate)
 }
 
 func (p *demandPolicy) preloadDueViews(now time.Duration) {
@@ -263,49 +253,49 @@ func (p *demandPolicy) reviewOwnAccount(account ledger.AccountKey, visited int) 
 	p.reviewAccount(account, visited, false)
 }
 
+func (p *demandPolicy) reviewLate(account ledger.AccountKey, visited int) {
+	p.reviewAccount(account, visited, true)
+}
+
 // reviewAccount grants this region's surplus of an account whose latest debit was in the region visited. isLate means
-// that the surplus has waited here for lateReturnDelay.
+// that the surplus has waited here for lateReturnDelay, or that the placement has changed.
 func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isLate bool) {
+	placement := p.Shard.GetPlacement(account)
+	mayKeep := placement.Regions.Allows(p.Region)
 	if busy := p.busy.find(account); busy != nil {
-		busy.isQueued, busy.isQueuedLazily = false, false
-		p.reviewBusy(account, busy)
-		return
-	}
-	view, home := p.Shard.GetView(account), account.GetOwner()
-	if view.Shares[p.Region] == 0 || view.IsBorrowing {
-		return
-	}
-	shares := view.getShares()
-	balance := shares.getSum()
-	claims, claimed := p.hints.getClaims(account, &view, balance)
-	if !view.Reachable[visited] {
-		visited = home
-	}
-	if !view.Reachable[home] {
-		// The customer is either cut off too, or where the latest debit was.
-		if home = visited; !view.Reachable[home] {
+		if busy.isQueued, busy.isQueuedLazily = false, false; mayKeep {
+			p.reviewBusy(account, busy, &placement)
 			return
 		}
 	}
+	view := p.Shard.GetView(account)
+	candidates := view.getCandidates(&placement.Regions)
+	home, hasHome := selectHome(account, &placement.Regions, visited, candidates[:])
+	if view.Shares[p.Region] == 0 || view.IsBorrowing || !hasHome {
+		return
+	}
+	if visited == noVisit || !candidates[visited] {
+		visited = home
+	}
+	shares := view.getShares()
+	balance := shares.getSum()
+	claims, claimed := getClaims(placement.Hints, &view, balance)
 	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, visited, p.travel.repeatRate.value,
-		view.Reachable[:p.RegionCount])
+		candidates[:p.RegionCount])
 	targets := next.findBestSplit(balance - claimed)
 	targets.add(&claims)
 	changes := p.divideSurplus(&shares, &targets, 0)
 	if changes[p.Region] == 0 {
 		return
 	}
-	isClaimed := false
-	for region, claim := range &claims {
-		isClaimed = isClaimed || shares[region] < claim
-	}
+	isRequired := !mayKeep || hasUnmetClaim(&shares, &claims)
 	gain := next.getMissRate(&shares)
 	shares.add(&changes)
 	gain -= next.getMissRate(&shares)
 	if fraction := -changes[p.Region] / balance; isLate && fraction > minReturnFraction {
 		gain += sweepRate * fraction
 	}
-	if isClaimed || p.budget.trySpend(gain) {
+	if isRequired || p.budget.trySpend(gain) {
 		p.proposeGrant(account, changes, &targets)
 	}
 }

@@ -1,6 +1,7 @@
 package rights
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -19,9 +20,10 @@ const regionCount = 5
 // model runs one Policy per region on one shard whose postings reach every region at once. It measures placement
 // alone, a thousand times faster than the simulator.
 type model struct {
-	policies [regionCount]Policy
-	shares   map[ledger.AccountKey]*Amounts
-	now      time.Duration
+	policies   [regionCount]Policy
+	shares     map[ledger.AccountKey]*Amounts
+	placements map[ledger.AccountKey]ledger.Placement
+	now        time.Duration
 
 	paymentCount, borrowCount, grantCount int
 }
@@ -32,7 +34,7 @@ type modelShard struct {
 }
 
 func newModel(name config.RightsPolicy) *model {
-	m := &model{shares: map[ledger.AccountKey]*Amounts{}}
+	m := &model{shares: map[ledger.AccountKey]*Amounts{}, placements: map[ledger.AccountKey]ledger.Placement{}}
 	for region := range m.policies {
 		m.policies[region] = New(name, Options{Shard: modelShard{m, region}, Region: region, RegionCount: regionCount})
 	}
@@ -46,6 +48,17 @@ func (m *model) GetView(account ledger.AccountKey) View {
 func (m *model) PreloadViews([]ledger.AccountKey)             {}
 func (m *model) GetCurrency(ledger.AccountKey) money.Currency { return 0 }
 func (m *model) GetProgress(int) cut.Timestamp                { return cut.Timestamp(m.now) }
+
+func (m *model) GetPlacement(account ledger.AccountKey) ledger.Placement {
+	return m.placements[account]
+}
+
+func (m *model) ScanPlacements(_ int, visit func(account ledger.AccountKey)) bool {
+	for _, account := range slices.Sorted(maps.Keys(m.placements)) {
+		visit(account)
+	}
+	return false
+}
 
 func (s modelShard) Grant(account ledger.AccountKey, amounts *Amounts, reserve int64) {
 	s.grantCount++
@@ -63,9 +76,12 @@ func (s modelShard) Prefetch(account ledger.AccountKey, donor int, amount int64)
 	modelShard{s.model, donor}.Grant(account, &amounts, 0)
 }
 
-func (m *model) openAccount(home int, balance int64) ledger.AccountKey {
+func (m *model) openAccount(home int, balance int64, rightsRegions ...byte) ledger.AccountKey {
 	account := ledger.AccountKey(len(m.shares)*config.MaxRegions + home)
-	m.shares[account] = new(m.policies[home].SplitOpening(0, balance))
+	m.shares[account] = new(m.policies[home].SplitOpening(0, balance, ledger.NewRegionList(rightsRegions)))
+	if len(rightsRegions) > 0 {
+		m.placements[account] = ledger.Placement{Regions: ledger.NewRegionList(rightsRegions)}
+	}
 	return account
 }
 
@@ -94,8 +110,11 @@ func (m *model) post(account ledger.AccountKey, region int, change int64) bool {
 			}
 		}
 	}
+	_, hasPlacement := m.placements[account]
 	for _, policy := range m.policies {
-		policy.ObserveActivity(ledger.Activity{Account: account, Origin: region, Change: change, Share: shares[region], IsRefused: isRefused})
+		policy.ObserveActivity(ledger.Activity{
+			Account: account, Origin: region, Change: change, Share: shares[region], IsRefused: isRefused, HasPlacement: hasPlacement,
+		})
 	}
 	if !isRefused {
 		shares[region] += change

@@ -103,7 +103,7 @@ const (
 
 // travelModel estimates where the next debit of an ordinary account arrives.
 type travelModel struct {
-	// awayRate is the share of debits outside the owner region. repeatRate is the share of those that the account's
+	// awayRate is the share of debits away from home. repeatRate is the share of those that the account's
 	// next debit follows in the same region.
 	awayRate, repeatRate average
 	// visits is a sample of accounts whose latest debit was away from home.
@@ -116,13 +116,13 @@ type visit struct {
 	expiryTime time.Duration
 }
 
-func (m *travelModel) observeDebit(account ledger.AccountKey, region int, now time.Duration) {
+func (m *travelModel) observeDebit(account ledger.AccountKey, region int, isAway bool, now time.Duration) {
 	slot := &m.visits[hashAccount(account, visitSampleBits)]
 	if slot.account == account && now < slot.expiryTime {
 		m.repeatRate.addEvent(int(slot.region) == region)
 		slot.expiryTime = 0
 	}
-	if region != account.GetOwner() && now >= slot.expiryTime {
+	if isAway && now >= slot.expiryTime {
 		*slot = visit{account, int32(region), now + visitLifetime}
 	}
 }

@@ -31,6 +31,9 @@ type Shard interface {
 	// PreloadViews overlaps the cache misses of the GetView calls that follow.
 	PreloadViews(accounts []ledger.AccountKey)
 	GetCurrency(account ledger.AccountKey) money.Currency
+	GetPlacement(account ledger.AccountKey) ledger.Placement
+	// ScanPlacements continues a ledger.PlacementScan.
+	ScanPlacements(rowCount int, visit func(account ledger.AccountKey)) (hasMore bool)
 	// GetProgress returns the timestamp up to which the postings of origin have been observed.
 	GetProgress(origin int) cut.Timestamp
 	// Grant proposes to move amounts to other regions, as far as the local share exceeds reserve.
@@ -46,13 +49,11 @@ type Policy interface {
 	// ObserveRead is called for each read of one account in this region.
 	ObserveRead(account ledger.AccountKey)
 	// SplitOpening returns the initial shares of an account that this region opens.
-	SplitOpening(currency money.Currency, balance int64) Amounts
+	SplitOpening(currency money.Currency, balance int64, regions ledger.RegionList) Amounts
 	// PlanBorrow returns the amount to ask of each region to make up shortfall.
 	PlanBorrow(account ledger.AccountKey, view *View, shortfall int64) Amounts
 	// GetCreditRate returns the volume per second of a busy account's recent credits in this region, or 0.
 	GetCreditRate(account ledger.AccountKey) float64
-	// SetHint records a hint, and returns false if the policy has no room for it.
-	SetHint(account ledger.AccountKey, hint Hint) bool
 	// Rebalance moves the rights of the accounts that are due. It is called at every tick.
 	Rebalance(now time.Duration)
 }
@@ -120,12 +121,15 @@ func (o *Options) borrowFromRichest(view *View, shortfall, surplusDivisor int64)
 	return requests
 }
 
-// splitWithReserve gives reserve to each other region, and the rest of balance to this one.
-func (o *Options) splitWithReserve(balance, reserve int64) (shares Amounts) {
+// splitWithReserve gives reserve to each rights region of an opening but its home, and the rest of balance to that.
+func (o *Options) splitWithReserve(balance, reserve int64, regions *ledger.RegionList) (shares Amounts) {
+	home := regions.GetHome(o.Region)
 	for region := range o.RegionCount {
-		shares[region] = reserve
+		if region != home && regions.Allows(region) {
+			shares[region], balance = reserve, balance-reserve
+		}
 	}
-	shares[o.Region] = balance - reserve*int64(o.RegionCount-1)
+	shares[home] = balance
 	return shares
 }
 

@@ -19,7 +19,7 @@ func TestOpeningSharesSumToBalance(t *testing.T) {
 	for _, name := range config.ListRightsPolicies() {
 		for count := 1; count <= config.MaxRegions; count++ {
 			for _, balance := range []int64{0, 1, 7, 20_001, 1 << 40, math.MaxInt64} {
-				shares := New(name, Options{Region: count - 1, RegionCount: count}).SplitOpening(0, balance)
+				shares := New(name, Options{Region: count - 1, RegionCount: count}).SplitOpening(0, balance, ledger.RegionList{})
 				require.GreaterOrEqual(t, slices.Min(shares[:]), int64(0))
 				for _, share := range shares[:count] {
 					balance -= share
@@ -141,28 +141,14 @@ func TestExceedanceTableFollowsDistribution(t *testing.T) {
 	require.InDelta(t, 0.5, model.getExceedance(100_000), 0.01)
 }
 
-func TestSpentHintIsDropped(t *testing.T) {
-	table := hintTable{byAccount: map[ledger.AccountKey][]Hint{}}
-	table.set(1, Hint{Region: 2, Amount: 100, ExpiryTime: time.Hour})
-	view := View{Reachable: [config.MaxRegions]bool{2: true}}
-	for _, expected := range []float64{40, 0} {
-		table.recordDebit(1, 2, 60)
-		_, claimed := table.getClaims(1, &view, 1000)
-		require.InDelta(t, expected, claimed, 0)
-	}
-	table.removeExpired(0, nil)
-	require.Empty(t, table.byAccount)
-}
-
 func TestStateIsBounded(t *testing.T) {
 	m := newModel(config.RightsDemand)
 	policy := m.policies[0].(*demandPolicy)
-	for index := range MaxHintedAccounts + 100 {
+	for range maxQueuedAccounts + 100 {
 		account := m.openAccount(1, 1000)
 		for range busyScore {
 			policy.ObserveActivity(ledger.Activity{Account: account, Change: -1})
 		}
-		require.Equal(t, index < MaxHintedAccounts, policy.SetHint(account, Hint{}))
 	}
 	policy.processActivities()
 	require.Len(t, policy.busy.expiries.listAccounts(), maxBusyAccounts)
@@ -171,7 +157,6 @@ func TestStateIsBounded(t *testing.T) {
 	require.Zero(t, policy.busy.expiries.countEntries())
 	require.Zero(t, policy.busy.chains)
 	require.Zero(t, policy.busy.hasChain)
-	require.Empty(t, policy.hints.byAccount)
 }
 
 func TestEstimatorIsPreciseAndFollowsChange(t *testing.T) {

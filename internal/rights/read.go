@@ -41,18 +41,19 @@ func (m *readModel) observeDebit(account ledger.AccountKey, now time.Duration) {
 // ObserveRead asks for the rights of an ordinary account that is about to be debited here. It has to ask, because the
 // other regions do not see reads.
 func (p *demandPolicy) ObserveRead(account ledger.AccountKey) {
-	home := account.GetOwner()
-	if home == p.Region || p.busy.find(account) != nil {
+	placement := p.Shard.GetPlacement(account)
+	home := placement.Regions.GetHome(account.GetOwner())
+	if home == p.Region || !placement.Regions.Allows(p.Region) || p.busy.find(account) != nil {
 		return
 	}
 	p.reads.observeRead(account, p.now)
-	if p.reads.followRate.value < minFollowRate || p.prefetches.findEntry(account) != nil || len(p.hints.byAccount[account]) > 0 {
+	if p.reads.followRate.value < minFollowRate || p.prefetches.findEntry(account) != nil || len(placement.Hints) > 0 {
 		return
 	}
 	view := p.Shard.GetView(account)
-	shares := view.getShares()
+	shares, candidates := view.getShares(), view.getCandidates(&placement.Regions)
 	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, p.Region, p.reads.followRate.value,
-		view.Reachable[:p.RegionCount])
+		candidates[:p.RegionCount])
 	targets, missRate := next.findBestSplit(shares.getSum()), next.getMissRate(&shares)
 	amount := min(targets[p.Region]-shares[p.Region], shares[home])
 	shares[p.Region], shares[home] = shares[p.Region]+amount, shares[home]-amount

@@ -79,16 +79,17 @@ func (v *View) getShares() (shares vector) {
 	return shares
 }
 
-// reviewBusy spreads the whole reachable balance of a busy account in proportion to demand.
-func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) {
+// reviewBusy spreads the whole reachable balance of a busy account over its rights regions, in proportion to demand.
+func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount, placement *ledger.Placement) {
 	view := p.Shard.GetView(account)
+	candidates := view.getCandidates(&placement.Regions)
 	shares, now := view.getShares(), p.Shard.GetProgress(p.Region)
 	var rates, standardErrors vector
 	var reachableCount float64
 	busy.slack = slackFraction * slices.Min(shares[:p.RegionCount])
 	for region := range busy.demand {
 		progress := p.Shard.GetProgress(region)
-		if busy.demand[region].advanceTime(progress); view.Reachable[region] {
+		if busy.demand[region].advanceTime(progress); candidates[region] {
 			reachableCount++
 			rates[region], standardErrors[region] = busy.demand[region].getRate()
 			lag := min(max(time.Duration(now-progress), 0), maxProjection)
@@ -96,7 +97,7 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 		}
 	}
 	balance, totalRate := shares.getSum(), rates.getSum()
-	claims, claimed := p.hints.getClaims(account, &view, balance)
+	claims, claimed := getClaims(placement.Hints, &view, balance)
 	if view.IsBorrowing || totalRate == 0 || (claimed == 0 && balance < minSpreadDebitCount*reachableCount*busy.amount.value) {
 		return
 	}
@@ -110,8 +111,8 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount) 
 			weights[region] += min(marginDeviations*standardErrors[region], maxTolerance*rate)
 		}
 	}
-	blendWithPrior(&weights, countEffectiveDebits(&rates, &standardErrors), account.GetOwner(), view.Reachable[:p.RegionCount])
-	targets := spreadByRate(balance-claimed, floor, &weights, view.Reachable[:p.RegionCount])
+	blendWithPrior(&weights, countEffectiveDebits(&rates, &standardErrors), placement.Regions.GetHome(account.GetOwner()), candidates[:p.RegionCount])
+	targets := spreadByRate(balance-claimed, floor, &weights, candidates[:p.RegionCount])
 	targets.add(&claims)
 	for region := range busy.demand {
 		tolerance := maxTolerance

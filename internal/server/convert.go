@@ -60,6 +60,8 @@ func (c *Converter) ConvertOperation(source *pb.Operation, target *wire.Request)
 		return c.ConvertFreezeAccount(request.FreezeAccount, target)
 	case *pb.Operation_UnfreezeAccount:
 		return c.ConvertUnfreezeAccount(request.UnfreezeAccount, target)
+	case *pb.Operation_SetRightsRegions:
+		return c.ConvertSetRightsRegions(request.SetRightsRegions, target)
 	case *pb.Operation_GetAccount:
 		return c.ConvertGetAccount(request.GetAccount, target)
 	case *pb.Operation_GetPayment:
@@ -81,6 +83,9 @@ func (c *Converter) ConvertCreateAccount(source *pb.CreateAccountRequest, target
 	}
 	if target.Amount < 0 {
 		return newFieldError("opening_balance", target.Amount, "must not be negative")
+	}
+	if err := c.convertRightsRegions(source.GetRightsRegions(), target); err != nil {
+		return err
 	}
 	return convertAnnotation(source, target)
 }
@@ -263,9 +268,13 @@ func (c *Converter) checkID(id string) error {
 	if _, found := c.cluster.FindRegion(region); found {
 		return nil
 	}
+	return fmt.Errorf("unknown region prefix, expected one of %s", c.formatRegionNames())
+}
+
+func (c *Converter) formatRegionNames() string {
 	names := make([]string, len(c.cluster.Regions))
 	for index := range names {
 		names[index] = c.cluster.Regions[index].Name
 	}
-	return fmt.Errorf("unknown region prefix, expected one of %s", strings.Join(names, ", "))
+	return strings.Join(names, ", ")
 }

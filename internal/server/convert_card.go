@@ -152,10 +152,7 @@ func convertAnnotation(source annotated, target *wire.Request) error {
 	if err := ValidateAnnotation(reference, metadata); err != nil {
 		return err
 	}
-	if target.Terms == nil {
-		target.Terms = new(wire.Terms)
-	}
-	target.Terms.Annotation = annotation.Encode(reference, metadata)
+	target.EnsureTerms().Annotation = annotation.Encode(reference, metadata)
 	return nil
 }
 

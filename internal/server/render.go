@@ -72,6 +72,7 @@ func (c *Converter) fillAccount(state *wire.AccountState, account *pb.Account) *
 	*account = pb.Account{
 		Id: state.Id, Currency: state.Currency, Frozen: state.Frozen, Freezes: state.Freezes, Reference: reference, Metadata: metadata,
 		Balance: state.Balance, Held: state.Held, Available: state.Available, Rights: rights,
+		RightsRegions: state.RightsRegions, PlacementHints: state.PlacementHints,
 	}
 	return account
 }
@@ -90,6 +91,9 @@ func fillWriteResponse(request *wire.Request, response *wire.Response, result *p
 	}
 	if request.Operation == wire.Operation_OPEN {
 		result.Id = request.Account
+	}
+	if response.TokenName != "" {
+		result.TokenName = new(response.TokenName)
 	}
 	if response.HoldDeadline != 0 {
 		result.HoldDeadline = new(response.HoldDeadline)

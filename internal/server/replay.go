@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -131,6 +132,8 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		return newFieldError("answer.status", answer.GetStatus(), "expected confirmed, or refused for a payment")
 	case !isKnownReason || isRefused == (answer.Reason == pb.Reason_none):
 		return newFieldError("answer.reason", answer.Reason, "expected a reason if and only if answer.status is refused")
+	case len(answer.GetTokenName()) > MaxReferenceSize || !utf8.ValidString(answer.GetTokenName()):
+		return newFieldError("answer.token_name", answer.GetTokenName(), "expected at most %d bytes of UTF-8", MaxReferenceSize)
 	case source.HoldRemaining != nil && (isRefused || target.Operation != wire.Operation_HOLD):
 		return newFieldError("hold_remaining", *source.HoldRemaining, "expected it only with a confirmed create_hold")
 	case source.GetHoldRemaining() < 0 || source.GetHoldRemaining() > target.Amount:
@@ -142,6 +145,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		}
 	}
 	target.Replay = &wire.Replay{Reason: answer.Reason, Timestamp: answer.Timestamp, LiftedFreezeIds: answer.LiftedFreezeIds}
+	target.Replay.TokenName = answer.GetTokenName()
 	target.Replay.HoldDeadline, target.Replay.HoldRemaining = answer.GetHoldDeadline(), source.HoldRemaining
 	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
 		timestamps, err := c.MergeToken(nil, "answer.consistency_token", answer.ConsistencyToken)

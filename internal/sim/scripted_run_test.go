@@ -159,7 +159,7 @@ func (r *scriptedRun) countMessage(sent message) {
 			r.rightsBytes += envelopeOverhead
 			continue
 		}
-		part.BarrierNonce, part.BarrierAnswer, part.BorrowRequests, part.SeenTimestamp, part.Hints = 0, nil, nil, 0, nil
+		part.BarrierNonce, part.BarrierAnswer, part.BorrowRequests, part.SeenTimestamp = 0, nil, nil, 0
 		r.rightsBytes -= part.SizeVT()
 		for _, batch := range part.Batches {
 			r.countGrants(batch, to == (from+1)%defaultRegionCount)

@@ -2043,8 +2043,7 @@ type RegionMessage struct {
 	Calls         []*Call  `protobuf:"bytes,10,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies       []*Reply `protobuf:"bytes,11,rep,name=replies,proto3" json:"replies,omitempty"`
 	// Answers a status that reached a replica other than the leader. It proves the link during an election.
-	IsFollowerAck bool    `protobuf:"varint,14,opt,name=is_follower_ack,json=isFollowerAck,proto3" json:"is_follower_ack,omitempty"`
-	Hints         []*Hint `protobuf:"bytes,15,rep,name=hints,proto3" json:"hints,omitempty"`
+	IsFollowerAck bool `protobuf:"varint,14,opt,name=is_follower_ack,json=isFollowerAck,proto3" json:"is_follower_ack,omitempty"`
 	// The configuration version of the sending region's last restore.
 	RestoreVersion uint64 `protobuf:"varint,20,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2163,13 +2162,6 @@ func (x *RegionMessage) GetIsFollowerAck() bool {
 		return x.IsFollowerAck
 	}
 	return false
-}
-
-func (x *RegionMessage) GetHints() []*Hint {
-	if x != nil {
-		return x.Hints
-	}
-	return nil
 }
 
 func (x *RegionMessage) GetRestoreVersion() uint64 {
@@ -2932,7 +2924,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xfb\x04\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xd6\x04\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +
@@ -2947,9 +2939,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05calls\x18\n" +
 	" \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12&\n" +
-	"\x0fis_follower_ack\x18\x0e \x01(\bR\risFollowerAck\x12)\n" +
-	"\x05hints\x18\x0f \x03(\v2\x13.escrowdb.wire.HintR\x05hints\x12'\n" +
-	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersion\"\xe7\x03\n" +
+	"\x0fis_follower_ack\x18\x0e \x01(\bR\risFollowerAck\x12'\n" +
+	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersionJ\x04\b\x0f\x10\x10\"\xe7\x03\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -3060,7 +3051,6 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Response)(nil),        // 39: escrowdb.wire.Response
 	(*Cursor)(nil),          // 40: escrowdb.wire.Cursor
 	(*Cut)(nil),             // 41: escrowdb.wire.Cut
-	(*Hint)(nil),            // 42: escrowdb.wire.Hint
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	30, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -3110,21 +3100,20 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	27, // 44: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
 	12, // 45: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
 	13, // 46: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	42, // 47: escrowdb.wire.RegionMessage.hints:type_name -> escrowdb.wire.Hint
-	25, // 48: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	40, // 49: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	24, // 50: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	40, // 51: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	40, // 52: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	40, // 53: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	40, // 54: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	40, // 55: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	30, // 56: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	25, // 47: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	40, // 48: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	24, // 49: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	40, // 50: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	40, // 51: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	40, // 52: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	40, // 53: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	40, // 54: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	30, // 55: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

@@ -9,3 +9,25 @@ func (r *Request) IsWrite() bool {
 func (r *Request) IsFreezeChange() bool {
 	return r.Operation == Operation_FREEZE || r.Operation == Operation_UNFREEZE
 }
+
+// EnsureTerms returns Terms, which it allocates if the request has none.
+func (r *Request) EnsureTerms() *Terms {
+	if r.Terms == nil {
+		r.Terms = new(Terms)
+	}
+	return r.Terms
+}
+
+// SetTokenName names the API token that authenticated the request, if its operation records that.
+func (r *Request) SetTokenName(name string) {
+	switch r.Operation {
+	case Operation_OPEN, Operation_DEPOSIT, Operation_FREEZE, Operation_UNFREEZE, Operation_SET_RIGHTS_REGIONS:
+		r.EnsureTerms().TokenName = name
+	default:
+	}
+}
+
+// HasPlacement reports whether the request sets rights regions or a hint.
+func (r *Request) HasPlacement() bool {
+	return r.Operation == Operation_SET_HINT || r.Operation == Operation_SET_RIGHTS_REGIONS || len(r.Terms.GetRightsRegions()) > 0
+}

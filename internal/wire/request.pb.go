@@ -618,9 +618,8 @@ func (x *Replay) GetTokenName() string {
 
 // Hint announces an account's debits in a region.
 type Hint struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	Region  uint32                 `protobuf:"varint,2,opt,name=region,proto3" json:"region,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region uint32                 `protobuf:"varint,2,opt,name=region,proto3" json:"region,omitempty"`
 	// 0 means unknown.
 	Amount          int64  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
@@ -656,13 +655,6 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
 	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Hint) GetAccount() uint32 {
-	if x != nil {
-		return x.Account
-	}
-	return 0
 }
 
 func (x *Hint) GetRegion() uint32 {
@@ -2086,12 +2078,11 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\radjusted_hold\x18\v \x01(\v2\x19.escrowdb.v1.AdjustedHoldR\fadjustedHold\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenNameB\x11\n" +
-	"\x0f_hold_remaining\"{\n" +
-	"\x04Hint\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
+	"\x0f_hold_remaining\"g\n" +
+	"\x04Hint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
-	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x94\x02\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSecondsJ\x04\b\x01\x10\x02\"\x94\x02\n" +
 	"\x05Terms\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x01 \x01(\fR\n" +

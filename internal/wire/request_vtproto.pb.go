@@ -430,11 +430,6 @@ func (m *Hint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Account != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Account))
-		i--
-		dAtA[i] = 0x8
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -1876,9 +1871,6 @@ func (m *Hint) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Account != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Account))
-	}
 	if m.Region != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Region))
 	}
@@ -3454,25 +3446,6 @@ func (m *Hint) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Hint: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
-			}
-			m.Account = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Account |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
@@ -7970,25 +7943,6 @@ func (m *Hint) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: Hint: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
-			}
-			m.Account = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Account |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)

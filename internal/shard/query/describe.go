@@ -30,6 +30,7 @@ var paymentKinds = map[ledger.Kind]pb.PaymentKind{
 	ledger.KindFreeze:     pb.PaymentKind_freeze,
 	ledger.KindUnfreeze:   pb.PaymentKind_unfreeze,
 
+	ledger.KindRightsChange:      pb.PaymentKind_rights_change,
 	ledger.KindUnfreezeAll:       pb.PaymentKind_unfreeze,
 	ledger.KindSummaryCredit:     pb.PaymentKind_summary,
 	ledger.KindSummaryDebit:      pb.PaymentKind_summary,
@@ -86,6 +87,9 @@ func (r *Reader) describeAccount(accountID string, account *ledger.Account) (_ *
 	for region := range state.Shares {
 		state.Shares[region] = formatSum(account.Shares[region])
 	}
+	if account.HasPlacement {
+		r.describePlacement(state)
+	}
 	if account.Frozen {
 		state.Freezes, err = r.describeFreezes(accountID)
 	}
@@ -101,10 +105,12 @@ func (r *Reader) describeAccount(accountID string, account *ledger.Account) (_ *
 func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
 	payment := &pb.Payment{
 		Id: r.getPaymentID(record), Status: pb.Status_confirmed, Reason: record.Refusal,
-		Kind: paymentKinds[record.GetSource()], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.Timestamp),
+		Kind: paymentKinds[record.GetSource()], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.GetDecisionTime()),
 		RelatedId: r.formatID(record, record.GetRelatedName()),
 	}
 	payment.Reference, payment.Metadata = annotation.Decode(record.Annotation)
+	payment.TokenName, payment.ReplayTokenName = describeAuthor(record)
+	payment.RightsRegions = r.describeRegions(record.GetRightsRegions())
 	r.describeFreezeChange(record, payment)
 	if record.IsRefused() {
 		payment.Status, payment.AccountId, payment.AmountLimit = pb.Status_refused, string(record.AccountID), record.GetAmountLimit()
@@ -139,6 +145,7 @@ func (r *Reader) describeEntry(record *ledger.Record) *pb.Entry {
 		Kind: paymentKinds[record.GetSource()], Payees: record.GetPayees(), RelatedId: r.formatID(record, record.GetRelatedName()),
 	}
 	entry.Reference, entry.Metadata = annotation.Decode(record.Annotation)
+	entry.TokenName, entry.ReplayTokenName = describeAuthor(record)
 	if record.Kind == ledger.KindCredit {
 		entry.Counterparty = string(record.Detail)
 	} else if len(entry.Payees) == 1 {

@@ -100,7 +100,7 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 		if err := r.ledger.ReadArrival(index, &record); err != nil {
 			return false, err
 		}
-		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindRecorded &&
+		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindRecorded && !record.IsPlacementOnly() &&
 			(record.Kind != ledger.KindGrant || record.GetFeedCorrection() != 0) && record.Timestamp >= operation.Position.GetFeedStart() {
 			payment := r.DescribePayment(&record)
 			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, scan.position)

@@ -24,7 +24,10 @@ func (r *Reader) describeFreezes(accountID string) (described []*pb.Freeze, _ er
 		_, lookupErr := r.ledger.FindPayment([]byte(accountID), freeze.Origin, []byte(freeze.Name), &record)
 		err = cmp.Or(err, lookupErr)
 		reference, _ := annotation.Decode(record.Annotation)
-		described = append(described, &pb.Freeze{Id: r.formatFreezeID(freeze), Time: describeTime(freeze.Timestamp), Reference: reference})
+		tokenName, _ := describeAuthor(&record)
+		described = append(described, &pb.Freeze{
+			Id: r.formatFreezeID(freeze), Time: describeTime(freeze.Timestamp), Reference: reference, TokenName: tokenName,
+		})
 	}
 	return described, err
 }

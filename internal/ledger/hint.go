@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/google/btree"
+
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/cut"
+)
+
+const (
+	// MaxHintedAccounts is the number of accounts with hints from which a shard's leader accepts a hint for no other.
+	MaxHintedAccounts = 1 << 16
+	// maxHintExpiriesPerCut bounds the work of one cut.
+	maxHintExpiriesPerCut = 256
+	// hintRetentionInterval is how often an ended hint is checked while an earlier one may still arrive.
+	hintRetentionInterval = cut.Timestamp(time.Minute)
+)
+
+// Hint announces an account's debits in a region. Hints decide no outcome, so replicas may drop an ended one at different times.
+type Hint struct {
+	Region int
+	// Amount is the expected total of the debits that have yet to arrive, or 0 if that is unknown.
+	Amount int64
+	// Deadline is 0 once debits have used up Amount.
+	Deadline cut.Timestamp
+	// checkTime is the key in accountTable.hintExpiries.
+	checkTime cut.Timestamp
+	// The highest timestamp and origin of an account's hints for a region holds.
+	timestamp cut.Timestamp
+	origin    int
+}
+
+// AppendHintDetail appends the Detail of a hint.
+func AppendHintDetail(buffer []byte, region int, durationSeconds uint32) []byte {
+	return binary.AppendUvarint(append(buffer, byte(region)), uint64(durationSeconds))
+}
+
+func (r *Record) getHint() Hint {
+	reader := codec.NewReader(r.Detail)
+	return Hint{
+		Region: int(reader.ReadUvarint(config.MaxRegions - 1)), Amount: r.Amount,
+		Deadline: r.Timestamp + reader.ReadUvarint(math.MaxUint32)*uint64(time.Second), timestamp: r.Timestamp, origin: r.origin,
+	}
+}
+
+type hintExpiry struct {
+	checkTime cut.Timestamp
+	account   AccountKey
+	region    int
+}
+
+func newHintExpiries() *btree.BTreeG[hintExpiry] {
+	const degree = 16
+	return btree.NewG(degree, func(a, b hintExpiry) bool {
+		return cmp.Or(cmp.Compare(a.checkTime, b.checkTime), cmp.Compare(a.account, b.account), cmp.Compare(a.region, b.region)) < 0
+	})
+}
+
+func (t *accountTable) findHint(key AccountKey, region int) (Hint, bool) {
+	for _, hint := range t.hints[key] {
+		if hint.Region == region {
+			return hint, true
+		}
+	}
+	return Hint{}, false
+}
+
+// setHint replaces the account's hint for hint.Region, and has it checked at checkTime.
+func (t *accountTable) setHint(key AccountKey, hint Hint, checkTime cut.Timestamp) {
+	t.removeHint(key, hint.Region)
+	t.getRow(key)[2] |= rowHasHints
+	hint.checkTime, t.hasPlacements = checkTime, true
+	t.hints[key] = append(t.hints[key], hint)
+	t.hintExpiries.ReplaceOrInsert(hintExpiry{checkTime, key, hint.Region})
+}
+
+func (t *accountTable) removeHint(key AccountKey, region int) {
+	if hint, found := t.findHint(key, region); found {
+		t.hintExpiries.Delete(hintExpiry{hint.checkTime, key, region})
+		t.hints[key] = slices.DeleteFunc(t.hints[key], func(other Hint) bool { return other == hint })
+	}
+	if len(t.hints[key]) == 0 {
+		t.getRow(key)[2] &^= rowHasHints
+		delete(t.hints, key)
+	}
+}
+
+// postHint executes a write of KindHint, which has no ID.
+func (l *Ledger) postHint(write *Write, exists bool) error {
+	if !exists {
+		return l.addResult(Result{Outcome: AccountUnknown})
+	}
+	return l.postWrite(write, Result{})
+}
+
+func (l *Ledger) applyHint(key AccountKey, hint Hint) {
+	earlier, _ := l.accounts.findHint(key, hint.Region)
+	if cmp.Or(cmp.Compare(hint.timestamp, earlier.timestamp), cmp.Compare(hint.origin, earlier.origin)) >= 0 && hint.Region < len(l.origins) {
+		l.accounts.setHint(key, hint, hint.Deadline)
+	}
+}
+
+// spendHint counts a debit against its account's hint for the debit's origin.
+func (l *Ledger) spendHint(record *Record) {
+	hint, _ := l.accounts.findHint(record.Account, record.origin)
+	if amount := -record.getShareChange(); amount > 0 && hint.Amount > 0 && record.Timestamp > hint.timestamp {
+		if hint.Amount = max(0, hint.Amount-amount); hint.Amount == 0 {
+			hint.Deadline = 0
+		}
+		l.accounts.setHint(record.Account, hint, hint.Deadline)
+	}
+}
+
+// expireHints drops the hints that have ended. One stays until the cut covers its timestamp for every origin, since it may have
+// replaced a hint that is yet to arrive.
+func (l *Ledger) expireHints() {
+	for range maxHintExpiriesPerCut {
+		next, found := l.accounts.hintExpiries.Min()
+		if !found || next.checkTime > l.clock {
+			return
+		}
+		hint, _ := l.accounts.findHint(next.account, next.region)
+		if hint.timestamp <= slices.Min(l.cut.Vector[:len(l.origins)]) {
+			l.accounts.removeHint(next.account, next.region)
+		} else {
+			l.accounts.setHint(next.account, hint, l.clock+hintRetentionInterval)
+		}
+		if hint.checkTime == hint.Deadline {
+			l.notifyPlacementChange(next.account)
+		}
+	}
+}
+
+// HasRoomForHint reports whether a hint for an account keeps the shard within MaxHintedAccounts.
+func (l *Ledger) HasRoomForHint(key AccountKey) bool {
+	return len(l.accounts.hints) < MaxHintedAccounts || l.accounts.hints[key] != nil
+}

@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/codec"
+)
+
+// Placement is what clients have said about where an account's rights should be. It decides no outcome; see package rights.
+type Placement struct {
+	Regions RegionList
+	// Hints holds those that have not ended.
+	Hints []Hint
+}
+
+// GetPlacement returns the live placement of an account.
+func (l *Ledger) GetPlacement(key AccountKey) Placement {
+	account := l.accounts.getRow(key)
+	placement := Placement{Regions: l.accounts.getRightsRegions(key, account)}
+	if account[2]&rowHasHints != 0 {
+		placement.Hints = slices.DeleteFunc(slices.Clone(l.accounts.hints[key]), func(hint Hint) bool { return hint.Deadline <= l.clock })
+	}
+	return placement
+}
+
+// PlacementScan is the position of a scan over a shard's accounts. The zero value is the start.
+type PlacementScan struct{ iterator accountIterator }
+
+// ScanPlacements examines the next rowCount accounts, and reports whether more follow. It calls visit for those with a local share
+// that a hint may claim, or that their rights regions do not allow here.
+func (l *Ledger) ScanPlacements(scan *PlacementScan, rowCount int, visit func(key AccountKey)) (hasMore bool) {
+	table, region := &l.accounts, l.options.Region
+	for range rowCount {
+		key, found := scan.iterator.takeNextKey(table)
+		if !found || !table.hasPlacements {
+			*scan = PlacementScan{}
+			return false
+		}
+		if account := table.getRow(key); account[2]&rowPlacementFlags != 0 && account[rowHeaderWords+region] != 0 {
+			if regions := table.getRightsRegions(key, account); account[2]&rowHasHints != 0 || !regions.Allows(region) {
+				visit(key)
+			}
+		}
+	}
+	return true
+}
+
+// newValidRegionList omits the regions that the cluster lacks.
+func (l *Ledger) newValidRegionList(regions []byte) RegionList {
+	list := NewRegionList(regions)
+	return NewRegionList(slices.DeleteFunc(list.GetRegions(), func(region byte) bool { return int(region) >= len(l.origins) }))
+}
+
+// updatePlacement must be called once with each hint and rights change, and with each posting of an account that has hints.
+func (l *Ledger) updatePlacement(record *Record, account row) {
+	switch record.Kind {
+	case KindRightsChange:
+		l.accounts.mergeRightsRegister(record.Account, account,
+			rightsRegister{record.GetDecisionTime(), uint8(record.origin), l.newValidRegionList(record.Detail)})
+	case KindHint:
+		l.applyHint(record.Account, record.getHint())
+	default:
+		l.spendHint(record)
+		return
+	}
+	l.notifyPlacementChange(record.Account)
+}
+
+func (l *Ledger) notifyPlacementChange(key AccountKey) {
+	if l.observer != nil {
+		l.observer.ObservePlacementChange(key)
+	}
+}
+
+// appendImagePlacement appends what the flags of account announce.
+func (t *accountTable) appendImagePlacement(block []byte, key AccountKey, account row) []byte {
+	if account[2]&rowOpenedWithRegions != 0 {
+		block = codec.AppendBytes(block, t.getOpeningRegions(account))
+	}
+	if account[2]&rowHasRightsRegister != 0 {
+		register := t.rightsRegisters[key]
+		block = codec.AppendBytes(append(binary.LittleEndian.AppendUint64(block, register.timestamp), register.origin), register.regions.GetRegions())
+	}
+	if account[2]&rowHasHints != 0 {
+		block = append(block, byte(len(t.hints[key])))
+		for _, hint := range t.hints[key] {
+			block = binary.AppendUvarint(append(block, byte(hint.Region), byte(hint.origin)), uint64(hint.Amount))
+			block = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(block, hint.Deadline), hint.timestamp)
+		}
+	}
+	return block
+}
+
+func (l *Ledger) loadImagePlacement(reader *codec.Reader, key AccountKey, account row) {
+	flags, lastRegion := account[2]&rowPlacementFlags, uint64(len(l.origins)-1)
+	account[2] &^= rowPlacementFlags
+	if flags&rowOpenedWithRegions != 0 {
+		l.accounts.setOpeningRegions(account, l.newValidRegionList(reader.ReadBytes()))
+	}
+	if flags&rowHasRightsRegister != 0 {
+		l.accounts.mergeRightsRegister(key, account, rightsRegister{reader.ReadUint64(), reader.ReadUint8(), l.newValidRegionList(reader.ReadBytes())})
+	}
+	if flags&rowHasHints != 0 {
+		for range reader.ReadUvarint(lastRegion + 1) {
+			hint := Hint{
+				Region: int(reader.ReadUvarint(lastRegion)), origin: int(reader.ReadUvarint(lastRegion)),
+				Amount: int64(reader.ReadUvarint(math.MaxInt64)), Deadline: reader.ReadUint64(), timestamp: reader.ReadUint64(),
+			}
+			l.accounts.setHint(key, hint, hint.Deadline)
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package shard
+
+import (
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// proposeHint proposes a hint for an account that exists here. It has no ID, so the region that receives it posts it.
+func (l *Leader) proposeHint(operation *call.Operation) {
+	if key, _ := l.ledger.FindAccount([]byte(operation.Account)); !l.ledger.HasRoomForHint(key) {
+		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has hints for %d accounts", l.shard, ledger.MaxHintedAccounts)
+		return
+	}
+	l.turn.Counters["hints"]++
+	l.proposeWrite(operation, pb.Reason_none, 0)
+}
+
+// buildAuthor returns the ledger.Posting.Author of a write. Cluster version 3 cannot store one.
+func (l *Leader) buildAuthor(operation *call.Operation) []byte {
+	tokenName := operation.Terms.GetTokenName()
+	switch {
+	case tokenName == "" || l.turn.ClusterVersion < version.V4:
+		return nil
+	case operation.Replay != nil:
+		return ledger.AppendAuthor(nil, operation.Replay.TokenName, tokenName)
+	default:
+		return ledger.AppendAuthor(nil, tokenName, "")
+	}
+}
