@@ -69,12 +69,17 @@ func (i *injector) isRepairable(flip flippedBit) bool {
 			return false
 		}
 	}
-	return len(copies) >= config.ReplicaCount && len(slices.CompactFunc(copies, bytes.Equal)) == 1 && !flip.isDeleted()
+	return len(copies) >= config.ReplicaCount && len(slices.CompactFunc(copies, bytes.Equal)) == 1 && !isZero(copies[0])
 }
 
-// isDeleted reports whether the block is in a hole, as archived history leaves it.
+// isZero reports whether data is from a hole. A block of history has a checksum, and so is never all zeros.
+func isZero(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
+
+// isDeleted reports whether the block is in the hole that archived history leaves at the start of a file. Any other block of zeros
+// is still damaged.
 func (f flippedBit) isDeleted() bool {
-	return bytes.HasPrefix(f.target.disk.GetContent(f.name)[f.offset/diskBlockSize*diskBlockSize:], make([]byte, diskBlockSize))
+	content := f.target.disk.GetContent(f.name)
+	return f.target.s.scenario.tuning.LocalHistory > 0 && isZero(content[:min(len(content), (f.offset/diskBlockSize+1)*diskBlockSize)])
 }
 
 func (f flippedBit) isPresent() bool {
