@@ -99,11 +99,11 @@ func (t *Table) FindRoute(region int) (int, bool) {
 	return region, false
 }
 
-// IsUnreachable reports whether a request that has waited for region's postings since startTime should stop waiting.
+// IsUnreachable reports whether a request that has waited for region's postings since startTime may be refused. The
+// silence before startTime does not suffice, since the link may have healed just before the request.
 func (t *Table) IsUnreachable(region int, startTime time.Duration) bool {
 	_, found := t.FindRoute(region)
-	health := t.peers[region].detector.getHealth(t.turn.Now, found)
-	return health == peerSilent || health == peerStalled && t.turn.Now-startTime >= UnreachableTimeout
+	return t.turn.Now-startTime >= UnreachableTimeout && t.peers[region].detector.getHealth(t.turn.Now, found) != peerAlive
 }
 
 // ObserveCut takes region's component of the applied cut.

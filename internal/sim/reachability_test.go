@@ -29,6 +29,20 @@ func TestCatchUpAfterAHealCausesNoRefusal(t *testing.T) {
 	run.requireNoRefusal()
 }
 
+// The delay stands for the time that the transport takes to reconnect.
+func TestDebitRightAfterAHealIsNotRefused(t *testing.T) {
+	const debitCount = 2 * defaultRegionCount
+	run := startIdleAccounts(t, 1, debitCount, wholeBalance)
+	run.isolateRegion(regionAP)
+	run.runFor(6 * time.Second)
+	run.scheduleAfter(850*time.Millisecond, run.unblockLinks)
+	for account := range debitCount {
+		run.sendPayment(pb.PaymentKind_withdrawal, account, account%defaultRegionCount, wholeBalance)
+		run.runFor(100 * time.Millisecond)
+	}
+	run.requireNoRefusal()
+}
+
 // requireNoRefusal retries the payments that timed out, and requires that all are confirmed.
 func (r *scriptedRun) requireNoRefusal() {
 	r.client.waitForCalls()

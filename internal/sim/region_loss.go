@@ -63,8 +63,6 @@ func (s *simulation) loseAndRestoreRegion() {
 	}
 	l.waitForEqualAudits()
 	s.waitUntilRecovered()
-	// A region may count a peer as unreachable for a second after it returns.
-	s.runFor(time.Second)
 	l.checkLostToken()
 	l.replayRecord()
 	s.openRegion(l.region)

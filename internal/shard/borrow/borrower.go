@@ -36,7 +36,7 @@ const (
 	creditWaitTimeout = time.Second
 	// reviewInterval is the longest that a queue goes without a review, which timeouts need.
 	reviewInterval = 25 * time.Millisecond
-	// priorityLifetime is how long a debit that timed out keeps its priority for a retry.
+	// priorityLifetime is how long a debit that timed out keeps its priority and its waiting time for a retry.
 	priorityLifetime = 5 * time.Second
 	// overtakeDivisor: a debit above this fraction of the largest waiting one may use the local share before it.
 	overtakeDivisor = 4
@@ -120,6 +120,7 @@ type sentRequest struct {
 
 type expiredDebit struct {
 	priority cut.Timestamp
+	ticket   barrier.Ticket
 	time     time.Duration
 }
 
@@ -218,7 +219,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key ledger.AccountKey
 	}
 	debit := &waitingDebit{operation: operation, amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.IssueTicket()}
 	if earlier, found := queue.expired[operation.PaymentId]; found {
-		debit.priority = earlier.priority
+		debit.priority, debit.ticket = earlier.priority, debit.ticket.ContinueWait(earlier.ticket)
 	}
 	index, _ := slices.BinarySearchFunc(queue.debits, debit.priority+1, func(queued *waitingDebit, priority cut.Timestamp) int {
 		return cmp.Compare(queued.priority, priority)
@@ -371,7 +372,7 @@ func (q *debitQueue) recordExpiry(debit *waitingDebit, now time.Duration) {
 	if q.expired == nil {
 		q.expired = map[string]expiredDebit{}
 	}
-	q.expired[strings.Clone(debit.operation.PaymentId)] = expiredDebit{debit.priority, now}
+	q.expired[strings.Clone(debit.operation.PaymentId)] = expiredDebit{debit.priority, debit.ticket, now}
 }
 
 // findRefusal returns the reason to refuse a debit that has passed its barrier and that the local share does not
