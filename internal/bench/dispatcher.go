@@ -167,7 +167,7 @@ func (d *dispatcher) completeFollowUp(item *request) bool {
 
 func (d *dispatcher) sendAttempt(item *request, consistencyToken string, now time.Duration) {
 	d.inFlightCount++
-	item.attempt.SentAt, item.attempt.Timeout = now, d.getCheckedTimeout()
+	item.attempt.SentAt, item.attempt.Timeout = now, d.getCheckedTimeout(item)
 	switch region := item.attempt.Region; {
 	case item.isReaction:
 		d.unsentReactions[region] = append(d.unsentReactions[region], item)

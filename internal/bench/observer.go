@@ -42,13 +42,13 @@ func (d *dispatcher) notifyObserver(item *request) {
 	d.Observer.ObserveConfirmation(confirmation)
 }
 
-// getCheckedTimeout returns the timeout to which the checker holds an attempt of the load, or 0. The SDK retries by
-// itself, so its own timeout is the only one that can be observed.
-func (d *dispatcher) getCheckedTimeout() time.Duration {
+// getCheckedTimeout returns the timeout to which the checker holds an attempt of item, or 0. The SDK retries by
+// itself, so its own timeout is the only one that can be observed. Reactions use it with every Interface.
+func (d *dispatcher) getCheckedTimeout(item *request) time.Duration {
 	switch {
 	case !d.CheckDeadlines || d.metrics == nil:
 		return 0
-	case d.Interface == InterfaceSDK:
+	case d.Interface == InterfaceSDK || item.isReaction:
 		return attemptTimeout + responseGrace
 	default:
 		return attemptTimeout
