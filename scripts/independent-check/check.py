@@ -167,18 +167,19 @@ def check_funds(writes: dict[str, Json], postings: Postings) -> None:
     # The fault of one node only causes an election. It explains a refusal only together with another in its region.
     restarts = find_intervals(["kill", "stop"], "start")
     node_faults = restarts + find_intervals(["pause"], "resume")
-    disconnections = find_intervals(["isolate", "partition"], "heal") + [
-        (node, start, find_witness_wait_end(node[:2], end) if (node, start, end) in restarts else end) for node, start, end in node_faults
+    # A region whose nodes return needs up to 1 s to elect leaders.
+    disconnections = find_intervals(["isolate", "partition"], "heal", "end") + [
+        (node, start, 1 + (find_witness_wait_end(node[:2], end) if (node, start, end) in restarts else end)) for node, start, end in node_faults
         if any(other != node and other[:2] == node[:2] and other_start < end and start < other_end
                for other, other_start, other_end in node_faults)]
-    outages = disconnections + find_intervals(["block", "loss"], "heal")
+    outages = disconnections + find_intervals(["block", "loss"], "heal", "end")
     for write in writes.values():
         reason = write["response"]["reason"]
         if reason == "rights_unavailable" and not write["body"].get("local_only"):
-            require("unavailable_needs_fault", any(start < write["end"] and write["start"] < end + 1 for _, start, end in outages), write)
+            require("unavailable_needs_fault", any(start < write["end"] and write["start"] < end for _, start, end in outages), write)
             # A third region relays around a blocked link, and packet loss may only cause timeouts.
             require("unavailable_needs_partition",
-                    any(start < write["end"] and write["start"] < end + 1 for _, start, end in disconnections), write)
+                    any(start < write["end"] and write["start"] < end for _, start, end in disconnections), write)
         if "rule" in write:
             require(write["rule"], reason in write["reasons"], write)
         if write["body"].get("local_only"):
