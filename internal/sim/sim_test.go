@@ -27,7 +27,11 @@ func TestEachFaultAlone(t *testing.T) {
 	for index, name := range ListFaults() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := Run(Options{Seed: uint64(100 + index), Faults: []string{name}, Duration: 1100 * time.Millisecond})
+			seed := uint64(100 + index)
+			if name == archiveFault {
+				seed |= 1 // Only odd seeds have an archive.
+			}
+			result := Run(Options{Seed: seed, Faults: []string{name}, Duration: 1100 * time.Millisecond})
 			require.NoError(t, result.Err)
 			require.Positive(t, result.Counters["sim_fault_"+name])
 		})
