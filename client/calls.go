@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
@@ -23,11 +25,13 @@ type callOptions struct {
 	id        string
 	hasID     bool
 	localOnly bool
-	keepOpen  bool
 	frozen    bool
 	freezeID  *string
 	reference string
 	metadata  map[string]string
+
+	keepOpen, allowExcess, allowMissing bool
+	holdTimeout                         *durationpb.Duration
 
 	allowPendingCredits bool
 }

@@ -28,22 +28,55 @@ func (c *Client) CreateHold(
 	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_CreateHold{CreateHold: request}})
 }
 
+// WithHoldTimeout makes [Client.AdjustHold] restart the hold with a positive timeout. By default it keeps its deadline.
+func WithHoldTimeout(timeout time.Duration) CallOption {
+	return func(o *callOptions) { o.holdTimeout = durationpb.New(timeout) }
+}
+
+// AdjustHold raises or lowers an open hold to a total of amount minor units, which includes its captures. The adjustment's ID
+// must have the prefix of holdID, as a minted one does.
+func (c *Client) AdjustHold(ctx context.Context, payerID, holdID string, amount int64, options ...CallOption) (*pb.WriteResponse, error) {
+	o := collectOptions(options)
+	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_AdjustHold{AdjustHold: &pb.AdjustHoldRequest{
+		AccountId: payerID, HoldId: holdID, Id: o.id, Amount: amount, Timeout: o.holdTimeout, LocalOnly: o.localOnly,
+		Reference: o.reference, Metadata: o.metadata,
+	}}})
+}
+
+// WithAllowExcess lets a capture take what its hold lacks from the available balance, also after the hold's expiry.
+func WithAllowExcess() CallOption { return func(o *callOptions) { o.allowExcess = true } }
+
 // CaptureHold pays amount minor units of a hold to its payee. The capture's ID must have the prefix of holdID, as a
 // minted one does.
 func (c *Client) CaptureHold(
 	ctx context.Context, payerID, holdID string, amount int64, options ...CallOption,
 ) (*pb.WriteResponse, error) {
-	o := collectOptions(options)
-	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
-		AccountId: payerID, HoldId: holdID, Id: o.id, Amount: amount, KeepOpen: o.keepOpen, Reference: o.reference, Metadata: o.metadata,
-	}}})
+	return c.executeCapture(ctx, &pb.CaptureHoldRequest{AccountId: payerID, HoldId: holdID, Amount: amount}, options)
 }
+
+// CaptureHoldToPayees is [Client.CaptureHold] for the sum over payees, which must include the hold's payee.
+func (c *Client) CaptureHoldToPayees(
+	ctx context.Context, payerID, holdID string, payees []*pb.Payee, options ...CallOption,
+) (*pb.WriteResponse, error) {
+	return c.executeCapture(ctx, &pb.CaptureHoldRequest{AccountId: payerID, HoldId: holdID, Payees: payees}, options)
+}
+
+func (c *Client) executeCapture(ctx context.Context, request *pb.CaptureHoldRequest, options []CallOption) (*pb.WriteResponse, error) {
+	o := collectOptions(options)
+	request.Id, request.Reference, request.Metadata = o.id, o.reference, o.metadata
+	// local_only is part of the body, and programs that pass it to every call must keep getting the answer to a repeated capture.
+	request.KeepOpen, request.AllowExcess, request.LocalOnly = o.keepOpen, o.allowExcess, o.localOnly && o.allowExcess
+	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_CaptureHold{CaptureHold: request}})
+}
+
+// WithAllowMissing confirms a void whose hold has not arrived. That hold is then refused with hold_closed.
+func WithAllowMissing() CallOption { return func(o *callOptions) { o.allowMissing = true } }
 
 // VoidHold releases the rest of a hold. The void's ID must have the prefix of holdID, as a minted one does.
 func (c *Client) VoidHold(ctx context.Context, payerID, holdID string, options ...CallOption) (*pb.WriteResponse, error) {
 	o := collectOptions(options)
 	return c.executeWrite(ctx, o, &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{
-		AccountId: payerID, HoldId: holdID, Id: o.id, Reference: o.reference, Metadata: o.metadata,
+		AccountId: payerID, HoldId: holdID, Id: o.id, AllowMissing: o.allowMissing, Reference: o.reference, Metadata: o.metadata,
 	}}})
 }
 

@@ -131,7 +131,7 @@ func (c *Client) reserveCapacity(count int) error {
 // assignID mints the ID of a payment that has none. It returns the account whose shard executes request.
 func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writeID string) {
 	var paymentID *string
-	// A capture, void or refund belongs to the region that owns relatedID.
+	// An adjustment, capture, void or refund belongs to the region that owns relatedID.
 	var relatedID string
 	switch {
 	case request.GetTransfer() != nil:
@@ -142,6 +142,9 @@ func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writ
 		accountID, paymentID = request.GetWithdraw().GetAccountId(), &request.GetWithdraw().Id
 	case request.GetCreateHold() != nil:
 		accountID, paymentID = request.GetCreateHold().GetAccountId(), &request.GetCreateHold().Id
+	case request.GetAdjustHold() != nil:
+		accountID, paymentID = request.GetAdjustHold().GetAccountId(), &request.GetAdjustHold().Id
+		relatedID = request.GetAdjustHold().GetHoldId()
 	case request.GetCaptureHold() != nil:
 		accountID, paymentID = request.GetCaptureHold().GetAccountId(), &request.GetCaptureHold().Id
 		relatedID = request.GetCaptureHold().GetHoldId()

@@ -75,7 +75,7 @@ func (f *paymentFlags) newExternalPaymentRunner(
 	}
 }
 
-// runFollowUp is runPayment for a capture, void or refund, whose ID has the prefix of relatedID.
+// runFollowUp is runPayment for an adjustment, capture, void or refund, whose ID has the prefix of relatedID.
 func (f *paymentFlags) runFollowUp(command *cobra.Command, relatedID string, send sendFunction) error {
 	if _, name := ids.Split(relatedID); name == "" {
 		return fmt.Errorf("ID %q: expected <region>.<name>", relatedID)

@@ -13,7 +13,7 @@ import (
 
 func newHoldCommand() *cobra.Command {
 	command := newParentCommand("hold", "Authorise a payment, and capture or void it later")
-	command.AddCommand(newHoldCreateCommand(), newHoldCaptureCommand(), newHoldVoidCommand(), newHoldGetCommand())
+	command.AddCommand(newHoldCreateCommand(), newHoldAdjustCommand(), newHoldCaptureCommand(), newHoldVoidCommand(), newHoldGetCommand())
 	return command
 }
 
@@ -30,8 +30,8 @@ func newHoldCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if lifetime <= 0 {
-				return fmt.Errorf("--expires-in is %s, expected a positive duration", lifetime)
+			if err := validateLifetime(lifetime); err != nil {
+				return err
 			}
 			return flags.runPayment(command, arguments[0],
 				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
@@ -44,16 +44,58 @@ func newHoldCreateCommand() *cobra.Command {
 	return command
 }
 
-func newHoldCaptureCommand() *cobra.Command {
+func validateLifetime(lifetime time.Duration) error {
+	if lifetime <= 0 {
+		return fmt.Errorf("--expires-in is %s, expected a positive duration", lifetime)
+	}
+	return nil
+}
+
+func newHoldAdjustCommand() *cobra.Command {
 	var flags paymentFlags
-	var keepOpen bool
+	var lifetime time.Duration
 	command := &cobra.Command{
-		Use:     "capture PAYER HOLD_ID AMOUNT",
-		Short:   "Pay minor units of a hold to its payee, and release the rest",
-		Example: "  escrowdb hold capture us.alice us.stay-17 18450",
+		Use:     "adjust PAYER HOLD_ID AMOUNT",
+		Short:   "Raise or lower a hold to a new total in minor units, or extend it",
+		Example: "  escrowdb hold adjust us.alice us.stay-17 26000 --expires-in 96h",
 		Args:    requireArgumentCount(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			amount, err := money.ParseAmount("AMOUNT", arguments[2], 1)
+			var timeout []client.CallOption
+			if err == nil && command.Flags().Changed("expires-in") {
+				timeout, err = append(timeout, client.WithHoldTimeout(lifetime)), validateLifetime(lifetime)
+			}
+			if err != nil {
+				return err
+			}
+			return flags.runFollowUp(command, arguments[1],
+				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
+					return ledger.AdjustHold(command.Context(), arguments[0], arguments[1], amount, append(options, timeout...)...)
+				})
+		},
+	}
+	flags.registerDebitFlags(command)
+	command.Flags().DurationVar(&lifetime, "expires-in", 0, "how long the hold lasts from now (default: it keeps its deadline)")
+	return command
+}
+
+func newHoldCaptureCommand() *cobra.Command {
+	var flags paymentFlags
+	var keepOpen, allowExcess bool
+	command := &cobra.Command{
+		Use:   "capture PAYER HOLD_ID {AMOUNT | PAYEE AMOUNT [PAYEE AMOUNT]...}",
+		Short: "Pay minor units of a hold to its payee, or split them with others, and release the rest",
+		Example: "  escrowdb hold capture us.alice us.stay-17 18450\n" +
+			"  escrowdb hold capture us.alice us.stay-17 eu.hotel 20600 us.fees 400 --allow-excess",
+		Args: requireArguments(func(count int) bool { return count == 3 || (count > 3 && count%2 == 0) }),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			var amount int64
+			var payees []*pb.Payee
+			if len(arguments) == 3 {
+				amount, err = money.ParseAmount("AMOUNT", arguments[2], 1)
+			} else {
+				payees, err = parsePayees(arguments[2:])
+			}
 			if err != nil {
 				return err
 			}
@@ -62,17 +104,25 @@ func newHoldCaptureCommand() *cobra.Command {
 					if keepOpen {
 						options = append(options, client.WithKeepOpen())
 					}
+					if allowExcess {
+						options = append(options, client.WithAllowExcess())
+					}
+					if payees != nil {
+						return ledger.CaptureHoldToPayees(command.Context(), arguments[0], arguments[1], payees, options...)
+					}
 					return ledger.CaptureHold(command.Context(), arguments[0], arguments[1], amount, options...)
 				})
 		},
 	}
-	flags.registerPaymentFlags(command)
+	flags.registerDebitFlags(command)
 	command.Flags().BoolVar(&keepOpen, "keep-open", false, "keep the rest for later captures")
+	command.Flags().BoolVar(&allowExcess, "allow-excess", false, "take what the hold lacks from the available balance, also after its expiry")
 	return command
 }
 
 func newHoldVoidCommand() *cobra.Command {
 	var flags paymentFlags
+	var allowMissing bool
 	command := &cobra.Command{
 		Use:     "void PAYER HOLD_ID",
 		Short:   "Release the rest of a hold",
@@ -81,11 +131,15 @@ func newHoldVoidCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runFollowUp(command, arguments[1],
 				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {
+					if allowMissing {
+						options = append(options, client.WithAllowMissing())
+					}
 					return ledger.VoidHold(command.Context(), arguments[0], arguments[1], options...)
 				})
 		},
 	}
 	flags.registerPaymentFlags(command)
+	command.Flags().BoolVar(&allowMissing, "allow-missing", false, "confirm the void although the hold has not arrived, and refuse that hold")
 	return command
 }
 

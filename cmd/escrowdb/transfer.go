@@ -10,6 +10,18 @@ import (
 	"woodhaven.example/escrowdb/internal/money"
 )
 
+// parsePayees parses pairs of PAYEE and AMOUNT.
+func parsePayees(arguments []string) (payees []*pb.Payee, _ error) {
+	for pair := range slices.Chunk(arguments, 2) {
+		amount, err := money.ParseAmount("AMOUNT for "+pair[0], pair[1], 1)
+		if err != nil {
+			return nil, err
+		}
+		payees = append(payees, &pb.Payee{To: pair[0], Amount: amount})
+	}
+	return payees, nil
+}
+
 func newTransferCommand() *cobra.Command {
 	var flags paymentFlags
 	command := &cobra.Command{
@@ -18,13 +30,9 @@ func newTransferCommand() *cobra.Command {
 		Example: "  escrowdb transfer us.alice eu.bob 1250\n  escrowdb transfer us.alice eu.bob 1200 us.fees 50 --id us.order-17",
 		Args:    requireArguments(func(count int) bool { return count >= 3 && count%2 == 1 }),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var payees []*pb.Payee
-			for pair := range slices.Chunk(arguments[1:], 2) {
-				amount, err := money.ParseAmount("AMOUNT for "+pair[0], pair[1], 1)
-				if err != nil {
-					return err
-				}
-				payees = append(payees, &pb.Payee{To: pair[0], Amount: amount})
+			payees, err := parsePayees(arguments[1:])
+			if err != nil {
+				return err
 			}
 			return flags.runPayment(command, arguments[0],
 				func(ledger *client.Client, options []client.CallOption) (*pb.WriteResponse, error) {

@@ -57,8 +57,10 @@ func (c *FeedConsumer) applyChange(change *pb.Payment) {
 		addAmount(&account.held, change.GetHeldChange())
 	case pb.PaymentKind_hold:
 		addAmount(&account.held, change.GetAmount())
+	case pb.PaymentKind_hold_adjustment:
+		addAmount(&account.held, change.GetHeldChange())
 	case pb.PaymentKind_capture:
-		addAmount(&account.held, -change.GetAmount())
+		addAmount(&account.held, change.GetExcess()-change.GetAmount())
 		fallthrough
 	case pb.PaymentKind_withdrawal, pb.PaymentKind_transfer, pb.PaymentKind_refund:
 		addAmount(&account.balance, -change.GetAmount())

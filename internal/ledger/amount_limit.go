@@ -2,6 +2,7 @@ package ledger
 
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
@@ -22,7 +23,7 @@ func (l *Ledger) encodeAmountLimit(write *Write, result *Result) []byte {
 	default:
 		return nil
 	}
-	l.derivedBuffer = (&Progress{Remaining: limit}).appendTo(l.derivedBuffer[:0])
+	l.derivedBuffer = (&Progress{Remaining: money.AddSaturating(limit, result.PaidAmount)}).appendTo(l.derivedBuffer[:0])
 	return l.derivedBuffer
 }
 

@@ -67,6 +67,16 @@ type Write struct {
 	evidence []byte
 }
 
+// paysCurrency reports whether all of w.Payees have currency.
+func (w *Write) paysCurrency(currency money.Currency) bool {
+	for _, payee := range w.Payees {
+		if payee.Currency != currency {
+			return false
+		}
+	}
+	return true
+}
+
 // AppendClock appends the command that raises the shard's clock to the leader's wall time.
 func AppendClock(entry []byte, wallTime cut.Timestamp) []byte {
 	return binary.LittleEndian.AppendUint64(append(entry, commandClock), wallTime)
@@ -301,7 +311,7 @@ type Result struct {
 	Timestamp cut.Timestamp
 	// HoldDeadline is the GetAgreedDeadline of a decided write.
 	HoldDeadline cut.Timestamp
-	// PaidAmount is the part of an undecided write that a restore has kept.
+	// PaidAmount is the part of an undecided write that the share need not fund, since its hold or a restore has.
 	PaidAmount int64
 	// Remaining is the rest of the hold or payment that a refused amount exceeds. Only postWrite reads it.
 	Remaining int64
@@ -309,11 +319,13 @@ type Result struct {
 	Account AccountKey
 	// IDHash is the HashWriteID of a deferred write.
 	IDHash uint64
-	// PayeeID is set for a confirmed capture, whose request names no payee.
+	// PayeeID is set for a confirmed capture whose request names no payee.
 	PayeeID []byte
 	// Author is the Posting.Author of a decided write.
 	Author []byte
 }
+
+func (r *Result) isConfirmed() bool { return r.Outcome == Decided && r.Refusal == pb.Reason_none }
 
 // GrantResult answers one grant command. Amount is 0 if there was nothing to grant.
 type GrantResult struct {

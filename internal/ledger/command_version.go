@@ -48,6 +48,9 @@ func GetCommandVersion(command []byte) version.Number {
 		if len(posting.GetRightsRegions()) > 0 {
 			return version.V4
 		}
+		if posting.hasHoldOption(^KeepOpen) || posting.isSplitCapture() {
+			return version.V4
+		}
 		used.kind, used.nameEncoding = posting.Kind, nameEncoding(command[1]>>nameEncodingShift)
 		used.role, used.reason = posting.Role, toStoredReason(posting.Refusal)
 	}

@@ -123,23 +123,14 @@ func (l *Ledger) CollectEvidence(write *Write, horizon int) (err error) {
 func (l *Ledger) lookUpWrite(write *Write) error {
 	idHash, region := shortenIDHash(hashAccountID(write.AccountID)), l.options.Region
 	err := l.findCandidates(newPaymentKey(idHash, region, &write.PaymentName))
-	var hold Hold
 	var relatedErr error
 	switch {
 	case write.Kind == KindOpening && write.OpensFrozen:
 		relatedErr = l.findCandidates(newPaymentKey(idHash, region, &openingFreezeName))
 	case write.Kind == KindHold:
-		var found bool
-		if found, relatedErr = l.FindHold(write.AccountID, region, []byte(write.PaymentName.String()), &hold); found && relatedErr == nil && write.Answer != nil {
-			_, relatedErr = l.isVoidedByRestore(&hold)
-		}
-		if write.Answer != nil {
-			key, _ := l.accounts.find(write.AccountID)
-			sibling := Posting{Kind: KindVoid, Account: key, Detail: AppendVoidDetail(nil, write.PaymentName.String())}
-			relatedErr = cmp.Or(relatedErr, l.findCandidates(newExpiryKey(&sibling, region)))
-		}
+		relatedErr = l.lookUpHold(write, []byte(write.PaymentName.String()))
 	case write.Kind.followsHold():
-		_, relatedErr = l.FindHold(write.AccountID, region, write.GetRelatedName(), &hold)
+		relatedErr = l.lookUpHold(write, write.GetRelatedName())
 	case write.Kind == KindRefund:
 		relatedErr = l.lookUpRefunds(*write)
 	case write.Kind.changesFreezes():
@@ -155,6 +146,20 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 		}
 	}
 	return cmp.Or(err, relatedErr)
+}
+
+func (l *Ledger) lookUpHold(write *Write, holdName []byte) error {
+	var hold Hold
+	found, err := l.FindHold(write.AccountID, l.options.Region, holdName, &hold)
+	if write.Answer == nil {
+		return err
+	}
+	if found && err == nil {
+		_, err = l.isVoidedByRestore(&hold)
+	}
+	key, _ := l.accounts.find(write.AccountID)
+	sibling := Posting{Kind: KindVoid, Account: key, Detail: AppendVoidDetail(nil, string(holdName), 0)}
+	return cmp.Or(err, l.findCandidates(newExpiryKey(&sibling, l.options.Region)))
 }
 
 func (l *Ledger) lookUpRefunds(refund Write) (err error) {

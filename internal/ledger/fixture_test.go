@@ -135,7 +135,7 @@ func (c *testCluster) applyWrites(region int, writes ...Write) []Result {
 }
 
 func listNamedPayees(w *Write) []*pb.Payee {
-	if !w.Kind.namesPayees() {
+	if !w.Kind.namesPayees() && !w.isSplitCapture() {
 		return nil
 	}
 	return w.GetPayees()
@@ -284,11 +284,15 @@ func newHold(payerID, name, payeeID string, amount int64) Write {
 }
 
 func newCapture(payerID, name, holdName string, amount int64, keepOpen bool) Write {
-	return newWrite(KindCapture, payerID, name, amount, AppendCaptureDetail(nil, holdName, keepOpen))
+	var options HoldOptions
+	if keepOpen {
+		options = KeepOpen
+	}
+	return newWrite(KindCapture, payerID, name, amount, AppendCaptureDetail(nil, holdName, options, nil))
 }
 
 func newVoid(payerID, name, holdName string) Write {
-	return newWrite(KindVoid, payerID, name, 0, AppendVoidDetail(nil, holdName))
+	return newWrite(KindVoid, payerID, name, 0, AppendVoidDetail(nil, holdName, 0))
 }
 
 func newRefund(payeeID, name, payerID, originalName string, originalAmount, amount int64) Write {

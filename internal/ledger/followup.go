@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -11,58 +9,11 @@ import (
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/storage"
-	"woodhaven.example/escrowdb/internal/version"
 )
 
-// Progress is the state of a hold, or of a payment's refunds, after one posting.
-//
-// Captures, voids, expiries and refunds are follow-ups of an earlier payment. Each stores the state that it leaves,
-// and is indexed under that payment and its own sequence number. The current state is therefore the Progress of the
-// last follow-up, which takes a logarithmic number of index lookups to find, and no memory.
-type Progress struct {
-	// Sequence counts a payment's follow-ups from 1. It is 0 in the hold itself.
-	Sequence uint64
-	// Remaining is what can still be captured or refunded.
-	Remaining int64
-
-	// The other fields are not used by refunds.
-
-	// Released is what this posting returned from the held amount to the share.
-	Released int64
-	Hold     OpenHold
-	PayeeKey AccountKey
-	// PayeeID is stored in captures only.
-	PayeeID []byte
-	// HasAgreedDate is stored in holds only, from version.V4. Without it, the date and deadline may be behind by any amount.
-	HasAgreedDate bool
+func (k Kind) followsHold() bool {
+	return k == KindCapture || k == KindVoid || k == KindExpiry || k == KindAdjustment
 }
-
-func (p *Progress) appendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, p.Sequence), uint64(p.Remaining))
-	buffer = p.Hold.appendTo(binary.AppendUvarint(buffer, uint64(p.Released)))
-	return codec.AppendBytes(binary.AppendUvarint(buffer, uint64(p.PayeeKey)), p.PayeeID)
-}
-
-// GetProgress returns the Progress of a confirmed hold or follow-up.
-func (p *Posting) GetProgress() Progress {
-	reader := codec.NewReader(p.Derived)
-	return Progress{
-		Sequence: reader.ReadUvarint(math.MaxUint64), Remaining: int64(reader.ReadUvarint(math.MaxInt64)),
-		Released: int64(reader.ReadUvarint(math.MaxInt64)), Hold: readOpenHold(&reader),
-		PayeeKey: AccountKey(reader.ReadUvarint(math.MaxUint32)), PayeeID: reader.ReadBytes(), HasAgreedDate: reader.HasMore(),
-	}
-}
-
-// setProgress stores progress in posting, where it is valid until the next call.
-func (l *Ledger) setProgress(posting *Posting, progress *Progress) {
-	l.derivedBuffer = progress.appendTo(l.derivedBuffer[:0])
-	if posting.Kind == KindHold && l.version >= version.V4 && !l.expiry.mayLag {
-		l.derivedBuffer = append(l.derivedBuffer, 1)
-	}
-	posting.Derived = l.derivedBuffer
-}
-
-func (k Kind) followsHold() bool { return k == KindCapture || k == KindVoid || k == KindExpiry }
 
 // namesPayees reports whether a request of this kind names payees, which the leader resolves.
 func (k Kind) namesPayees() bool { return k == KindDebit || k == KindHold || k == KindRefund }
@@ -77,7 +28,7 @@ func (p *Posting) GetSource() Kind {
 	case len(p.Derived) == 0:
 		return KindDebit
 	default:
-		return Kind(p.Derived[0])
+		return Kind(p.Derived[0] &^ creditDetachedBit)
 	}
 }
 

@@ -222,7 +222,9 @@ func (l *Ledger) appendIndexKeys(keys []storage.IndexKey, record *Record, accoun
 		keys = append(keys, newPaymentKey(account.getIDHash(), record.origin, &record.PaymentName))
 	}
 	if record.Kind.followsHold() || record.Kind == KindRefund {
-		keys = append(keys, newFollowUpKey(&record.Posting, record.origin, record.GetProgress().Sequence))
+		if sequence := record.GetProgress().Sequence; sequence > 0 {
+			keys = append(keys, newFollowUpKey(&record.Posting, record.origin, sequence))
+		}
 	} else if record.Kind == KindRecorded {
 		if write := record.Posting; write.unwrapRecorded() == nil && write.Kind == KindRefund {
 			keys = append(keys, newFollowUpKey(&write, record.origin, write.GetProgress().Sequence))
@@ -271,7 +273,7 @@ func (l *Ledger) findNamedPayment(accountID []byte, origin int, name *Name, reco
 			record.PaymentName.isEqual(name) && string(recordAccountID) == string(accountID)
 	}
 	found, err := l.findRecord(key, record, matches)
-	// A hold that a replay has reopened has a later part, whatever the role of its first.
+	// A hold that a replay has reopened has a later part, whatever the role of its first. So may a tombstone.
 	if found != 0 && (record.Role != 0 || (record.Kind == KindHold && len(l.candidates) > 1)) {
 		err = l.mergeParts(key, record, matches)
 	}

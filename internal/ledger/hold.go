@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -12,9 +13,11 @@ import (
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/money"
 )
 
-// OpenHold is all that memory holds of an open hold: when it expires, and where it is in its origin's stream.
+// OpenHold is all that memory holds of an open hold: when it expires, and where the hold or adjustment that set that deadline is
+// in its origin's stream.
 type OpenHold struct {
 	Deadline cut.Timestamp
 	Offset   uint64
@@ -43,25 +46,20 @@ func AppendHoldDetail(buffer []byte, timeout time.Duration, payees []*pb.Payee) 
 }
 
 // AppendVoidDetail appends the Detail of a void.
-func AppendVoidDetail(buffer []byte, holdName string) []byte {
-	return codec.AppendBytes(buffer, holdName)
-}
-
-// AppendCaptureDetail appends the Detail of a capture.
-func AppendCaptureDetail(buffer []byte, holdName string, keepOpen bool) []byte {
-	if keepOpen {
-		return append(codec.AppendBytes(buffer, holdName), 1)
+func AppendVoidDetail(buffer []byte, holdName string, options HoldOptions) []byte {
+	if buffer = codec.AppendBytes(buffer, holdName); options == 0 {
+		return buffer
 	}
-	return append(codec.AppendBytes(buffer, holdName), 0)
+	return append(buffer, byte(options))
 }
 
-func (p *Posting) keepsHoldOpen() bool {
-	return p.Kind == KindCapture && p.Detail[len(p.Detail)-1] == 1
-}
-
+// getHoldTimeout returns the timeout of a hold or adjustment.
 func (p *Posting) getHoldTimeout() uint64 {
-	timeout, _ := binary.Uvarint(p.Detail)
-	return timeout
+	reader := codec.NewReader(p.Detail)
+	if p.Kind == KindAdjustment {
+		reader.ReadBytes()
+	}
+	return reader.ReadUvarint(math.MaxUint64)
 }
 
 // GetReleased returns what a capture, void or expiry moves from the held amount to the share.
@@ -69,7 +67,17 @@ func (p *Posting) GetReleased() int64 {
 	if p.Role == RoleUnreserved {
 		return -p.Amount
 	}
-	return p.GetProgress().Released
+	progress := p.GetProgress()
+	return progress.Released - min(0, progress.Drawn)
+}
+
+// getNetReleased returns what an adjustment, capture, void or expiry adds to the share.
+func (p *Posting) getNetReleased() int64 {
+	if p.Role == RoleUnreserved {
+		return -p.Amount
+	}
+	progress := p.GetProgress()
+	return progress.Released - progress.Drawn
 }
 
 // CountOpenHolds returns the number of this region's open holds.
@@ -80,6 +88,34 @@ type Hold struct {
 	Record
 	// Last is the hold itself if it has no follow-up.
 	Last Record
+}
+
+// GetAmount returns the hold's total after its adjustments.
+func (h *Hold) GetAmount() int64 { return cmp.Or(h.Last.GetProgress().Totals.Amount, h.Amount) }
+
+// GetCaptured returns the sum of the hold's captures, up to math.MaxInt64.
+func (h *Hold) GetCaptured() int64 {
+	last := h.Last.GetProgress()
+	return money.AddSaturating(max(0, h.GetAmount()-last.Remaining-last.Released-last.Totals.EarlierReleased), last.Totals.Excess)
+}
+
+// GetState returns whether the hold is open, or what closed it. See also IsHoldStateUnknown.
+func (h *Hold) GetState() pb.HoldState {
+	switch last := h.Last.GetProgress(); {
+	case last.Remaining > 0:
+		return pb.HoldState_open
+	case h.Last.Kind == KindVoid:
+		return pb.HoldState_voided
+	case h.Last.Kind == KindExpiry || (h.Last.Kind == KindAdjustment && last.Totals.EarlierReleased > 0):
+		return pb.HoldState_expired
+	default:
+		return pb.HoldState_captured
+	}
+}
+
+func (h *Hold) getPayeeID() (payeeID []byte) {
+	h.visitPayees(func(accountID []byte, _ int64) { payeeID = accountID })
+	return payeeID
 }
 
 // FindHold reads into hold the confirmed hold that origin made under the given name on an account.
@@ -105,7 +141,7 @@ func (l *Ledger) loadLastChange(hold *Hold) error {
 // prepareHold is checkWrite for a hold. It also sets the hold's Progress.
 func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 	result := l.checkWrite(write, write.Account, exists)
-	if result.Outcome == Decided && result.Refusal == pb.Reason_none {
+	if result.isConfirmed() {
 		open := l.newOpenHold(write)
 		l.setProgress(&write.Posting, &Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
 		l.expiry.observeHold(open)
@@ -113,44 +149,52 @@ func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 	return result
 }
 
-// prepareSettlement is checkWrite for a capture or a void. It also sets the write's Progress and payee. A freeze does
-// not stop a capture, since the money was promised before it.
+// prepareSettlement is checkWrite for an adjustment, capture or void. It also sets the write's Progress and payee.
 func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	var hold Hold
 	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
-	if err != nil || !found || !exists {
+	options, _ := write.getHoldOptions()
+	switch {
+	case err == nil && !found && options&AllowMissing != 0:
+		return l.prepareMissingVoid(write, exists)
+	case err != nil || !found || !exists:
 		return Result{Refusal: pb.Reason_hold_not_found}, err
 	}
 	// The refusal hold_expired promises that the money is available again.
 	expired, err := l.expireIfDue(&hold)
-	progress := hold.Last.GetProgress()
+	if expired && err == nil {
+		err = l.loadLastChange(&hold)
+	}
+	last := hold.Last.GetProgress()
 	switch {
-	case expired || hold.Last.Kind == KindExpiry:
-		return Result{Refusal: pb.Reason_hold_expired}, err
-	case progress.Remaining == 0:
+	case err != nil:
+		return Result{}, err
+	case options&AllowExcess != 0 && !l.isEnded(&hold):
+		return l.prepareCapture(write, &hold, &last), nil
+	case last.Remaining == 0 && hold.GetState() == pb.HoldState_expired:
+		return Result{Refusal: pb.Reason_hold_expired}, nil
+	case last.Remaining == 0:
 		return Result{Refusal: pb.Reason_hold_closed}, nil
-	case write.Amount > progress.Remaining:
-		return Result{Refusal: pb.Reason_amount_exceeds_hold, Remaining: progress.Remaining}, nil
+	case write.Kind == KindAdjustment:
+		return l.prepareAdjustment(write, &hold), nil
+	case write.Amount > last.Remaining:
+		return Result{Refusal: pb.Reason_amount_exceeds_hold, Remaining: last.Remaining}, nil
+	case write.Kind == KindCapture:
+		return l.prepareCapture(write, &hold, &last), nil
 	}
-	next := progress.getNext(write.Amount, write.keepsHoldOpen())
-	if write.Kind == KindCapture {
-		hold.visitPayees(func(payeeID []byte, _ int64) { next.PayeeID = payeeID })
-		write.Payees = append(write.Payees[:0], Payee{Shard: ids.GetShard(string(next.PayeeID), l.options.ShardCount), Key: next.PayeeKey})
-	}
-	l.setProgress(&write.Posting, &next)
-	return Result{PayeeID: next.PayeeID}, nil
+	l.setProgress(&write.Posting, new(last.getNext(0, false)))
+	return Result{}, nil
 }
 
-// getNext returns a hold's Progress after capturing an amount, which may be 0.
-func (p *Progress) getNext(captured int64, keepOpen bool) Progress {
-	next := Progress{Sequence: p.Sequence + 1, Remaining: p.Remaining - captured, Hold: p.Hold, PayeeKey: p.PayeeKey}
-	if !keepOpen {
-		next.Released, next.Remaining = next.Remaining, 0
-	}
-	return next
+// isEnded reports whether a void or a final capture has closed hold, or may have. Any other hold accepts a capture with AllowExcess.
+func (l *Ledger) isEnded(hold *Hold) bool {
+	last := &hold.Last
+	return last.GetProgress().Remaining == 0 &&
+		(last.Kind == KindHold || last.Kind == KindVoid || (last.Kind == KindCapture && !last.keepsHoldOpen()) || l.IsHoldStateUnknown(hold))
 }
 
-// readOwnHold returns the hold at offset in this region's stream.
+// readOwnHold returns the hold at offset in this region's stream. If an adjustment is there, the Record is that adjustment under
+// the hold's name, so an expiry needs no lookup of the hold, which a summary may hide.
 func (l *Ledger) readOwnHold(offset uint64) (hold Hold, err error) {
 	hold.origin, hold.offset = l.options.Region, offset
 	if l.evidence.isCollecting && offset < l.GetOwnStreamEnd(l.evidence.horizon) {
@@ -165,8 +209,11 @@ func (l *Ledger) readOwnHold(offset uint64) (hold Hold, err error) {
 	if err != nil {
 		return hold, err
 	}
-	if hold.Kind != KindHold || hold.IsRefused() {
+	if (hold.Kind != KindHold && hold.Kind != KindAdjustment) || hold.IsRefused() {
 		return hold, fmt.Errorf("%w: there is no hold at offset %d", ErrInvariant, offset)
+	}
+	if hold.Kind == KindAdjustment {
+		hold.PaymentName = NewName(hold.GetRelatedName())
 	}
 	err = l.loadLastChange(&hold)
 	return hold, err

@@ -277,7 +277,7 @@ func (l *Ledger) updateRepairState(record *Record) {
 	if l.replay != nil && record.origin == l.options.Region && (record.IsSummary() || record.Kind == KindRecorded) {
 		l.updateSummarizedPeriods(&record.Posting)
 	}
-	if l.replay != nil && record.origin == l.options.Region && record.IsPartial() && record.Kind.namesPayees() {
+	if l.replay != nil && record.origin == l.options.Region && record.IsPartial() && (record.Kind.namesPayees() || record.isDetachedCapture()) {
 		l.addReconstructedDebit(&record.Posting)
 	}
 	l.advances.observePosting(&record.Posting, record.origin == l.options.Region)
@@ -347,7 +347,12 @@ func (l *Ledger) updateOpenHolds(record *Record) {
 			l.openHolds.ReplaceOrInsert(progress.Hold)
 		}
 	case record.Kind.followsHold():
-		if progress := record.GetProgress(); progress.Remaining == 0 {
+		progress := record.GetProgress()
+		if progress.Replaced != (OpenHold{}) {
+			l.openHolds.Delete(progress.Replaced)
+			l.openHolds.ReplaceOrInsert(progress.Hold)
+		}
+		if progress.Remaining == 0 {
 			l.openHolds.Delete(progress.Hold)
 		}
 	}

@@ -207,7 +207,7 @@ func (o *testOrigin) postRandomly(count int) cut.Timestamp {
 		case draw == 6 && o.lastHold.Kind == KindHold:
 			capture := o.newWrite(KindCapture, 20)
 			capture.AccountID, capture.Detail = o.lastHold.AccountID, AppendCaptureDetail(nil, o.lastHold.PaymentName.String(),
-				o.random.IntN(2) == 0)
+				KeepOpen*HoldOptions(1-o.random.IntN(2)), nil)
 			o.mustApply(AppendWrite(nil, &capture))
 		default:
 			o.mustApply(AppendWrite(nil, new(o.newWrite([]Kind{KindDeposit, KindWithdrawal, KindDebit}[draw%3], 1+o.random.Int64N(600)))))

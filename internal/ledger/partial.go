@@ -46,6 +46,9 @@ func (l *Ledger) mergeParts(key storage.IndexKey, record *Record, matches func()
 	if err != nil {
 		return err
 	}
+	if len(parts) > 1 {
+		parts = slices.DeleteFunc(parts, func(part Record) bool { return part.IsTombstone() })
+	}
 	slices.SortFunc(parts, func(a, b Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	for _, part := range slices.Backward(parts) {
 		if *record = part; record.Role == RoleCompletion {
@@ -63,6 +66,8 @@ func (l *Ledger) mergeParts(key storage.IndexKey, record *Record, matches func()
 	}
 	if record.Kind == KindDebit {
 		record.Detail = AppendPayeeList(nil, payees)
+	} else if record.isDetachedCapture() {
+		record.setDetachedCapture(record.GetRelatedName(), payees)
 	}
 	return nil
 }
@@ -89,8 +94,10 @@ func (p *Posting) isPartOf(write *Posting) bool {
 		return p.Amount <= write.Amount && slices.EqualFunc(p.GetPayees(), write.GetPayees(), func(a, b *pb.Payee) bool { return a.To == b.To })
 	case !bytes.Equal(p.Annotation, write.Annotation) || !bytes.Equal(p.GetRelatedName(), write.GetRelatedName()):
 		return false
-	case p.Kind == KindCapture:
+	case p.Kind == KindCapture && !write.isSplitCapture():
 		return p.Amount == write.Amount
+	case p.Kind == KindCapture && !p.isDetachedCapture():
+		return false
 	default:
 		payees := write.GetPayees()
 		return len(p.listUnpaidIndexes(payees)) == len(payees)-len(p.GetPayees())
@@ -119,18 +126,22 @@ func (l *Ledger) completeWrite(write Write, partial Record) error {
 	rest, result := write, Result{Timestamp: partial.Timestamp, Author: write.Author}
 	rest.Role, rest.Account, rest.WholeAmount, rest.Amount = RoleCompletion, partial.Account, write.Amount, write.Amount-partial.Amount
 	var err error
-	hasRest := true
-	switch write.Kind {
-	case KindOpening:
+	var check Result
+	hasRest, isDetached := true, partial.isDetachedCapture()
+	switch {
+	case write.Kind == KindOpening:
 		rest.Kind, rest.Detail, rest.Derived = KindDeposit, nil, write.Detail
-	case KindHold:
+	case write.Kind == KindHold:
 		err = l.prepareHoldCompletion(&rest)
-	case KindCapture:
+	case isDetached:
+		check, err = l.prepareDetachedCompletion(&rest, &partial.Posting)
+	case write.Kind == KindCapture:
 		result.PayeeID = partial.GetProgress().PayeeID
 		hasRest, err = l.prepareCaptureCompletion(&rest, result.PayeeID)
 	default:
 		hasRest = rest.Amount > 0
-		prepareDebitCompletion(&rest, write.GetPayees(), &partial.Posting)
+		rest.Derived = write.Detail
+		rest.Detail, rest.Payees = partial.selectUnpaidPayees(write.GetPayees(), write.Payees)
 	}
 	if err == nil && !hasRest && l.replay != nil {
 		// Until its whole body is stored, the ID would also confirm any other write of which partial is a part.
@@ -143,18 +154,20 @@ func (l *Ledger) completeWrite(write Write, partial Record) error {
 	if err != nil || !hasRest {
 		return cmp.Or(err, l.addResult(result))
 	}
-	if rest.Amount > 0 {
-		if check := l.checkWrite(&rest, rest.Account, true); check.Outcome != Decided {
-			check.IDHash, check.PaidAmount = HashWriteID(string(write.AccountID), write.PaymentName.String()), partial.Amount
-			return l.addResult(check)
-		} else if check.Refusal != pb.Reason_none {
-			return l.addResult(Result{Outcome: RestRefused, Refusal: check.Refusal, PaidAmount: partial.Amount})
-		}
+	if rest.Amount > 0 && !isDetached {
+		check = l.checkWrite(&rest, rest.Account, true)
+		check.PaidAmount = partial.Amount
+	}
+	if check.Outcome != Decided {
+		check.IDHash = HashWriteID(string(write.AccountID), write.PaymentName.String())
+		return l.addResult(check)
+	} else if check.Refusal != pb.Reason_none {
+		return l.addResult(Result{Outcome: RestRefused, Refusal: check.Refusal, PaidAmount: partial.Amount})
 	}
 	l.clock++
 	posting := rest.Posting
 	posting.Timestamp, posting.Refusal, posting.AccountID, result.Timestamp = l.clock, pb.Reason_none, nil, l.clock
-	if err = l.appendPosting(&posting); err == nil && posting.Kind == KindDebit {
+	if err = l.appendPosting(&posting); err == nil && (posting.Kind == KindDebit || rest.isSplitCapture()) {
 		err = l.issueCredits(&rest)
 	} else if err == nil && posting.OpensFrozen {
 		err = l.appendOpeningFreeze(&posting)
@@ -165,16 +178,15 @@ func (l *Ledger) completeWrite(write Write, partial Record) error {
 	return cmp.Or(err, l.addResult(result))
 }
 
-// prepareDebitCompletion makes rest pay those of the named payees that partial does not.
-func prepareDebitCompletion(rest *Write, named []*pb.Payee, partial *Posting) {
+// selectUnpaidPayees returns the payee list of those of named that p does not pay, and their elements of resolved, which may be empty.
+func (p *Posting) selectUnpaidPayees(named []*pb.Payee, resolved []Payee) (list []byte, unpaidResolved []Payee) {
 	var unpaid []*pb.Payee
-	var resolved []Payee
-	for _, index := range partial.listUnpaidIndexes(named) {
-		if unpaid = append(unpaid, named[index]); len(rest.Payees) == len(named) {
-			resolved = append(resolved, rest.Payees[index])
+	for _, index := range p.listUnpaidIndexes(named) {
+		if unpaid = append(unpaid, named[index]); len(resolved) == len(named) {
+			unpaidResolved = append(unpaidResolved, resolved[index])
 		}
 	}
-	rest.Derived, rest.Detail, rest.Payees = rest.Detail, AppendPayeeList(nil, unpaid), resolved
+	return AppendPayeeList(nil, unpaid), unpaidResolved
 }
 
 // prepareHoldCompletion reserves what the captures have left of a hold, unless a final capture has been repeated already.

@@ -27,8 +27,8 @@ const (
 	KindCredit            Kind = 6  // the payer's ID
 	KindGrant             Kind = 7  // a share list
 	KindHold              Kind = 8  // the timeout in nanoseconds, then a payee list
-	KindCapture           Kind = 9  // the hold's name, then 1 if the hold stays open, or else 0
-	KindVoid              Kind = 10 // the hold's name
+	KindCapture           Kind = 9  // the hold's name, HoldOptions, then optionally a payee list
+	KindVoid              Kind = 10 // the hold's name, then HoldOptions unless they are 0
 	KindExpiry            Kind = 11 // the hold's name
 	KindRefund            Kind = 12 // the original payment's name, then a payee list of its payer
 	KindFreeze            Kind = 13 // empty
@@ -40,6 +40,7 @@ const (
 	KindSummaryDeposit    Kind = 22 // a summaryDetail; see markExternalSummaries
 	KindSummaryWithdrawal Kind = 23 // a summaryDetail
 	KindUnfreeze          Kind = 24 // empty, or the origin (1 byte) and the name of a freeze
+	KindAdjustment        Kind = 25 // the hold's name, then the timeout in nanoseconds or 0
 	KindRightsChange      Kind = 28 // one region index per byte
 	KindHint              Kind = 29 // the region (1 byte), then the duration in seconds
 	kindLimit             Kind = 30
@@ -95,8 +96,8 @@ type Posting struct {
 	AccountID []byte
 	// Annotation is opaque client data that is part of the payment's body.
 	Annotation []byte
-	// Derived is what the ledger worked out, and is not part of the body: the Progress of a hold, capture, void, expiry
-	// or refund, the source of a credit that no transfer made (see GetSource), and the freezes that are lifted (see Freeze).
+	// Derived is what the ledger worked out, and is not part of the body: the Progress of a hold or
+	// follow-up, the source of a credit that no transfer made (see GetSource), and the freezes that are lifted (see Freeze).
 	// That of a refusal is its GetAmountLimit.
 	Derived []byte
 	// Author names the API token that made the write (see AppendAuthor). It is not part of the body.
@@ -276,9 +277,9 @@ func (p *Posting) visitChanges(origin int, visit func(region int, share, held in
 		visitShareList(p.Detail, addShare)
 	case KindHold:
 		visit(origin, -p.Amount, p.Amount)
-	case KindCapture, KindVoid, KindExpiry:
-		released := p.GetReleased()
-		visit(origin, released, -released-p.Amount)
+	case KindCapture, KindVoid, KindExpiry, KindAdjustment:
+		share := p.getNetReleased()
+		visit(origin, share, p.GetBalanceChange()-share)
 	case KindSummaryCredit, KindSummaryDebit, KindSummaryDeposit, KindSummaryWithdrawal:
 		held := p.getSummaryDetail().held
 		visit(origin, p.GetBalanceChange()-held, held)
@@ -337,15 +338,17 @@ func (p *Posting) visitPayees(visit func(accountID []byte, amount int64)) {
 	case KindRefund:
 		reader.ReadBytes()
 	case KindCapture:
-		// A refused capture has no PayeeID. Refusal does not tell, since a Write has one that may not be used.
-		if payeeID := p.GetProgress().PayeeID; len(payeeID) > 0 {
-			visit(payeeID, p.Amount)
-		}
+		p.visitCapturePayees(visit)
 		return
 	default:
 		return
 	}
-	for remaining := p.Amount; reader.HasMore(); {
+	visitPayeeList(reader.GetUnread(), p.Amount, visit)
+}
+
+// visitPayeeList decodes the result of AppendPayeeList for payees whose amounts sum to total.
+func visitPayeeList(list []byte, total int64, visit func(accountID []byte, amount int64)) {
+	for reader, remaining := codec.NewReader(list), total; reader.HasMore(); {
 		accountID, amount := reader.ReadBytes(), remaining
 		if reader.HasMore() {
 			amount = int64(reader.ReadUvarint(uint64(remaining)))

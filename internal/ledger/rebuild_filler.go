@@ -89,26 +89,18 @@ func (r *Rebuilder) releaseSummarizedHolds(l *Ledger) error {
 	if r.isDeferring(l.options.Shard) {
 		return fmt.Errorf("%w: no marker follows the last filler of shard %d", ErrInvariant, l.options.Shard)
 	}
+	adjusted, err := l.listAdjustedStaleHolds()
+	if err != nil {
+		return err
+	}
+	replay.staleHolds = append(replay.staleHolds, adjusted...)
 	unexplained, err := l.computeUnexplainedHeld(replay.staleHolds)
 	if err != nil {
 		return err
 	}
 	for _, open := range replay.staleHolds {
-		// A void can take the sequence number of a lost follow-up, and so expose later ones.
-		for {
-			hold, err := l.readOwnHold(open.Offset)
-			if err != nil {
-				return err
-			}
-			last := hold.Last.GetProgress()
-			if last.Remaining == 0 {
-				break
-			}
-			next := last.getNext(0, false)
-			next.Released = 0
-			if err := r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, &next); err != nil {
-				return err
-			}
+		if err := r.voidStaleHold(l, open); err != nil {
+			return err
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(unexplained)) {
@@ -119,6 +111,50 @@ func (r *Rebuilder) releaseSummarizedHolds(l *Ledger) error {
 		}
 	}
 	return nil
+}
+
+// resolveOpenHold returns the hold of open as a write finds it. If a summary hides that, it returns the result of readOwnHold.
+func (l *Ledger) resolveOpenHold(open OpenHold) (Hold, error) {
+	hold, err := l.readOwnHold(open.Offset)
+	if err != nil || hold.Kind == KindHold {
+		return hold, err
+	}
+	var original Hold
+	found, err := l.FindHold(l.GetAccountID(hold.Account), l.options.Region, hold.GetRelatedName(), &original)
+	if found {
+		return original, err
+	}
+	return hold, err
+}
+
+// listAdjustedStaleHolds returns the open holds that precede the end of a summary, but whose deadline a surviving adjustment has set.
+func (l *Ledger) listAdjustedStaleHolds() (stale []OpenHold, err error) {
+	l.openHolds.Ascend(func(open OpenHold) bool {
+		var hold Hold
+		hold, err = l.resolveOpenHold(open)
+		isHidden := hold.Kind == KindAdjustment
+		if err == nil && (isHidden || (hold.offset != open.Offset && hold.Timestamp <= l.GetSummaryTimestamp(l.options.Region))) {
+			stale = append(stale, open)
+		}
+		return err == nil
+	})
+	return stale, err
+}
+
+// voidStaleHold closes the hold of open, and removes open from Ledger.openHolds, which a lost adjustment may have done.
+func (r *Rebuilder) voidStaleHold(l *Ledger, open OpenHold) error {
+	// A void can take the sequence number of a lost follow-up, and so expose later ones.
+	for {
+		hold, err := l.resolveOpenHold(open)
+		last := hold.Last.GetProgress()
+		if err != nil || (last.Remaining == 0 && !l.openHolds.Has(open)) {
+			return err
+		}
+		next := Progress{Sequence: last.Sequence + 1, Hold: open, PayeeKey: last.PayeeKey}
+		if err := r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, &next); err != nil {
+			return err
+		}
+	}
 }
 
 // computeUnexplainedHeld returns this region's held amounts, less what remains of its open holds other than staleHolds.

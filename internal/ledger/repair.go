@@ -244,10 +244,13 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 	for _, credit := range credits {
 		payees, debit.Amount = append(payees, &pb.Payee{To: credit.payeeID, Amount: credit.Amount}), debit.Amount+credit.Amount
 	}
-	switch debit.Kind {
-	case KindCapture:
+	switch {
+	case debit.Kind == KindCapture && first.Derived[0]&creditDetachedBit != 0:
+		debit.setDetachedCapture(first.GetRelatedName(), payees)
+		err = r.addAdvance(&debit, first)
+	case debit.Kind == KindCapture:
 		err = r.prepareCapture(&debit, first, payees)
-	case KindRefund:
+	case debit.Kind == KindRefund:
 		err = cmp.Or(r.prepareRefund(&debit, first, payees), r.addAdvance(&debit, first))
 	default:
 		debit.Detail, err = AppendPayeeList(nil, payees), r.addAdvance(&debit, first)
@@ -294,7 +297,7 @@ func (r *Rebuilder) prepareCapture(capture *Posting, credit *tailPosting, payees
 		if progress.Remaining == 0 {
 			progress.Hold = OpenHold{Deadline: part.Timestamp, Offset: l.origins[l.options.Region].length}
 		}
-		progress.Remaining, progress.Released = capture.Amount, 0
+		progress = Progress{Sequence: progress.Sequence, Remaining: capture.Amount, Hold: progress.Hold, PayeeKey: progress.PayeeKey}
 		part.Derived = progress.appendTo(nil)
 		if err := r.postRepair(RepairHold, part.PaymentName, credit.payerID, part); err != nil {
 			return err
@@ -302,7 +305,7 @@ func (r *Rebuilder) prepareCapture(capture *Posting, credit *tailPosting, payees
 	}
 	next := progress.getNext(capture.Amount, true)
 	next.PayeeID = []byte(credit.payeeID)
-	capture.Detail, capture.Derived = AppendCaptureDetail(nil, string(holdName), true), next.appendTo(nil)
+	capture.Detail, capture.Derived = AppendCaptureDetail(nil, string(holdName), KeepOpen, nil), next.appendTo(nil)
 	return nil
 }
 
@@ -330,7 +333,8 @@ func (r *Rebuilder) prepareRefund(refund *Posting, credit *tailPosting, payees [
 	return err
 }
 
-// voidOrphanedHold closes an open hold whose stored key no longer is that of its payee.
+// voidOrphanedHold closes a hold whose stored key no longer is that of its payee. From version.V4 that includes one that is no
+// longer open, but would accept a capture with AllowExcess.
 func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
 	if key, found := r.getShard(posting.payeeID).FindAccount([]byte(posting.payeeID)); found && key == posting.GetProgress().PayeeKey {
 		return nil
@@ -339,7 +343,7 @@ func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
 	var hold Hold
 	_, err := l.FindHold([]byte(posting.payerID), l.options.Region, []byte(posting.PaymentName.String()), &hold)
 	last := hold.Last.GetProgress()
-	if err != nil || last.Remaining == 0 {
+	if err != nil || l.isEnded(&hold) || (last.Remaining == 0 && l.replay == nil) {
 		return err
 	}
 	return r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, new(last.getNext(0, false)))
@@ -347,6 +351,6 @@ func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
 
 func (r *Rebuilder) postVoid(kind RepairKind, l *Ledger, key AccountKey, holdName Name, progress *Progress) error {
 	return r.postRepair(kind, holdName, string(l.GetAccountID(key)), Posting{
-		Kind: KindVoid, Timestamp: l.clock + 1, Account: key, Detail: AppendVoidDetail(nil, holdName.String()), Derived: progress.appendTo(nil),
+		Kind: KindVoid, Timestamp: l.clock + 1, Account: key, Detail: AppendVoidDetail(nil, holdName.String(), 0), Derived: progress.appendTo(nil),
 	})
 }

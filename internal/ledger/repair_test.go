@@ -52,7 +52,7 @@ func (r *repairRegion) execute(shard int, kind Kind, name string, amount int64) 
 	}
 	write.Detail = map[Kind][]byte{
 		KindOpening: AppendOpeningDetail(nil, usd, []int64{amount}), KindDebit: AppendPayeeList(nil, payees),
-		KindHold: AppendHoldDetail(nil, time.Hour, payees), KindCapture: AppendCaptureDetail(nil, "hold", false),
+		KindHold: AppendHoldDetail(nil, time.Hour, payees), KindCapture: AppendCaptureDetail(nil, "hold", 0, nil),
 		KindRefund: AppendRefundDetail(nil, "original", payees),
 	}[kind]
 	r.clock += 100

@@ -19,11 +19,15 @@ type Answer struct {
 	Bound     TimestampBound
 	// LiftedFreezes, without timestamps, are those of an unfreeze.
 	LiftedFreezes []Freeze
-	// HoldDeadline is the Result.HoldDeadline of a hold.
+	// HoldDeadline is the Result.HoldDeadline of a hold or adjustment.
 	HoldDeadline cut.Timestamp
-	// ReconcilesHold means that a hold and all later writes have been replayed, and that its captures have left HoldRemaining.
+	// ReconcilesHold means that a hold and all later writes have been replayed, and that they have left HoldRemaining.
 	ReconcilesHold bool
 	HoldRemaining  int64
+	// HoldAmount, HoldTimeout and HoldStart are then its total, its timeout and the start of that, after any adjustments.
+	HoldAmount  int64
+	HoldTimeout uint64
+	HoldStart   cut.Timestamp
 }
 
 // TimestampBound relates Answer.Timestamp to that of the write's posting. The values are stored.
@@ -43,7 +47,8 @@ func (a *Answer) appendTo(entry []byte) []byte {
 	entry = binary.LittleEndian.AppendUint64(append(entry, commandReplay, byte(a.Bound)), a.Timestamp)
 	entry = codec.AppendBytes(entry, encodeFreezeList(a.LiftedFreezes))
 	if entry = binary.AppendUvarint(entry, a.HoldDeadline); a.ReconcilesHold {
-		entry = binary.AppendUvarint(append(entry, 1), uint64(a.HoldRemaining))
+		entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, 1), uint64(a.HoldRemaining)), uint64(a.HoldAmount))
+		entry = binary.AppendUvarint(binary.AppendUvarint(entry, a.HoldTimeout), a.HoldStart)
 	} else {
 		entry = append(entry, 0)
 	}
@@ -59,7 +64,8 @@ func (l *Ledger) applyReplay(reader *codec.Reader) error {
 		LiftedFreezes: decodeFreezeList(reader.ReadBytes()), HoldDeadline: reader.ReadUvarint(math.MaxUint64),
 	}}
 	if write.Answer.ReconcilesHold = reader.ReadUint8() != 0; write.Answer.ReconcilesHold {
-		write.Answer.HoldRemaining = int64(reader.ReadUvarint(math.MaxInt64))
+		write.Answer.HoldRemaining, write.Answer.HoldAmount = int64(reader.ReadUvarint(math.MaxInt64)), int64(reader.ReadUvarint(math.MaxInt64))
+		write.Answer.HoldTimeout, write.Answer.HoldStart = reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)
 	}
 	if reader.ReadUint8() != 0 {
 		write.Answer.Refusal = readReason(reader)
@@ -106,6 +112,10 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	found, err := l.findNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
 	isPartial := found && first.IsPartial() && first.isPartOf(&write.Posting)
 	isSummarized, isAmbiguous := l.locateAnswer(write)
+	if found && first.IsTombstone() && write.Kind == KindHold && l.replay != nil {
+		// The replay of its void has overtaken the hold, which is therefore only recorded.
+		found, isSummarized, isAmbiguous = false, true, false
+	}
 	switch {
 	case err != nil:
 		return 0, err
@@ -129,7 +139,7 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 
 	var result Result
 	switch {
-	case !exists && write.Kind != KindOpening && !write.Kind.followsHold():
+	case !exists && write.Kind != KindOpening && (!write.Kind.followsHold() || write.hasHoldOption(AllowMissing)):
 		result = l.checkWrite(write, write.Account, exists)
 	case isSummarized:
 		result, err = l.prepareRecord(write, isPartial)
@@ -217,19 +227,21 @@ func (l *Ledger) prepareRecord(write *Write, isPartial bool) (result Result, err
 		result.Refusal = pb.Reason_account_not_found
 	case write.Kind == KindHold:
 		progress.PayeeKey, progress.Hold.Deadline = write.Payees[0].Key, write.Answer.Timestamp+write.getHoldTimeout()
-	case write.Kind == KindCapture:
+	case write.hasHoldOption(AllowMissing):
+		return l.prepareMissingVoid(write, true)
+	case write.Kind == KindCapture && !write.isSplitCapture():
 		var hold Hold
 		found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 		if !found {
 			return Result{Refusal: pb.Reason_hold_not_found}, err
 		}
-		hold.visitPayees(func(payeeID []byte, _ int64) { progress.PayeeID, result.PayeeID = payeeID, payeeID })
+		progress.PayeeID, result.PayeeID = hold.getPayeeID(), hold.getPayeeID()
 	case write.Kind == KindRefund && write.OriginalAmount == 0:
 		result.Refusal = pb.Reason_payment_not_found
 	case write.Kind == KindRefund && !isPartial:
 		progress, err = l.sumRefunds(write)
 		progress.Sequence, progress.Remaining = progress.Sequence+1, max(0, progress.Remaining-write.Amount)
-	case write.Kind != KindRefund && write.Kind != KindVoid:
+	case write.Kind != KindRefund && !write.Kind.followsHold():
 		return result, nil
 	}
 	l.setProgress(&write.Posting, &progress)
@@ -248,31 +260,42 @@ func (l *Ledger) sumRefunds(refund *Write) (Progress, error) {
 	}
 }
 
-// prepareReplayedSettlement is prepareSettlement for a lost capture or void, whose hold may have been released since. The
-// capture then takes its amount from the share, and the void is only recorded. The leader resolves the capture's payee,
-// whose key differs from that in the hold if its opening was lost.
+// prepareReplayedSettlement is prepareSettlement for a lost write, whose hold may have been released since. A capture then takes
+// its amount from the share, and a void is only recorded. So is an adjustment, unless the hold has merely expired. The leader
+// resolves the capture's payee, whose key differs from that in the hold if its opening was lost.
 func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecorded bool, err error) {
 	var hold Hold
 	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+	if err == nil && !found && write.hasHoldOption(AllowMissing) {
+		result, err = l.prepareMissingVoid(write, true)
+		return result, false, err
+	}
 	if err != nil || !found || hold.IsPartial() {
 		return Result{Refusal: pb.Reason_hold_not_found}, false, err
 	}
+	isEnded, err := l.isEndedForReplay(&hold)
 	last := hold.Last.GetProgress()
-	next := last.getNext(write.Amount, write.keepsHoldOpen())
+	next := last.getNextAfterCapture(&write.Posting)
 	switch {
-	case last.Remaining == 0 && write.Kind == KindVoid:
+	case err != nil:
+		return result, false, err
+	case (write.Kind == KindVoid && last.Remaining == 0) || (write.Kind == KindAdjustment && isEnded):
 		return result, true, nil
-	case write.Kind == KindCapture && len(write.Payees) == 0:
+	case write.Kind == KindAdjustment:
+		return l.prepareAdjustment(write, &hold), false, nil
+	case write.Kind == KindVoid:
+	case len(write.Payees) == 0:
 		return Result{Refusal: pb.Reason_account_not_found}, false, nil
+	case write.hasHoldOption(AllowExcess) && !isEnded:
+		result = l.checkDrawnAmount(write, next.Drawn)
 	case last.Remaining == 0:
 		result = l.checkWrite(write, write.Account, true)
-		write.Role, next.Remaining, next.Released = RoleUnreserved, 0, max(0, last.Released-write.Amount)
+		write.Role, next.Drawn = RoleUnreserved, 0
 	case last.Remaining < write.Amount:
 		result.Refusal = pb.Reason_amount_exceeds_hold
 	}
-	if write.Kind == KindCapture {
-		hold.visitPayees(func(payeeID []byte, _ int64) { next.PayeeID, result.PayeeID = payeeID, payeeID })
-		next.PayeeKey = write.Payees[0].Key
+	if write.Kind == KindCapture && !write.isSplitCapture() {
+		next.PayeeID, next.PayeeKey, result.PayeeID = hold.getPayeeID(), write.Payees[0].Key, hold.getPayeeID()
 	}
 	l.setProgress(&write.Posting, &next)
 	return result, false, nil

@@ -9,9 +9,9 @@ import (
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
-// GetAgreedDeadline returns the deadline of a confirmed hold whose date cannot lag, and otherwise 0.
+// GetAgreedDeadline returns the deadline that a confirmed hold or adjustment has set if its date cannot lag, and otherwise 0.
 func (p *Posting) GetAgreedDeadline() cut.Timestamp {
-	if p.Kind != KindHold || p.Role == RoleRecorded {
+	if (p.Kind != KindHold && (p.Kind != KindAdjustment || p.getHoldTimeout() == 0)) || p.Role == RoleRecorded {
 		return 0
 	}
 	if progress := p.GetProgress(); progress.HasAgreedDate {
@@ -23,7 +23,11 @@ func (p *Posting) GetAgreedDeadline() cut.Timestamp {
 // newOpenHold returns the OpenHold of write as the next posting. A replay keeps its confirmed deadline. If that has passed, it
 // gets its whole timeout, so that its captures and its void find it open, and reconcileHold expires it after them.
 func (l *Ledger) newOpenHold(write *Write) OpenHold {
-	open := OpenHold{Deadline: l.clock + 1 + write.getHoldTimeout(), Offset: l.origins[l.options.Region].length}
+	timeout := write.getHoldTimeout()
+	if write.Answer != nil && write.Answer.ReconcilesHold {
+		timeout = write.Answer.HoldTimeout
+	}
+	open := OpenHold{Deadline: l.clock + 1 + timeout, Offset: l.origins[l.options.Region].length}
 	if write.Answer != nil && write.Answer.HoldDeadline > l.clock+1 {
 		open.Deadline = min(open.Deadline, write.Answer.HoldDeadline)
 	}
@@ -37,16 +41,20 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 	if _, err := l.FindHold(write.AccountID, l.options.Region, []byte(write.PaymentName.String()), &hold); err != nil {
 		return 0, err
 	}
-	answer, isOpen := write.Answer, hold.Last.GetProgress().Remaining > 0
+	answer, last := write.Answer, hold.Last.GetProgress()
+	isOpen := last.Remaining > 0
 	hasExpired := answer.HoldDeadline != 0 && answer.HoldDeadline <= l.clock+1
 	if isOpen && answer.HoldDeadline == 0 && l.advances.debts[hold.Account] > 0 {
 		// A confirmed debit after the deadline still lacks its funding.
-		hasExpired = l.sumReconstructedDebits(hold.Account, answer.Timestamp+write.getHoldTimeout()) > 0
+		hasExpired = l.sumReconstructedDebits(hold.Account, answer.HoldStart+answer.HoldTimeout) > 0
 	}
 	isVoidedByRestore, err := l.isVoidedByRestore(&hold)
 	switch {
 	case err != nil:
 		return 0, err
+	case last.Totals.DeadlineTime > answer.HoldStart:
+		// The record lacks the adjustment that has set the deadline.
+		return pb.ReplayOutcome_skipped, l.addResult(hold.getResult())
 	case isOpen && hasExpired:
 		if err := l.expireHold(&hold); err != nil {
 			return 0, err
@@ -59,7 +67,7 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	}
 	rest := *write
-	rest.Role, rest.WholeAmount, rest.Amount = RoleCompletion, write.Amount, min(write.Amount, answer.HoldRemaining)
+	rest.Role, rest.WholeAmount, rest.Amount = RoleCompletion, write.Amount, min(answer.HoldAmount, answer.HoldRemaining)
 	result := l.checkWrite(&rest, rest.Account, true)
 	if result.Refusal != pb.Reason_none {
 		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: result.Refusal})
@@ -70,9 +78,21 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 	}
 	// A summary leaves gaps in the sequence numbers of the earlier follow-ups. The stream offset is above all of those.
 	open := l.newOpenHold(write)
-	l.setProgress(&rest.Posting, &Progress{Sequence: open.Offset, Remaining: rest.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
+	progress := Progress{Sequence: open.Offset, Remaining: rest.Amount, Hold: open, PayeeKey: write.Payees[0].Key}
+	if answer.HoldAmount != write.Amount {
+		progress.Totals.Amount = answer.HoldAmount
+	}
+	l.setProgress(&rest.Posting, &progress)
 	l.expiry.observeHold(open)
 	return pb.ReplayOutcome_applied, l.postWrite(&rest, result)
+}
+
+// isEndedForReplay is isEnded, but also true if replayed captures have followed the void of a restore.
+func (l *Ledger) isEndedForReplay(hold *Hold) (bool, error) {
+	if l.isEnded(hold) {
+		return true, nil
+	}
+	return l.isVoidedByRestore(hold)
 }
 
 // isVoidedByRestore reports whether a restore closed hold, which no surviving expiry or later write has closed.
@@ -87,7 +107,7 @@ func (l *Ledger) isVoidedByRestore(hold *Hold) (bool, error) {
 	if last.Role != RoleRecorded && !last.isRestoreVoid() {
 		return false, nil
 	}
-	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: AppendVoidDetail(nil, hold.PaymentName.String())}
+	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: AppendVoidDetail(nil, hold.PaymentName.String(), 0)}
 	found, err := l.findRecord(newExpiryKey(&sibling, hold.origin), &last, func() bool {
 		return last.Kind == KindExpiry && last.Account == hold.Account && last.origin == hold.origin && bytes.Equal(last.Detail, sibling.Detail)
 	})

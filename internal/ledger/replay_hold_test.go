@@ -10,6 +10,7 @@ import (
 func newReconciliation(hold Write, remaining int64) Write {
 	hold.Answer = new(*hold.Answer)
 	hold.Answer.ReconcilesHold, hold.Answer.HoldRemaining = true, remaining
+	hold.Answer.HoldAmount, hold.Answer.HoldTimeout, hold.Answer.HoldStart = hold.Amount, hold.getHoldTimeout(), hold.Answer.Timestamp
 	return hold
 }
 

@@ -20,16 +20,20 @@ import (
 // timestamp lagged is postponed.
 type unclosedHolds map[string][]*Write
 
-// listUnclosedHolds returns the confirmed holds of writes that no void or final capture follows.
+// listUnclosedHolds returns the confirmed holds of writes that no void or final capture follows, except one with allow_excess, which
+// may follow an expiry. It moves their holdDeadline to that of their adjustments.
 func listUnclosedHolds(writes []*Write) unclosedHolds {
-	holds, isClosed := unclosedHolds{}, map[writeKey]bool{}
+	holds, isClosed, adjustments := unclosedHolds{}, map[writeKey]bool{}, groupAdjustments(writes)
 	for _, write := range writes {
-		if write.message.Answer.Status == pb.Status_confirmed && !write.message.Request.GetCaptureHold().GetKeepOpen() {
+		if write.closesHold() && !write.message.Request.GetCaptureHold().GetAllowExcess() {
 			isClosed[write.getFollowedHold()] = true
 		}
 	}
 	for _, write := range writes {
 		if write.holdDeadline != 0 && !isClosed[write.getKey()] {
+			if adjusted := adjustments[write.getKey()]; adjusted.GetTimeout() != nil {
+				write.holdDeadline = adjusted.Timestamp + uint64(adjusted.Timeout.AsDuration())
+			}
 			holds[write.Account] = append(holds[write.Account], write)
 		}
 	}

@@ -21,7 +21,9 @@ func splitByRegion(writes []*Write) (queues [][]*Write) {
 		case wire.Operation_HOLD:
 			holdPayees[write.getKey()] = write.payees
 		case wire.Operation_CAPTURE:
-			request.Payees = holdPayees[write.getFollowedHold()]
+			if len(request.Payees) == 0 {
+				request.Payees = holdPayees[write.getFollowedHold()]
+			}
 		default:
 		}
 		isOtherRegion := func(other *Write) bool { return other != nil && other.region != write.region }

@@ -35,6 +35,7 @@ var rejectionCodes = []codes.Code{codes.InvalidArgument, codes.AlreadyExists, co
 
 var debitOperations = []wire.Operation{
 	wire.Operation_WITHDRAW, wire.Operation_TRANSFER, wire.Operation_HOLD, wire.Operation_CAPTURE, wire.Operation_REFUND,
+	wire.Operation_ADJUST_HOLD,
 }
 
 // Write is one line of a record.
@@ -50,8 +51,10 @@ type Write struct {
 	// region owns ID.
 	region    int
 	timestamp uint64
-	// holdDeadline is timestamp plus the timeout of a confirmed hold, and otherwise 0.
+	// holdDeadline is timestamp plus the timeout of a confirmed hold, or those of its last adjustment with a timeout, and otherwise 0.
 	holdDeadline uint64
+	// capturedAmount is 0 except for a capture.
+	capturedAmount int64
 	// mayNeedFunds marks a confirmed debit that is not known to have survived.
 	mayNeedFunds bool
 	// message lacks the answer if the request got no final one.
@@ -137,6 +140,9 @@ func parseLine(cluster *config.Cluster, line []byte) (*Write, error) {
 	isDebit := answer.GetStatus() == pb.Status_confirmed && slices.Contains(debitOperations, request.Operation)
 	if isDebit && request.Operation == wire.Operation_HOLD {
 		write.holdDeadline = write.timestamp + uint64(request.Terms.HoldTimeout)
+	}
+	if request.Operation == wire.Operation_CAPTURE {
+		write.capturedAmount = request.Amount
 	}
 	owner, _ := ids.Split(write.ID)
 	write.region, _ = cluster.FindRegion(owner)

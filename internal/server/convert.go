@@ -50,6 +50,8 @@ func (c *Converter) ConvertOperation(source *pb.Operation, target *wire.Request)
 		return c.ConvertTransfer(request.Transfer, target)
 	case *pb.Operation_CreateHold:
 		return c.ConvertCreateHold(request.CreateHold, target)
+	case *pb.Operation_AdjustHold:
+		return c.ConvertAdjustHold(request.AdjustHold, target)
 	case *pb.Operation_CaptureHold:
 		return c.ConvertCaptureHold(request.CaptureHold, target)
 	case *pb.Operation_VoidHold:
@@ -124,17 +126,26 @@ func (c *Converter) ConvertTransfer(source *pb.TransferRequest, target *wire.Req
 		return newFieldError("to", source.To, "set either to and amount, or payees")
 	case source.Amount != 0:
 		return newFieldError("amount", source.Amount, "set either to and amount, or payees")
-	case len(source.Payees) > MaxPayees:
-		return newFieldError("payees length", len(source.Payees), "the limit is %d", MaxPayees)
 	}
-	target.Payees = source.Payees
-	for index, payee := range source.Payees {
+	if err := c.convertPayees(source.Payees, target); err != nil {
+		return err
+	}
+	return c.validatePayment(source, target)
+}
+
+// convertPayees sets target.Payees, and target.Amount to their sum.
+func (c *Converter) convertPayees(payees []*pb.Payee, target *wire.Request) error {
+	if len(payees) > MaxPayees {
+		return newFieldError("payees length", len(payees), "the limit is %d", MaxPayees)
+	}
+	target.Payees, target.Amount = payees, 0
+	for index, payee := range payees {
 		if err := c.validateListedPayee(target, index); err != nil {
 			return status.Errorf(codes.InvalidArgument, "payees[%d]: %s", index, status.Convert(err).Message())
 		}
 		target.Amount += payee.Amount
 	}
-	return c.validatePayment(source, target)
+	return nil
 }
 
 // ConvertGetAccount converts to a GET_ACCOUNT request.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,18 +35,22 @@ func (c *Converter) ConvertCreateHold(source *pb.CreateHoldRequest, target *wire
 	target.Operation, target.LocalOnly = wire.Operation_HOLD, source.GetLocalOnly()
 	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
 	target.Payees = []*pb.Payee{{To: source.GetTo(), Amount: source.GetAmount()}}
-	timeout := DefaultHoldTimeout
-	if source.GetTimeout() != nil {
-		if timeout = source.Timeout.AsDuration(); !source.Timeout.IsValid() || timeout <= 0 || timeout > MaxHoldTimeout {
-			return newFieldError("timeout", formatDuration(source.Timeout),
-				"expected a positive duration such as \"600s\", at most %.0fs", MaxHoldTimeout.Seconds())
-		}
+	if err := validateHoldTimeout("timeout", source.GetTimeout()); err != nil {
+		return err
 	}
-	target.Terms = &wire.Terms{HoldTimeout: int64(timeout)}
+	target.Terms = &wire.Terms{HoldTimeout: int64(cmp.Or(source.GetTimeout().AsDuration(), DefaultHoldTimeout))}
 	if err := c.validatePayment(source, target); err != nil {
 		return err
 	}
 	return c.validatePayee(target.Account, target.Payees[0])
+}
+
+// validateHoldTimeout accepts nil.
+func validateHoldTimeout(field string, timeout *durationpb.Duration) error {
+	if duration := timeout.AsDuration(); timeout != nil && (!timeout.IsValid() || duration <= 0 || duration > MaxHoldTimeout) {
+		return newFieldError(field, formatDuration(timeout), "expected a positive duration such as \"600s\", at most %.0fs", MaxHoldTimeout.Seconds())
+	}
+	return nil
 }
 
 // formatDuration returns value as JSON writes it. AsDuration would saturate at 292 years.
@@ -57,10 +62,27 @@ func formatDuration(value *durationpb.Duration) string {
 	return strings.Trim(string(text), `"`)
 }
 
+// ConvertAdjustHold converts to an ADJUST_HOLD request.
+func (c *Converter) ConvertAdjustHold(source *pb.AdjustHoldRequest, target *wire.Request) error {
+	target.Operation, target.LocalOnly = wire.Operation_ADJUST_HOLD, source.GetLocalOnly()
+	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
+	target.Terms = &wire.Terms{RelatedId: source.GetHoldId(), HoldTimeout: int64(source.GetTimeout().AsDuration())}
+	return cmp.Or(c.validatePayment(source, target), c.validateRelatedID("hold_id", target), validateHoldTimeout("timeout", source.GetTimeout()))
+}
+
 // ConvertCaptureHold converts to a CAPTURE request.
 func (c *Converter) ConvertCaptureHold(source *pb.CaptureHoldRequest, target *wire.Request) error {
-	target.Operation, target.Terms = wire.Operation_CAPTURE, &wire.Terms{RelatedId: source.GetHoldId(), KeepOpen: source.GetKeepOpen()}
+	target.Operation, target.LocalOnly = wire.Operation_CAPTURE, source.GetLocalOnly()
 	target.Account, target.PaymentId, target.Amount = source.GetAccountId(), source.GetId(), source.GetAmount()
+	target.Terms = &wire.Terms{RelatedId: source.GetHoldId(), KeepOpen: source.GetKeepOpen(), AllowExcess: source.GetAllowExcess()}
+	if len(source.GetPayees()) > 0 {
+		if err := c.convertPayees(source.Payees, target); err != nil {
+			return err
+		}
+		if source.Amount != 0 && source.Amount != target.Amount {
+			return newFieldError("amount", source.Amount, "expected %d, the sum over payees, which must include the hold's payee", target.Amount)
+		}
+	}
 	if err := c.validatePayment(source, target); err != nil {
 		return err
 	}
@@ -69,10 +91,13 @@ func (c *Converter) ConvertCaptureHold(source *pb.CaptureHoldRequest, target *wi
 
 // ConvertVoidHold converts to a VOID request.
 func (c *Converter) ConvertVoidHold(source *pb.VoidHoldRequest, target *wire.Request) error {
-	target.Operation, target.Terms = wire.Operation_VOID, &wire.Terms{RelatedId: source.GetHoldId()}
+	target.Operation, target.Terms = wire.Operation_VOID, &wire.Terms{RelatedId: source.GetHoldId(), AllowMissing: source.GetAllowMissing()}
 	target.Account, target.PaymentId = source.GetAccountId(), source.GetId()
 	if err := c.validateWrite(source, target); err != nil {
 		return err
+	}
+	if source.AllowMissing && source.Id == source.HoldId {
+		return newFieldError("id", source.Id, "the void's ID must differ from hold_id")
 	}
 	return c.validateRelatedID("hold_id", target)
 }

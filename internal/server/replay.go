@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"unicode/utf8"
@@ -41,9 +42,12 @@ func (o *ReplayOrder[Completion]) AddWrite(request *wire.Request, finished Compl
 		predecessors = append(predecessors, o.lastWrites[payee.To])
 	}
 	switch request.Operation {
-	case wire.Operation_WITHDRAW, wire.Operation_TRANSFER, wire.Operation_HOLD, wire.Operation_REFUND:
+	case wire.Operation_WITHDRAW, wire.Operation_TRANSFER, wire.Operation_HOLD, wire.Operation_ADJUST_HOLD, wire.Operation_REFUND:
 		predecessors = append(predecessors, o.captures...)
 	case wire.Operation_CAPTURE:
+		if request.Terms.GetAllowExcess() {
+			predecessors = append(predecessors, o.captures...)
+		}
 		if len(request.Payees) == 0 {
 			o.captures = append(o.captures, finished)
 		}
@@ -122,6 +126,8 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	if target.Operation == wire.Operation_OPEN {
 		writeID = target.Account
 	}
+	adjusted := source.GetAdjustedHold()
+	holdAmount := cmp.Or(adjusted.GetAmount(), target.Amount)
 	_, isKnownReason := pb.Reason_name[int32(answer.GetReason())]
 	switch isRefused := answer.GetStatus() == pb.Status_refused; {
 	case target.Operation == wire.Operation_GET_ACCOUNT || target.Operation == wire.Operation_GET_PAYMENT:
@@ -136,8 +142,13 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		return newFieldError("answer.token_name", answer.GetTokenName(), "expected at most %d bytes of UTF-8", MaxReferenceSize)
 	case source.HoldRemaining != nil && (isRefused || target.Operation != wire.Operation_HOLD):
 		return newFieldError("hold_remaining", *source.HoldRemaining, "expected it only with a confirmed create_hold")
-	case source.GetHoldRemaining() < 0 || source.GetHoldRemaining() > target.Amount:
-		return newFieldError("hold_remaining", source.GetHoldRemaining(), "expected 0 to the hold's amount of %d", target.Amount)
+	case adjusted != nil && (source.HoldRemaining == nil || adjusted.Amount <= 0):
+		return newFieldError("adjusted_hold.amount", adjusted.Amount, "expected a positive amount, and only with hold_remaining")
+	case source.GetHoldRemaining() < 0 || source.GetHoldRemaining() > holdAmount:
+		return newFieldError("hold_remaining", source.GetHoldRemaining(), "expected 0 to the hold's amount of %d", holdAmount)
+	}
+	if err := validateHoldTimeout("adjusted_hold.timeout", adjusted.GetTimeout()); err != nil {
+		return err
 	}
 	for _, freezeID := range answer.LiftedFreezeIds {
 		if err := c.validateID("answer.lifted_freeze_ids", freezeID); err != nil {
@@ -146,7 +157,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	}
 	target.Replay = &wire.Replay{Reason: answer.Reason, Timestamp: answer.Timestamp, LiftedFreezeIds: answer.LiftedFreezeIds}
 	target.Replay.TokenName = answer.GetTokenName()
-	target.Replay.HoldDeadline, target.Replay.HoldRemaining = answer.GetHoldDeadline(), source.HoldRemaining
+	target.Replay.HoldDeadline, target.Replay.HoldRemaining, target.Replay.AdjustedHold = answer.GetHoldDeadline(), source.HoldRemaining, adjusted
 	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
 		timestamps, err := c.MergeToken(nil, "answer.consistency_token", answer.ConsistencyToken)
 		if err != nil {

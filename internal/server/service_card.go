@@ -12,6 +12,10 @@ func (s *service) CreateHold(ctx context.Context, message *pb.CreateHoldRequest)
 	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertCreateHold, s.converter.RenderWrite)
 }
 
+func (s *service) AdjustHold(ctx context.Context, message *pb.AdjustHoldRequest) (*pb.WriteResponse, error) {
+	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertAdjustHold, s.converter.RenderWrite)
+}
+
 func (s *service) CaptureHold(ctx context.Context, message *pb.CaptureHoldRequest) (*pb.WriteResponse, error) {
 	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertCaptureHold, s.converter.RenderWrite)
 }

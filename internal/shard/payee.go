@@ -1,6 +1,7 @@
 package shard
 
 import (
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/shard/call"
@@ -9,10 +10,15 @@ import (
 
 // resolvePayees sets operation.ResolvedPayees, and then proposes the write.
 func (l *Leader) resolvePayees(operation *call.Operation) {
+	l.resolvePayeeList(operation, operation.Payees)
+}
+
+// resolvePayeeList is resolvePayees for payees that the request need not name.
+func (l *Leader) resolvePayeeList(operation *call.Operation, payees []*pb.Payee) {
 	operation.ResolvedPayees = operation.PayeeStorage[:0]
 	var unresolved, shards []int
 	var requests []*wire.Request
-	for index, requested := range operation.Payees {
+	for index, requested := range payees {
 		payee, found := l.directory.findPayee(requested.To)
 		if operation.ResolvedPayees = append(operation.ResolvedPayees, payee); !found {
 			unresolved, shards = append(unresolved, index), append(shards, l.turn.GetShard(requested.To))

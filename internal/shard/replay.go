@@ -1,10 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
@@ -22,28 +21,32 @@ func (l *Leader) serveReplay(operation *call.Operation) {
 		l.proposeFirstAttempt(operation)
 	case operation.Operation == wire.Operation_REFUND:
 		l.resolveOriginal(operation)
-	case operation.Operation == wire.Operation_CAPTURE:
+	case operation.Operation == wire.Operation_CAPTURE && len(operation.Payees) == 0:
 		found, err := l.findHold(operation, &hold)
 		if l.handleReadError(operation, err) {
 			return
 		}
+		var payees []*pb.Payee
 		if found {
-			operation.Request = proto.CloneOf(operation.Request)
-			operation.Payees = hold.GetPayees()
+			payees = hold.GetPayees()
 		}
-		fallthrough
+		l.resolvePayeeList(operation, payees)
 	default:
 		l.resolvePayees(operation)
 	}
 }
 
-// buildAnswer returns the ledger's form of replay, or nil for an ordinary write.
-func (l *Leader) buildAnswer(replay *wire.Replay) *ledger.Answer {
+// buildAnswer returns the ledger's form of request.Replay, or nil for an ordinary write.
+func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
+	replay := request.Replay
 	if replay == nil {
 		return nil
 	}
 	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline}
 	answer.ReconcilesHold, answer.HoldRemaining = replay.HoldRemaining != nil, replay.GetHoldRemaining()
+	adjusted := replay.AdjustedHold
+	answer.HoldAmount, answer.HoldStart = cmp.Or(adjusted.GetAmount(), request.Amount), cmp.Or(adjusted.GetTimestamp(), replay.Timestamp)
+	answer.HoldTimeout = uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout()))
 	periods := l.turn.Cluster.Regions[l.turn.Region].Restore.LostPeriods
 	if replay.IsUpperBound {
 		answer.Bound = ledger.BoundUpper

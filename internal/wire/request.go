@@ -5,6 +5,12 @@ func (r *Request) IsWrite() bool {
 	return r.Operation == Operation_OPEN || r.PaymentId != "" && r.Operation != Operation_GET_PAYMENT
 }
 
+// HasCardOptions reports whether the request is an adjustment, or a capture or void with an option of cluster version 4.
+func (r *Request) HasCardOptions() bool {
+	return r.Operation == Operation_ADJUST_HOLD || r.Terms.GetAllowExcess() || r.Terms.GetAllowMissing() ||
+		(r.Operation == Operation_CAPTURE && len(r.Payees) > 0)
+}
+
 // IsFreezeChange reports whether the request is a freeze or an unfreeze.
 func (r *Request) IsFreezeChange() bool {
 	return r.Operation == Operation_FREEZE || r.Operation == Operation_UNFREEZE

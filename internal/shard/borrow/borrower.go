@@ -126,7 +126,7 @@ type expiredDebit struct {
 
 type waitingDebit struct {
 	operation *call.Operation
-	// amount is that of the operation, less any part that a restore has kept.
+	// amount is that of the operation, less any part that its hold covers or a restore has kept, at its last proposal.
 	amount int64
 	queue  *debitQueue
 	// priority is the shard's clock when the debit first had to wait.
@@ -201,7 +201,7 @@ func (b *Borrower) isBorrowing(key ledger.AccountKey) bool {
 func (b *Borrower) EnqueueDebit(operation *call.Operation, key ledger.AccountKey, amount int64) {
 	if operation.IsQueued {
 		debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
-		debit.state = debitUncovered
+		debit.state, debit.amount = debitUncovered, amount
 		b.markDue(debit.queue)
 		return
 	}

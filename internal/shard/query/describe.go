@@ -26,6 +26,7 @@ var paymentKinds = map[ledger.Kind]pb.PaymentKind{
 	ledger.KindCapture:    pb.PaymentKind_capture,
 	ledger.KindVoid:       pb.PaymentKind_hold_void,
 	ledger.KindExpiry:     pb.PaymentKind_hold_expiry,
+	ledger.KindAdjustment: pb.PaymentKind_hold_adjustment,
 	ledger.KindRefund:     pb.PaymentKind_refund,
 	ledger.KindFreeze:     pb.PaymentKind_freeze,
 	ledger.KindUnfreeze:   pb.PaymentKind_unfreeze,
@@ -119,7 +120,9 @@ func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
 	payment.AccountId, payment.Currency = string(r.ledger.GetAccountID(record.Account)), r.ledger.GetCurrency(record.Account).String()
 	// The kind separates an expiry from its hold, and an opening from a payment that has the account's ID.
 	payment.ChangeId = payment.AccountId + "/" + payment.Kind.String() + "/" + cmp.Or(payment.Id, payment.RelatedId)
-	if record.Role == ledger.RoleCompletion || (record.IsPartial() && record.Kind == ledger.KindHold) {
+	// A replayed adjustment may have reopened a hold that then expires again.
+	mayRepeat := record.Kind == ledger.KindExpiry && record.GetProgress().Totals.Amount != 0
+	if mayRepeat || record.Role == ledger.RoleCompletion || (record.IsPartial() && record.Kind == ledger.KindHold) {
 		payment.ChangeId += fmt.Sprint("/", record.GetSortKey().Offset)
 	}
 	switch record.Kind {
@@ -129,8 +132,14 @@ func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
 		payment.Amount, payment.HeldChange = record.GetFeedCorrection(), new(int64(0))
 	case ledger.KindHold:
 		payment.ExpireTime = describeTime(record.GetProgress().Hold.Deadline)
+	case ledger.KindAdjustment:
+		// One that a replay has only recorded has no deadline.
+		progress := record.GetProgress()
+		if payment.HeldChange = new(progress.Drawn); progress.Hold.Deadline != 0 {
+			payment.ExpireTime = describeTime(progress.Hold.Deadline)
+		}
 	case ledger.KindCapture:
-		payment.Released = record.GetReleased()
+		payment.Released, payment.Excess = record.GetReleased(), omitZero(record.GetExcess())
 	case ledger.KindVoid, ledger.KindExpiry:
 		payment.Released = record.GetProgress().Released
 		payment.Amount = payment.Released
@@ -154,26 +163,25 @@ func (r *Reader) describeEntry(record *ledger.Record) *pb.Entry {
 	return entry
 }
 
+func omitZero(amount int64) *int64 {
+	if amount == 0 {
+		return nil
+	}
+	return new(amount)
+}
+
 // DescribeHold converts a hold and its progress.
 func (r *Reader) DescribeHold(hold *ledger.Hold) *pb.Hold {
 	payment, progress := r.DescribePayment(&hold.Record), hold.Last.GetProgress()
 	described := &pb.Hold{
-		Id: payment.Id, AccountId: payment.AccountId, To: payment.Payees[0].To, Currency: payment.Currency, Amount: hold.Amount,
-		Captured: hold.Amount - progress.Remaining - progress.Released, Released: progress.Released, Remaining: progress.Remaining,
+		Id: payment.Id, AccountId: payment.AccountId, To: payment.Payees[0].To, Currency: payment.Currency, State: pb.HoldState_unknown,
+		Amount:     hold.GetAmount(),
 		CreateTime: payment.Time, ExpireTime: describeTime(progress.Hold.Deadline),
 		Reference: payment.Reference, Metadata: payment.Metadata,
 	}
-	switch {
-	case r.ledger.IsHoldStateUnknown(hold):
-		described.State, described.Captured, described.Released, described.Remaining = pb.HoldState_unknown, 0, 0, 0
-	case progress.Remaining > 0:
-		described.State = pb.HoldState_open
-	case hold.Last.Kind == ledger.KindCapture || hold.Last.Role == ledger.RoleCompletion:
-		described.State = pb.HoldState_captured
-	case hold.Last.Kind == ledger.KindVoid:
-		described.State = pb.HoldState_voided
-	default:
-		described.State = pb.HoldState_expired
+	if !r.ledger.IsHoldStateUnknown(hold) {
+		described.State, described.Captured, described.Remaining = hold.GetState(), hold.GetCaptured(), progress.Remaining
+		described.Released, described.Excess = progress.Released+progress.Totals.EarlierReleased, omitZero(progress.Totals.Excess)
 	}
 	return described
 }
