@@ -23,6 +23,7 @@ import (
 type restoreCommand struct {
 	apiFlags
 	admin.Restore
+	keys            keyFlags
 	configPath      string
 	sourcePaths     []string
 	acceptDataLoss  bool
@@ -56,6 +57,7 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	flags.StringVar(&r.configPath, "config", "", "the newest cluster.json `file`; needed only if every region is restored")
 	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`archive` from backup or salvage; may be repeated")
 	flags.StringVar(&r.OutputDirectory, "output", "", "new `directory` for the data directories, cluster.json and report.json")
+	r.keys.registerDirectoryFlag(command)
 	flags.BoolVar(&r.acceptDataLoss, "accept-data-loss", false, "confirm that writes which survive nowhere are lost")
 	flags.BoolVar(&r.keepCredentials, "keep-credentials", false,
 		"when every region is restored, keep the tokens and certificates of --config, even those that were revoked since")
@@ -72,6 +74,7 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 	case isDev:
 		r.configPath = provision.GetConfigPath(r.dataDirectory)
 	}
+	r.keys.setDefaultDirectory(r.configPath, r.getClusterFilePath())
 	if err := r.connectToPeers(ctx, regionNames); err != nil {
 		return err
 	}
@@ -142,6 +145,15 @@ func (r *restoreCommand) openSources(paths []string) error {
 		if err != nil {
 			return err
 		}
+		if archive.KeySHA256 != "" {
+			key, err := r.keys.readKey(r.Cluster)
+			if err == nil {
+				err = archive.SetKey(key)
+			}
+			if err != nil {
+				return fmt.Errorf("--from %s: %w", path, err)
+			}
+		}
 		r.Sources = append(r.Sources, archive)
 	}
 	return nil
@@ -199,9 +211,12 @@ func (r *restoreCommand) salvageDevNodes(ctx context.Context) error {
 			return err
 		}
 	}
+	// These archives stay beside the disks.
+	keys := r.keys
+	keys.isUnencrypted = true
 	for _, name := range r.listNodeNames() {
 		archivePath := filepath.Join(workDirectory, name)
-		size, err := salvageDisk(r.Cluster, filepath.Join(r.dataDirectory, name), archivePath)
+		size, err := salvageDisk(r.Cluster, filepath.Join(r.dataDirectory, name), archivePath, keys, r.Logger)
 		if err != nil {
 			r.Logger.Printf("Salvaged %d bytes from the disk of %s, but not the rest: %v", size, name, err)
 		}

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 
 	"woodhaven.example/escrowdb/internal/backup"
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/credentials"
 	"woodhaven.example/escrowdb/internal/devcluster"
 	"woodhaven.example/escrowdb/internal/provision"
 )
@@ -65,6 +67,22 @@ func (r *restoreCommand) applyRevocations() error {
 	return nil
 }
 
+// copyArchiveKey keeps the key among the new credentials, since it encrypts the object store and the backups. Without it, the restore
+// has used neither, and the cluster gets a new one.
+func (r *restoreCommand) copyArchiveKey() error {
+	key, err := r.keys.readKey(r.Cluster)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	directory := credentials.GetDirectory(provision.GetConfigPath(r.OutputDirectory))
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return err
+	}
+	return key.Save(directory)
+}
+
 // writeNewCredentials completes the output directory, if the credentials are replaced. Otherwise it lists the tokens.
 func (r *restoreCommand) writeNewCredentials() error {
 	if !r.replacesCredentials() {
@@ -74,6 +92,9 @@ func (r *restoreCommand) writeNewCredentials() error {
 		}
 		r.Logger.Printf("The valid tokens are %q. Repeat any revocation that no other region, archive or --config had.", names)
 		return nil
+	}
+	if err := r.copyArchiveKey(); err != nil {
+		return err
 	}
 	adminToken, err := provision.ReplaceCredentials(r.OutputDirectory, r.Cluster)
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -18,7 +19,9 @@ import (
 func restoreFromBackup(t *testing.T, cluster *config.Cluster, flags string) *config.Cluster {
 	archive, err := backup.Open("archive", cluster, true)
 	require.NoError(t, err)
-	require.NoError(t, cluster.Save(archive.GetConfigPath()))
+	key, err := credentials.ReadArchiveKey("cluster/credentials", "")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(archive.Encrypt(key), cluster.Save(archive.GetConfigPath())))
 	require.NoError(t, archive.Close())
 	_, err = runCommandLine(t, "restore us --from archive --output restored --accept-data-loss "+flags)
 	require.NoError(t, err)
@@ -38,7 +41,7 @@ func acceptsInitialToken(t *testing.T, cluster *config.Cluster, scope config.Sco
 func TestRestoreOfEveryRegionAcceptsNoOldCredential(t *testing.T) {
 	t.Chdir(t.TempDir())
 	original := initializeCluster(t)
-	restored := restoreFromBackup(t, original, "--config archive/cluster.json")
+	restored := restoreFromBackup(t, original, "--config archive/cluster.json --credentials cluster/credentials")
 	for scope := config.ScopeRead; scope <= config.ScopeAdmin; scope++ {
 		assert.False(t, acceptsInitialToken(t, restored, scope), "the old %s token", scope)
 		assert.False(t, acceptsInitialToken(t, restored.Merge(original), scope))
@@ -50,6 +53,13 @@ func TestRestoreOfEveryRegionAcceptsNoOldCredential(t *testing.T) {
 		_, err = credentials.Load("restored/credentials", restored, id)
 		require.NoError(t, err)
 	}
+	key, err := credentials.ReadArchiveKey("cluster/credentials", "")
+	require.NoError(t, err)
+	_, err = credentials.ReadArchiveKey("restored/credentials", key.ComputeSHA256())
+	require.NoError(t, err)
+	_, err = runCommandLine(t, "restore us --from archive --output keyless --accept-data-loss --config archive/cluster.json")
+	require.ErrorContains(t, err, "archive.key as --credentials")
+
 	endpoints, err := client.LoadEndpoints("restored/endpoints.json")
 	require.NoError(t, err)
 	scope, _ := restored.Authenticate(endpoints.Token)
@@ -76,8 +86,10 @@ func TestRestoreAppliesTheRevocationsOfSalvagedNodes(t *testing.T) {
 	require.NoError(t, next.Save("node.json"))
 	_, err := runCommandLine(t, "node --config cluster/cluster.json --name us-1 --data-dir disk --format")
 	require.NoError(t, err)
+	_, err = runCommandLine(t, "salvage disk salvaged --config node.json")
+	require.ErrorContains(t, err, "or pass --unencrypted")
 	for _, configPath := range []string{"node.json", "cluster/cluster.json"} {
-		_, err = runCommandLine(t, "salvage disk salvaged --config "+configPath)
+		_, err = runCommandLine(t, "salvage disk salvaged --credentials cluster/credentials --config "+configPath)
 		require.ErrorContains(t, err, "has no history")
 	}
 	restored := restoreFromBackup(t, original, "--from salvaged --config cluster/cluster.json --keep-credentials")

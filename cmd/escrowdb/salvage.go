@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,7 @@ import (
 
 func newSalvageCommand() *cobra.Command {
 	var configPath string
+	var keys keyFlags
 	command := &cobra.Command{
 		Use:     "salvage --config FILE DATA_DIRECTORY ARCHIVE",
 		Short:   "Copy the history on a stopped node's disk into the directory ARCHIVE, for restore",
@@ -25,7 +27,8 @@ func newSalvageCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			size, err := salvageDisk(cluster, arguments[0], arguments[1])
+			keys.setDefaultDirectory(configPath)
+			size, err := salvageDisk(cluster, arguments[0], arguments[1], keys, log.New(command.OutOrStdout(), "", 0))
 			switch {
 			case err != nil && size > 0:
 				return fmt.Errorf("%w\nthe %d intact bytes are copied: pass --from %s to escrowdb restore", err, size, arguments[1])
@@ -41,21 +44,26 @@ func newSalvageCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the node's own cluster.json `file`, whose revocations the archive keeps")
+	keys.registerEncryptionFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
 
 // salvageDisk returns the number of bytes that it copied, also after an error.
-func salvageDisk(cluster *config.Cluster, dataDirectory, archiveDirectory string) (size uint64, err error) {
+func salvageDisk(cluster *config.Cluster, dataDirectory, archiveDirectory string, keys keyFlags, logger *log.Logger) (size uint64, err error) {
 	err = node.UseStoppedDisk(dataDirectory, func(disk storage.FS) error {
 		archive, err := backup.Open(archiveDirectory, cluster, true)
 		if err != nil {
 			return err
 		}
+		defer archive.Close()
+		if err := keys.encryptArchive(archive, cluster, false, logger); err != nil {
+			return err
+		}
 		initialSize := archive.GetSize()
 		err = errors.Join(storeArchiveConfiguration(archive, cluster), archive.Salvage(disk, cluster))
 		size = archive.GetSize() - initialSize
-		return errors.Join(err, archive.Close())
+		return err
 	})
 	return size, err
 }

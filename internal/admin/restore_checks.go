@@ -26,6 +26,10 @@ func (r *Restore) checkInputs(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("the output directory is %s, expected one that does not exist", r.OutputDirectory), err)
 	}
 	for _, source := range r.Sources {
+		// Damage in an unencrypted archive would pass for a diverged copy. In an encrypted one, it fails the read that needs it.
+		if source.KeySHA256 != "" {
+			continue
+		}
 		if err := source.Verify(); err != nil {
 			return err
 		}

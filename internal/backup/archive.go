@@ -21,7 +21,8 @@ import (
 
 const (
 	manifestName = "manifest.json"
-	chunkSize    = 1 << 20
+	// chunkSize is the size of a read, and of the files of an encrypted stream.
+	chunkSize = 4 << 20
 )
 
 // Archive is a directory with a prefix of the stream of each origin on each shard. Streams are append-only and carry a
@@ -31,6 +32,8 @@ type Archive struct {
 	Manifest
 	Directory string
 	lock      *os.File
+	// key is nil unless the archive is encrypted.
+	key []byte
 }
 
 // Manifest describes an Archive.
@@ -38,6 +41,8 @@ type Manifest struct {
 	// FormatVersion is the cluster version at which the archive was last extended.
 	FormatVersion version.Number `json:"format_version"`
 	ClusterID     string         `json:"cluster_id"`
+	// KeySHA256 identifies the key of an encrypted archive.
+	KeySHA256 string `json:"key_sha256,omitempty"`
 	// Cut is set in a backup: a consistent state that the streams contain.
 	Cut    *cut.Cut        `json:"cut,omitempty"`
 	Shards []ShardManifest `json:"shards"`
@@ -172,16 +177,25 @@ func (a *Archive) getPath(shard, origin int) string {
 // Extend appends what source has past the end of a stream. The error wraps stream.ErrFork if that does not continue it.
 func (a *Archive) Extend(shard, origin int, source Source) (err error) {
 	summary := &a.Shards[shard].Streams[origin]
-	file, err := os.OpenFile(a.getPath(shard, origin), os.O_CREATE|os.O_WRONLY, 0o600)
+	if end := summary.End.Offset; end > 0 {
+		if _, err := a.GetSource(shard, origin)(end - 1); err != nil {
+			return err
+		}
+	}
+	file, err := a.openStream(shard, origin, true)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
-	if info, err := file.Stat(); err != nil || uint64(info.Size()) < summary.End.Offset {
-		return errors.Join(fmt.Errorf("%s is shorter than the %d bytes in %s", file.Name(), summary.End.Offset, manifestName), err)
-	}
+	// The summary must not count bytes that the file may lack.
+	initial, isWritten := *summary, true
+	defer func() {
+		if closeErr := file.Close(); closeErr != nil || !isWritten {
+			*summary, err = initial, errors.Join(err, closeErr)
+		}
+	}()
 	return readRecords(source, summary, len(a.Shards[shard].Streams), func(records []byte) error {
 		_, err := file.WriteAt(records, int64(summary.End.Offset)-int64(len(records)))
+		isWritten = err == nil
 		return err
 	})
 }
@@ -223,14 +237,14 @@ func (a *Archive) readChunk(shard, origin int, offset, length uint64) ([]byte, e
 	if offset >= length {
 		return nil, nil
 	}
-	file, err := os.Open(a.getPath(shard, origin))
+	file, err := a.openStream(shard, origin, false)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data := make([]byte, min(chunkSize, length-offset))
+	data := make([]byte, min(chunkSize-offset%chunkSize, length-offset))
 	if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%s is shorter than the %d bytes in %s", file.Name(), length, manifestName)
+		return nil, fmt.Errorf("%s is shorter than the %d bytes in %s", a.getPath(shard, origin), length, manifestName)
 	} else if err != nil {
 		return nil, err
 	}
@@ -239,7 +253,11 @@ func (a *Archive) readChunk(shard, origin int, offset, length uint64) ([]byte, e
 
 // VisitRecords calls visit with consecutive verified records of a stream.
 func (a *Archive) VisitRecords(shard, origin int, visit func(records []byte) error) error {
-	var summary ledger.StreamSummary
+	return a.visitRecordsAfter(shard, origin, ledger.StreamSummary{}, visit)
+}
+
+// visitRecordsAfter is VisitRecords for the records after the prefix that summary describes.
+func (a *Archive) visitRecordsAfter(shard, origin int, summary ledger.StreamSummary, visit func(records []byte) error) error {
 	err := readRecords(a.GetSource(shard, origin), &summary, len(a.Shards[shard].Streams), visit)
 	if err == nil && summary != a.Shards[shard].Streams[origin] {
 		err = errors.New("its content does not match " + manifestName)
@@ -262,9 +280,28 @@ func (a *Archive) ForEachStream(visit func(shard, origin int) error) error {
 	return nil
 }
 
+// Summaries describes a prefix of each stream, by shard and origin.
+type Summaries map[[2]int]ledger.StreamSummary
+
+// CopySummaries returns the present ends of the streams.
+func (a *Archive) CopySummaries() Summaries {
+	summaries := Summaries{}
+	for shard := range a.Shards {
+		for origin, summary := range a.Shards[shard].Streams {
+			summaries[[2]int{shard, origin}] = summary
+		}
+	}
+	return summaries
+}
+
 // Verify reads every stream, and checks it against its running checksum and the manifest.
-func (a *Archive) Verify() error {
-	return a.ForEachStream(func(shard, origin int) error { return a.VisitRecords(shard, origin, func([]byte) error { return nil }) })
+func (a *Archive) Verify() error { return a.VerifyAfter(nil) }
+
+// VerifyAfter is Verify for the records after the given prefixes.
+func (a *Archive) VerifyAfter(prefixes Summaries) error {
+	return a.ForEachStream(func(shard, origin int) error {
+		return a.visitRecordsAfter(shard, origin, prefixes[[2]int{shard, origin}], func([]byte) error { return nil })
+	})
 }
 
 // GetConfigPath returns where a backup keeps the cluster's configuration.

@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/replica"
@@ -56,11 +55,11 @@ func readBeforeDamage(shard replica.SalvagedShard, origin int, offset uint64) ([
 
 // copyFragments stores the intact bytes of source past the end of a stream, and returns the number of damaged ones.
 func (a *Archive) copyFragments(shard, origin int, source Source) (lostSize uint64, err error) {
-	file, err := os.OpenFile(a.getPath(shard, origin), os.O_WRONLY, 0)
+	file, err := a.openStream(shard, origin, true)
 	if err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+	defer func() { err = errors.Join(err, file.Close()) }()
 	manifest := &a.Shards[shard]
 	for start := manifest.Streams[origin].End.Offset; ; lostSize += storage.LogBlockPayloadSize {
 		end := start

@@ -50,5 +50,10 @@ func EnsureArchiveKey(directory string) (ArchiveKey, error) {
 	}
 	key = make(ArchiveKey, archiveKeySize)
 	_, _ = rand.Read(key) // It never returns an error.
-	return key, config.WriteFile(GetArchiveKeyPath(directory), fmt.Appendf(nil, "%x\n", key))
+	return key, key.Save(directory)
+}
+
+// Save stores the key in a credentials directory.
+func (k ArchiveKey) Save(directory string) error {
+	return config.WriteFile(GetArchiveKeyPath(directory), fmt.Appendf(nil, "%x\n", k))
 }

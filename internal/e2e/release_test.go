@@ -45,8 +45,9 @@ func TestReleasedDataDirectory(t *testing.T) {
 		cluster.startProcesses(t)
 		cluster.requireAnswers(t, answers.Data)
 		// A backup can only be extended by streams that start with its bytes.
+		var copyPath string
 		for _, region := range cluster.endpoints.ListRegions() {
-			copyPath := filepath.Join(t.TempDir(), releaseBackupName)
+			copyPath = filepath.Join(t.TempDir(), releaseBackupName)
 			require.NoError(t, os.CopyFS(copyPath, os.DirFS(backupPath)))
 			cluster.requireSuccess(t, "backup", "--region", region, copyPath)
 		}
@@ -56,6 +57,12 @@ func TestReleasedDataDirectory(t *testing.T) {
 		cluster.requireNewWrites(t)
 		cluster.requireSuccess(t, "cluster", "upgrade")
 		cluster.requireUnfreeze(t)
+
+		// The first backup after the upgrade creates the key, and encrypts the release's streams.
+		cluster.requireSuccess(t, "backup", "--region", "us", copyPath)
+		require.NoFileExists(t, filepath.Join(copyPath, "shard-0.origin-0"))
+		require.Contains(t, cluster.requireFailure(t, "backup", "--region", "us", "--unencrypted", copyPath), "is encrypted")
+		cluster.requireSuccess(t, "backup", "--region", "us", "--verify", copyPath)
 		quarantined, err := filepath.Glob(filepath.Join(cluster.directory, "*", "quarantine-*"))
 		require.NoError(t, err)
 		require.Empty(t, quarantined)

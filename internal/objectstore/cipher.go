@@ -64,3 +64,16 @@ func (c objectCipher) decryptPages(stored []byte, pageIndex, lastPageIndex int) 
 	}
 	return data, nil
 }
+
+// Encrypt returns data as a Bucket stores it under name.
+func Encrypt(key []byte, name string, data []byte) []byte {
+	return newObjectCipher(key, name).encryptObject(data)
+}
+
+// Decrypt inverts Encrypt. The error wraps storage.ErrCorrupt.
+func Decrypt(key []byte, name string, stored []byte) ([]byte, error) {
+	if len(stored) == 0 {
+		return nil, fmt.Errorf("it has no page: %w", storage.ErrCorrupt)
+	}
+	return newObjectCipher(key, name).decryptPages(stored, 0, (len(stored)-1)/storedPageSize)
+}
