@@ -137,6 +137,9 @@ func (a *Agreement) updateRegions(cluster *config.Cluster, now time.Duration) {
 
 func (a *Agreement) getRegionClock() epoch { return a.regions[a.self.Region()].low }
 
+// GetNodeTime returns this node's own wall clock at the monotonic time now, which no other node has checked.
+func (a *Agreement) GetNodeTime(now time.Duration) time.Duration { return a.own + now }
+
 // HasAgreedTime reports whether the node knows the time.
 func (a *Agreement) HasAgreedTime() bool { return a.hasMajority }
 

@@ -19,6 +19,8 @@ const (
 	roundResendTimeout = 250 * time.Millisecond
 	// maxUnappliedEnds bounds the answers that are kept for a shard whose credits do not arrive.
 	maxUnappliedEnds = 64
+	// minCarryingPeriodFactor is in multiples of Tuning.BusyRoundInterval; see getPeriod.
+	minCarryingPeriodFactor = 5
 )
 
 // Log is the Raft group of a leader.
@@ -196,11 +198,49 @@ func (b *Barrier) isSourceDue(peer *source) bool {
 	if b.requestedRound <= peer.passedRound {
 		return false
 	}
-	if b.requestedRound > peer.sentRounds[0] && peer.sentRounds[maxRoundsInFlight-1] <= peer.passedRound {
+	if b.isRoundPending(peer) {
 		return b.turn.IsDue(peer.dueTime)
 	}
 	// A round is repeated after roundResendTimeout, in case a message was lost.
 	return b.turn.IsDue(max(peer.dueTime, peer.sendTime+roundResendTimeout))
+}
+
+// isRoundPending reports whether peer will be sent a round at its dueTime.
+func (b *Barrier) isRoundPending(peer *source) bool {
+	return b.requestedRound > peer.sentRounds[0] && peer.sentRounds[maxRoundsInFlight-1] <= peer.passedRound
+}
+
+// getPeriod returns the time between two rounds to one source, and whether rounds carry the answers to that source's rounds. Twice
+// as many rounds then take the same number of envelopes. That needs half a period to exceed a message's delay through two proxies.
+func (b *Barrier) getPeriod() (period time.Duration, carriesAnswers bool) {
+	tuning := &b.turn.Tuning
+	if period = tuning.CreditRoundInterval / 2; period >= minCarryingPeriodFactor*tuning.BusyRoundInterval {
+		return period, true
+	}
+	return tuning.CreditRoundInterval, false
+}
+
+// CanCarryAnswer reports whether the answer to a round of shard should wait for the next round to shard.
+func (b *Barrier) CanCarryAnswer(shard int) bool {
+	peer := &b.sources[shard]
+	period, carriesAnswers := b.getPeriod()
+	return carriesAnswers && b.isEnabled() && b.isRoundPending(peer) && peer.dueTime-b.turn.Now <= period/2
+}
+
+// getDueTime returns the earliest time for the round to shard that follows one sent now.
+//
+// With many shards, each pair has its own phase of the period, which avoids bursts, and its two leaders alternate. The phases
+// follow the wall clock, whose error only makes more answers take an envelope of their own.
+func (b *Barrier) getDueTime(shard int) time.Duration {
+	period, _ := b.getPeriod()
+	if !b.turn.HasManyShards() {
+		return b.turn.Now + period
+	}
+	phase := period * time.Duration(shard+b.ledger.GetShard()) / time.Duration(len(b.sources))
+	if shard < b.ledger.GetShard() {
+		phase += period / 2
+	}
+	return b.turn.Now + period - (b.turn.WallTime.GetNodeTime(b.turn.Now)+phase)%period
 }
 
 // confirmTerms passes a quorum round after each election in a source, whose new leader accepts no round before that.
@@ -230,14 +270,9 @@ func (b *Barrier) startRound() []uint32 {
 }
 
 func (b *Barrier) sendRound(shard int, keys []uint32) {
-	peer, now, interval := &b.sources[shard], b.turn.Now, b.turn.Tuning.CreditRoundInterval
+	peer := &b.sources[shard]
 	copy(peer.sentRounds[1:], peer.sentRounds[:])
-	peer.sentRounds[0], peer.sendTime, peer.dueTime = b.startedRound, now, now+interval
-	if b.turn.HasManyShards() {
-		// Each source has its own phase of the interval, so continuous rounds cause no burst of messages.
-		phase := interval * time.Duration(shard+b.ledger.GetShard()) / time.Duration(len(b.sources))
-		peer.dueTime -= (now + phase) % interval
-	}
+	peer.sentRounds[0], peer.sendTime, peer.dueTime = b.startedRound, b.turn.Now, b.getDueTime(shard)
 	if envelope := b.outbox.GetLeaderEnvelope(shard); envelope != nil {
 		envelope.CreditRounds = append(envelope.CreditRounds, &wire.CreditRound{
 			FromShard: uint32(shard), ToShard: uint32(b.ledger.GetShard()), Term: b.log.GetTerm(), Round: b.startedRound,

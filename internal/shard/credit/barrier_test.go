@@ -69,7 +69,7 @@ func (l *testLeader) receiveRound() {
 	if l.Command.HasArg("watched") {
 		round.WatchedKeys = []uint32{uint32(l.GetAccountKey(l.peer, peerAccountID))}
 	}
-	l.exchange.ReceiveRound(round)
+	l.exchange.ReceiveRound(round, l.barrier)
 }
 
 func (l *testLeader) lookUpTransfer() {
