@@ -14,14 +14,15 @@ import (
 // expirySlack is how far a healthy cluster's clock may be from the record's.
 const expirySlack = time.Second
 
-// Terms is the rest of the body of a hold, capture, void or refund, or of an unfreeze that names its freeze.
+// Terms is the rest of the body of a hold, adjustment, capture, void or refund, or of an unfreeze that names its freeze.
 type Terms struct {
-	// RelatedID and Related identify the hold of a capture or void, the original payment of a refund, or the freeze of an
-	// unfreeze. The RelatedID of a hold is its own ID.
+	// RelatedID and Related identify the hold of an adjustment, capture or void, the original payment of a refund, or the
+	// freeze of an unfreeze. The RelatedID of a hold is its own ID.
 	RelatedID string
 	Related   WriteIndex
-	Timeout   time.Duration
-	KeepOpen  bool
+	// Timeout is 0 in an adjustment that keeps the deadline.
+	Timeout                             time.Duration
+	KeepOpen, AllowExcess, AllowMissing bool
 }
 
 // NewHold returns a hold.
@@ -31,7 +32,7 @@ func NewHold(id string, payer, payee AccountIndex, amount int64, timeout time.Du
 	}
 }
 
-// NewFollowUp returns a capture or void of the hold w, or a refund by w.Payee of the transfer or capture w. index is
+// NewFollowUp returns an adjustment, capture or void of the hold w, or a refund by w.Payee of the transfer or capture w. index is
 // that of w, and id must have the prefix of w.ID.
 func (w *Write) NewFollowUp(index WriteIndex, kind pb.PaymentKind, id string, amount int64) Write {
 	followUp := Write{Kind: kind, ID: id, Account: w.Account, Payee: w.Payee, Amount: amount, Terms: &Terms{RelatedID: w.ID, Related: index}}
@@ -48,14 +49,14 @@ func hasPayee(kind pb.PaymentKind) bool {
 	return kind == pb.PaymentKind_transfer || kind == pb.PaymentKind_hold || kind == pb.PaymentKind_capture || kind == pb.PaymentKind_refund
 }
 
-// needsFunds reports whether a kind spends available money, which a freeze forbids.
+// needsFunds reports whether a kind always spends available money, which a freeze forbids.
 func needsFunds(kind pb.PaymentKind) bool {
 	return kind == pb.PaymentKind_withdrawal || (hasPayee(kind) && kind != pb.PaymentKind_capture)
 }
 
 // isCounted reports whether an audit's payment_count includes the write once it is confirmed.
 func (w *writeRecord) isCounted() bool {
-	return w.amount > 0 && w.getKind() != pb.PaymentKind_opening && w.getKind() != pb.PaymentKind_hold
+	return w.amount > 0 && w.getKind() != pb.PaymentKind_opening && w.getKind() != pb.PaymentKind_hold && w.getKind() != pb.PaymentKind_hold_adjustment
 }
 
 // buildCardOperation returns nil for an opening, deposit, withdrawal or transfer.
@@ -66,13 +67,20 @@ func (c *Checker) buildCardOperation(write Write, accountID string) *pb.Operatio
 			AccountId: accountID, Id: write.ID, To: c.options.GetAccountID(write.Payee), Amount: write.Amount,
 			Timeout: durationpb.New(write.Terms.Timeout), LocalOnly: write.LocalOnly,
 		}}}
+	case pb.PaymentKind_hold_adjustment:
+		request := &pb.AdjustHoldRequest{AccountId: accountID, HoldId: write.Terms.RelatedID, Id: write.ID, Amount: write.Amount, LocalOnly: write.LocalOnly}
+		if write.Terms.Timeout > 0 {
+			request.Timeout = durationpb.New(write.Terms.Timeout)
+		}
+		return &pb.Operation{Request: &pb.Operation_AdjustHold{AdjustHold: request}}
 	case pb.PaymentKind_capture:
 		return &pb.Operation{Request: &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
 			AccountId: accountID, HoldId: write.Terms.RelatedID, Id: write.ID, Amount: write.Amount, KeepOpen: write.Terms.KeepOpen,
+			AllowExcess: write.Terms.AllowExcess, LocalOnly: write.LocalOnly, Payees: c.buildPayees(write.Legs),
 		}}}
 	case pb.PaymentKind_hold_void:
 		return &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{
-			AccountId: accountID, HoldId: write.Terms.RelatedID, Id: write.ID,
+			AccountId: accountID, HoldId: write.Terms.RelatedID, Id: write.ID, AllowMissing: write.Terms.AllowMissing,
 		}}}
 	case pb.PaymentKind_refund:
 		return &pb.Operation{Request: &pb.Operation_Refund{Refund: &pb.RefundRequest{
@@ -113,7 +121,8 @@ func (c *Checker) groupFollowUps() map[WriteIndex][]WriteIndex {
 
 // closesHold reports whether a follow-up releases the rest of its hold if it is confirmed.
 func (c *Checker) closesHold(index WriteIndex) bool {
-	return c.getWrite(index).getKind() != pb.PaymentKind_refund && !c.terms[index].KeepOpen
+	kind := c.getWrite(index).getKind()
+	return kind == pb.PaymentKind_hold_void || (kind == pb.PaymentKind_capture && !c.terms[index].KeepOpen)
 }
 
 // getCloseTime returns the first time at which an answer showed that a hold with these follow-ups was closed.
@@ -126,57 +135,6 @@ func (c *Checker) getCloseTime(followUps []WriteIndex) (at time.Duration, closed
 		}
 	}
 	return at, closed
-}
-
-// checkFollowUp checks the outcome of a capture, void or refund against its parent and the parent's other follow-ups.
-func (p *checkPass) checkFollowUp(index, parentIndex WriteIndex) {
-	write, parent := p.getWrite(index), p.getWrite(parentIndex)
-	if write.getKind() == pb.PaymentKind_unfreeze {
-		return // See checkUnfreeze.
-	}
-	limit := parent.amount
-	if write.getKind() == pb.PaymentKind_refund {
-		limit = p.getAmount(parent, write.account)
-	}
-	// The sums are over the other follow-ups that share the limit. The possible ones may have preceded write.
-	var confirmedSum, possibleSum int64
-	var isClosedByOther, isPossiblyClosed bool
-	for _, otherIndex := range p.followUps[parentIndex] {
-		other := p.getWrite(otherIndex)
-		if otherIndex == index || other.account != write.account || other.outcome.isRefusal() {
-			continue
-		}
-		if other.outcome == Confirmed {
-			confirmedSum, isClosedByOther = confirmedSum+other.amount, isClosedByOther || p.closesHold(otherIndex)
-		}
-		if other.sentAt <= write.answeredAt {
-			possibleSum, isPossiblyClosed = possibleSum+other.amount, isPossiblyClosed || p.closesHold(otherIndex)
-		}
-	}
-	closedAt, isClosed := p.getCloseTime(p.followUps[parentIndex])
-	timeout := p.terms[parentIndex].Timeout
-	isTimed := parent.getKind() == pb.PaymentKind_hold && parent.outcome == Confirmed && p.isHealthy(parent.sentAt, write.answeredAt)
-	report := func(problem string) {
-		p.found.addViolation(RuleFollowUp, "%s, which follows %s: %s", p.describeWrite(index), p.describeWrite(parentIndex), problem)
-	}
-	switch outcome := write.outcome; {
-	case outcome == Confirmed && parent.outcome.isRefusal():
-		report("that was refused")
-	case outcome == Confirmed && confirmedSum+write.amount > limit:
-		report(fmt.Sprintf("the confirmed total of %d exceeds %d", confirmedSum+write.amount, limit))
-	case outcome == Confirmed && (isClosed && closedAt < write.sentAt || isClosedByOther && p.closesHold(index)):
-		report("the hold was closed")
-	case outcome == Confirmed && isTimed && write.sentAt > parent.answeredAt+timeout+expirySlack:
-		report("the hold had expired")
-	case outcome == HoldExpired && isTimed && write.answeredAt < parent.sentAt+timeout-expirySlack:
-		p.reportFalseRefusal(index, "the hold's timeout had not passed")
-	case (outcome == HoldNotFound || outcome == PaymentNotFound) && parent.outcome == Confirmed && parent.answeredAt < write.sentAt:
-		p.reportFalseRefusal(index, "what it follows was confirmed before the request")
-	case outcome == HoldClosed && !isPossiblyClosed && possibleSum < limit:
-		p.reportFalseRefusal(index, "nothing can have closed the hold")
-	case (outcome == AmountExceedsHold || outcome == AmountExceedsPayment) && possibleSum+write.amount <= limit:
-		p.reportFalseRefusal(index, fmt.Sprintf("at least %d remained", limit-possibleSum))
-	}
 }
 
 func (c *Checker) isHealthy(start, end time.Duration) bool {

@@ -46,6 +46,26 @@ func (f *cardFixture) capture(amount int64, keepOpen bool, outcome Outcome) Writ
 	return f.send(us, write, outcome)
 }
 
+func (f *cardFixture) adjustHold(amount int64, timeout time.Duration, outcome Outcome) {
+	write := heldWrite.NewFollowUp(heldIndex, pb.PaymentKind_hold_adjustment, "", amount)
+	write.Terms.Timeout = timeout
+	f.send(us, write, outcome)
+}
+
+func (f *cardFixture) captureExcess(amount int64, outcome Outcome) {
+	write := heldWrite.NewFollowUp(heldIndex, pb.PaymentKind_capture, "", amount)
+	write.Terms.AllowExcess = true
+	f.send(us, write, outcome)
+}
+
+// voidBeforeHold confirms a void with allow_missing, and then answers its hold.
+func (f *cardFixture) voidBeforeHold(outcome Outcome) {
+	void := heldWrite.NewFollowUp(heldIndex+2, pb.PaymentKind_hold_void, "", 0)
+	void.Terms.AllowMissing = true
+	f.send(us, void, Confirmed)
+	f.send(us, NewHold("", alice, bob, 1, time.Minute), outcome)
+}
+
 func (f *cardFixture) refund(original WriteIndex, amount int64, outcome Outcome) {
 	f.send(us, heldWrite.NewFollowUp(original, pb.PaymentKind_refund, "", amount), outcome)
 }
@@ -100,6 +120,34 @@ func TestCardRules(t *testing.T) {
 			f.send(us, newTransfer(alice, bob, 41), Confirmed)
 			f.capture(60, false, Confirmed)
 		}, RuleOverdraft},
+
+		"raised hold captured":   {func(f *cardFixture) { f.adjustHold(90, 0, Confirmed); f.capture(90, false, Confirmed) }, ""},
+		"raise ignored":          {func(f *cardFixture) { f.adjustHold(90, 0, Confirmed); f.capture(90, false, AmountExceedsHold) }, RuleFalseRefusal},
+		"lowering ignored":       {func(f *cardFixture) { f.adjustHold(30, 0, Confirmed); f.capture(31, false, Confirmed) }, RuleFollowUp},
+		"lowered below captures": {func(f *cardFixture) { f.capture(20, true, Confirmed); f.adjustHold(19, 0, Confirmed) }, RuleFollowUp},
+		"lowered to captures":    {func(f *cardFixture) { f.capture(20, true, Confirmed); f.adjustHold(20, 0, AmountBelowCaptured) }, RuleFalseRefusal},
+		"funded raise refused":   {func(f *cardFixture) { f.adjustHold(100, 0, InsufficientFunds) }, RuleFalseRefusal},
+		"unfunded raise refused": {func(f *cardFixture) { f.adjustHold(101, 0, InsufficientFunds) }, ""},
+		"raised money refused": {func(f *cardFixture) {
+			f.adjustHold(90, 0, Confirmed)
+			f.send(us, newTransfer(alice, bob, 11), InsufficientFunds)
+		}, ""},
+		"extension ignored": {func(f *cardFixture) {
+			f.adjustHold(60, time.Hour, Confirmed)
+			f.now += 10 * time.Minute
+			f.capture(1, true, HoldExpired)
+		}, RuleFalseRefusal},
+		"raise while frozen":       {func(f *cardFixture) { f.setFrozen(us, freeze); f.adjustHold(61, 0, Confirmed) }, RuleFreeze},
+		"lowering while frozen":    {func(f *cardFixture) { f.setFrozen(us, freeze); f.adjustHold(59, 0, AccountFrozen) }, RuleFalseRefusal},
+		"excess while frozen":      {func(f *cardFixture) { f.setFrozen(us, freeze); f.captureExcess(61, Confirmed) }, RuleFreeze},
+		"late excess":              {func(f *cardFixture) { f.now += time.Hour; f.captureExcess(100, Confirmed) }, ""},
+		"late excess refused":      {func(f *cardFixture) { f.now += time.Hour; f.captureExcess(1, HoldExpired) }, RuleFalseRefusal},
+		"funded excess refused":    {func(f *cardFixture) { f.captureExcess(100, InsufficientFunds) }, RuleFalseRefusal},
+		"excess after final":       {func(f *cardFixture) { f.capture(1, false, Confirmed); f.captureExcess(1, Confirmed) }, RuleFollowUp},
+		"hold's payee mismatches":  {func(f *cardFixture) { f.capture(1, false, PayeeMismatch) }, RuleFalseRefusal},
+		"late hold refused":        {func(f *cardFixture) { f.voidBeforeHold(HoldClosed) }, ""},
+		"late hold confirmed":      {func(f *cardFixture) { f.voidBeforeHold(Confirmed) }, RuleFollowUp},
+		"hold closed without void": {func(f *cardFixture) { f.send(us, heldWrite, HoldClosed) }, RuleFalseRefusal},
 
 		"refund in full": {func(f *cardFixture) { f.refund(f.capture(30, false, Confirmed), 30, Confirmed) }, ""},
 		"covered refund": {func(f *cardFixture) { f.refund(f.capture(30, false, Confirmed), 30, AmountExceedsPayment) }, RuleFalseRefusal},

@@ -127,7 +127,11 @@ func (p *checkPass) checkParties(index WriteIndex) {
 	}
 	if related := p.terms[index].Related; related != 0 {
 		p.checkFollowUp(index, related)
-	} else if write.outcome >= HoldNotFound && write.outcome <= AmountExceedsPayment {
+	} else if write.outcome == HoldClosed && write.getKind() == pb.PaymentKind_hold {
+		if !p.mayFollowVoid(index) {
+			p.reportFalseRefusal(index, "no void with allow_missing can have preceded it")
+		}
+	} else if (write.outcome >= HoldNotFound && write.outcome <= AmountExceedsPayment) || write.outcome == AmountBelowCaptured || write.outcome == PayeeMismatch {
 		p.reportFalseRefusal(index, "it follows no hold or payment")
 	}
 	allOpenBefore, allOpened, sameCurrency := true, true, true
@@ -145,7 +149,7 @@ func (p *checkPass) checkParties(index WriteIndex) {
 		p.reportFalseRefusal(index, "its accounts were open before the request")
 	case write.outcome == CurrencyMismatch && sameCurrency:
 		p.reportFalseRefusal(index, "its accounts have one currency")
-	case !needsFunds(write.getKind()) && (write.outcome == InsufficientFunds || write.outcome == RightsUnavailable):
+	case (write.outcome == InsufficientFunds || write.outcome == RightsUnavailable) && !p.mayNeedFunds(index):
 		p.reportFalseRefusal(index, "it needs no funds")
 	}
 }

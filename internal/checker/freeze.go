@@ -42,9 +42,9 @@ func (p *checkPass) checkFreezes(account AccountIndex) {
 		index := WriteIndex(rawIndex)
 		switch write := p.getWrite(index); {
 		case write.account != account:
-		case write.outcome == Confirmed && needsFunds(write.getKind()) && history.countCertainFreezes(index) > 0:
+		case write.outcome == Confirmed && history.countCertainFreezes(index) > 0 && p.mustNeedFunds(index):
 			p.found.addViolation(RuleFreeze, "%s: the account was frozen", p.describeWrite(index))
-		case write.outcome == AccountFrozen && (!needsFunds(write.getKind()) || history.countPossibleFreezes(index) == 0):
+		case write.outcome == AccountFrozen && (!p.mayNeedFunds(index) || history.countPossibleFreezes(index) == 0):
 			p.reportFalseRefusal(index, "no freeze applied to it")
 		case write.outcome == TooManyFreezes &&
 			(write.getKind() != pb.PaymentKind_freeze || history.countPossibleFreezes(index) < maxFreezesPerRegion):

@@ -15,7 +15,7 @@ func (p *checkPass) checkLocalRefusals(account AccountIndex) {
 	firstBorrowAt := time.Duration(math.MaxInt64)
 	for _, index := range p.writesByAccount.get(account) {
 		switch write := p.getWrite(WriteIndex(index)); {
-		case write.account != account || !needsFunds(write.getKind()):
+		case write.account != account || !p.mayNeedFunds(WriteIndex(index)):
 		case write.flags&flagLocalOnly == 0:
 			firstBorrowAt = min(firstBorrowAt, write.sentAt)
 		case write.outcome == RightsUnavailable:

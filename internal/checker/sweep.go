@@ -102,9 +102,9 @@ func (p *checkPass) sweepTimeline(getSubject func() string) {
 		case eventSent:
 			s.possible.add(t.postings[item.index].amount)
 		case eventHoldSent:
-			s.held += p.getWrite(WriteIndex(item.index)).amount
+			s.held += p.getHeldPeriod(WriteIndex(item.index)).amount
 		case eventHoldClosed:
-			s.released += p.getWrite(WriteIndex(item.index)).amount
+			s.released += p.getHeldPeriod(WriteIndex(item.index)).amount
 		case eventConfirmed:
 			p.confirmPosting(&t.postings[item.index], item.regions, getSubject)
 		case eventQueryStart:
@@ -186,7 +186,7 @@ func (p *checkPass) finishQuery(item query, start queryStart, getSubject func() 
 	}
 	read := item.read
 	if read == nil {
-		held := s.held - start.released
+		held := s.held - start.released - p.sumOwnHeld(item.refusal)
 		p.classifyRefusal(item.refusal, interval.minimum-held, max(monotonic.minimum, instant.minimum)-held)
 		return
 	}

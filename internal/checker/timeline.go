@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -74,7 +75,7 @@ const (
 
 type event struct {
 	at time.Duration
-	// index is into postings or queries, or the WriteIndex of a hold.
+	// index is into postings or queries, or the WriteIndex of a hold or adjustment.
 	index     uint32
 	regions   regionMask
 	eventType eventType
@@ -116,11 +117,14 @@ func (p *checkPass) addPosting(index WriteIndex, amount int64) {
 	}
 }
 
-// addHold adds the period in which a hold may reduce the available balance.
+// addHold adds the period in which a hold or adjustment may reduce the available balance.
 func (p *checkPass) addHold(index WriteIndex) {
-	p.timeline.events = append(p.timeline.events, event{p.getWrite(index).sentAt, uint32(index), 0, eventHoldSent})
-	if at, closed := p.getCloseTime(p.followUps[index]); closed {
-		p.timeline.events = append(p.timeline.events, event{at, uint32(index), 0, eventHoldClosed})
+	period := p.getHeldPeriod(index)
+	if period.amount == 0 {
+		return
+	}
+	if p.timeline.events = append(p.timeline.events, event{period.start, uint32(index), 0, eventHoldSent}); period.end != math.MaxInt64 {
+		p.timeline.events = append(p.timeline.events, event{period.end, uint32(index), 0, eventHoldClosed})
 	}
 }
 
@@ -128,12 +132,10 @@ func (p *checkPass) addHold(index WriteIndex) {
 func (p *checkPass) addWrite(index WriteIndex, account AccountIndex) {
 	write := p.getWrite(index)
 	p.addPosting(index, p.getAmount(write, account))
-	if write.account != account || !needsFunds(write.getKind()) {
+	if write.account != account || !p.mayNeedFunds(index) {
 		return
 	}
-	if write.getKind() == pb.PaymentKind_hold && !write.outcome.isRefusal() {
-		p.addHold(index)
-	}
+	p.addHold(index)
 	if write.outcome == InsufficientFunds || write.outcome == RightsUnavailable {
 		p.timeline.addQuery(query{refusal: index, region: write.owner}, write.sentAt, write.answeredAt)
 	}

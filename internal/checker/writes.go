@@ -29,12 +29,12 @@ type Write struct {
 	Amount int64
 	// Payee applies to a transfer without Legs, a hold, a capture, and a refund, whose payee is the original payer.
 	Payee AccountIndex
-	// Legs lists the distinct payees of a transfer that has several.
+	// Legs lists the distinct payees of a transfer or capture that has several.
 	Legs []Leg
 	// Currency applies to an opening.
 	Currency  string
 	LocalOnly bool
-	// Terms applies to a hold, capture, void or refund, and to an unfreeze that names its freeze.
+	// Terms applies to a hold and to a follow-up, and to an unfreeze that names its freeze.
 	Terms *Terms
 }
 
@@ -312,6 +312,10 @@ func (c *Checker) visitPostings(write *writeRecord, visit func(account AccountIn
 		visit(AccountIndex(write.argument), 0)
 		return
 	}
+	if write.getKind() == pb.PaymentKind_hold_adjustment {
+		visit(write.account, 0)
+		return
+	}
 	visit(write.account, -write.amount)
 	if write.legCount > 0 {
 		for _, leg := range c.legs[write.argument:][:write.legCount] {
@@ -353,6 +357,13 @@ func (c *Checker) getPendingWrite(index WriteIndex) Write {
 	return write
 }
 
+func (c *Checker) buildPayees(legs []Leg) (payees []*pb.Payee) {
+	for _, leg := range legs {
+		payees = append(payees, &pb.Payee{To: c.options.GetAccountID(leg.Payee), Amount: leg.Amount})
+	}
+	return payees
+}
+
 // BuildOperation returns the API request for a write.
 func (c *Checker) BuildOperation(write Write) *pb.Operation {
 	accountID := c.options.GetAccountID(write.Account)
@@ -373,10 +384,7 @@ func (c *Checker) BuildOperation(write Write) *pb.Operation {
 			AccountId: accountID, Id: write.ID, Amount: write.Amount, LocalOnly: write.LocalOnly,
 		}}}
 	default:
-		transfer := &pb.TransferRequest{AccountId: accountID, Id: write.ID, LocalOnly: write.LocalOnly}
-		for _, leg := range write.Legs {
-			transfer.Payees = append(transfer.Payees, &pb.Payee{To: c.options.GetAccountID(leg.Payee), Amount: leg.Amount})
-		}
+		transfer := &pb.TransferRequest{AccountId: accountID, Id: write.ID, LocalOnly: write.LocalOnly, Payees: c.buildPayees(write.Legs)}
 		if len(write.Legs) == 0 {
 			transfer.To, transfer.Amount = c.options.GetAccountID(write.Payee), write.Amount
 		}
