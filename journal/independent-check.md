@@ -603,3 +603,17 @@ and on tmpfs. **No run had a wrong answer or lost a write. Unary gRPC and JSON m
   It is milder than the guarantees for a hold that a wrong majority dated ahead: it accepts any delay, where they allow only the clocks' lead. The same change added that limit to the guarantees.
 
 `full_disk`, the relayed catch-up, `majority` above 2,000/s and the fault suite were not repeated.
+
+### Follow-up
+
+- **The missed deadlines of `payee` were the generator's.** With seed 160008 and unary gRPC, `bench` reported 196 violations. With only the reactions held to
+  the SDK's 2.5 s, it reported none, while every unary call was still held to 2 s. One run each.
+- `TestStalledBackendTimesOut` again goes from a stalled event loop to the status 504. The check of expiries allows only [the date's lead](restore-holds.md#late-expiries-with-wrong-clocks).
+
+A further review, independent of the changes:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `bit_flips` | Flips no bit in a block of zeros | As strict: a block of history has a checksum, so only a hole is all zeros. |
+| `bit_flips` | Takes a block of zeros as repaired | **Weaker, and fixed.** A repair that zeroed a live block passed. The run must now have an archive, and the zeros must reach back to the file's start. |
+| `unfreeze_skips_barrier`, `use_copy_without_credit`, `image_before_fold`, `keep_net_overlap` | Substitutions that follow refactorings | As strict: each removes the same condition or step as before. |

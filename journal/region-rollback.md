@@ -32,3 +32,11 @@ The second and third are both in. With them the test's three nodes quarantine th
 A start takes a connection and a round trip to the slower of two other regions, or 1 s if a witness is silent. It
 delays only the starting node, unless the region has no majority without it. A witness that hears a node but cannot
 answer it no longer follows that node's position until the link heals.
+
+## A cut-off region that is rolled back as a whole
+
+It still serves its old state after the 1 s. Its disks and messages equal those of a region that lost power in a partition, which must
+take deposits once it has a majority. No rule can tell the two apart. Waiting for a remote witness whenever all local ones have restarted
+would stop the second case for the whole partition. It would not close the first either: no remote witness knows of what followed a snapshot that was
+taken during the partition, and a cluster of one region has none. All three copies of the synced writes are gone in that case, so it is the loss
+of a region. The guarantees state it as an assumption, and name `salvage` and `restore` for volume snapshots.
