@@ -117,6 +117,8 @@ type feedReader struct {
 	changes []*pb.Payment
 	// lastMessage is that of the last response, if it failed.
 	lastMessage string
+	// books is nil unless the traffic has reads that are checked against this feed.
+	books *bookReader
 }
 
 // readPage calls done with whether the reader has reached the end of the feed.
@@ -128,7 +130,7 @@ func (f *feedReader) readPage(done func(isAtEnd bool)) {
 		page := converter.RenderChanges(request, response)
 		if response.GetCode() == wire.Code_OK {
 			f.s.checkTimes(page.GetChanges())
-			f.changes, f.query.Cursor = append(f.changes, page.GetChanges()...), page.GetNextCursor()
+			f.changes, f.query.Cursor, f.query.StartTime = append(f.changes, page.GetChanges()...), page.GetNextCursor(), nil
 		}
 		if response.GetCode() == wire.Code_RESTORED && f.s.hasRestoredRegion() {
 			f.changes, f.query.Cursor = nil, ""
@@ -157,7 +159,9 @@ func (f *feedReader) readToEnd() {
 func (f *feedReader) verifyFeed() {
 	f.readToEnd()
 	f.s.counters["sim_feed_changes"] += uint64(len(f.changes))
-	f.s.checker.RecordFeed(f.region, f.changes)
+	if f.s.checker.RecordFeed(f.region, f.changes); f.books != nil {
+		f.books.verifyReads()
+	}
 }
 
 // verifyRebuiltAccounts compares every account with what a consumer rebuilds from the feed, once nothing changes any more.

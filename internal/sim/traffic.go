@@ -117,6 +117,8 @@ func (t *randomTraffic) startLoad() {
 	feed := &feedReader{s: t.s, region: t.drawRegion()}
 	t.s.client.feedReaders = append(t.s.client.feedReaders, feed)
 	feed.followDuringLoad()
+	feed.books = &bookReader{randomTraffic: t, feed: feed}
+	feed.books.sendReads()
 	t.sendBurst()
 	t.sendPayeeBurst()
 }
