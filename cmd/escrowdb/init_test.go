@@ -17,8 +17,8 @@ func TestInitWritesApplicationEndpointsWithoutTheAdminToken(t *testing.T) {
 	} {
 		endpoints, err := client.LoadEndpoints(path)
 		require.NoError(t, err)
-		scope, _ := cluster.Authenticate(endpoints.Token)
-		require.Equal(t, expectedScope, scope, path)
+		token, _ := cluster.Authenticate(endpoints.Token)
+		require.Equal(t, expectedScope, token.Scope, path)
 		require.Len(t, endpoints.Regions["us"].Nodes, 3)
 		require.Contains(t, endpoints.CACertificate, "BEGIN CERTIFICATE")
 	}

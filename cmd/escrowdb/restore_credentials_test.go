@@ -42,7 +42,7 @@ func TestRestoreOfEveryRegionAcceptsNoOldCredential(t *testing.T) {
 	t.Chdir(t.TempDir())
 	original := initializeCluster(t)
 	restored := restoreFromBackup(t, original, "--config archive/cluster.json --credentials cluster/credentials")
-	for scope := config.ScopeRead; scope <= config.ScopeAdmin; scope++ {
+	for _, scope := range []config.Scope{config.ScopeRead, config.ScopeWrite, config.ScopeAdmin} {
 		assert.False(t, acceptsInitialToken(t, restored, scope), "the old %s token", scope)
 		assert.False(t, acceptsInitialToken(t, restored.Merge(original), scope))
 	}
@@ -62,8 +62,8 @@ func TestRestoreOfEveryRegionAcceptsNoOldCredential(t *testing.T) {
 
 	endpoints, err := client.LoadEndpoints("restored/endpoints.json")
 	require.NoError(t, err)
-	scope, _ := restored.Authenticate(endpoints.Token)
-	require.Equal(t, config.ScopeAdmin, scope)
+	token, _ := restored.Authenticate(endpoints.Token)
+	require.Equal(t, config.ScopeAdmin, token.Scope)
 }
 
 func TestRestoreWithKeptCredentialsAppliesTheRevocationsOfItsBackups(t *testing.T) {

@@ -20,7 +20,7 @@ func newTokenCommand() *cobra.Command {
 		"To rotate a token, create another, switch its clients to that, and revoke the old one."
 	command.AddCommand(
 		newTokenCreateCommand(),
-		newCredentialCommand(&cobra.Command{Use: "list", Short: "List the tokens' names and scopes", Args: cobra.NoArgs}, listTokens),
+		newCredentialCommand(&cobra.Command{Use: "list", Short: "List the tokens' names, scopes and expiry times", Args: cobra.NoArgs}, listTokens),
 		newCredentialCommand(&cobra.Command{
 			Use: "revoke NAME", Short: "Revoke a token, and end its open streams", Args: requireArgumentCount(1),
 		}, revokeToken),
@@ -38,11 +38,11 @@ func newCredentialCommand(command *cobra.Command, run func(context.Context, *adm
 }
 
 func newTokenCreateCommand() *cobra.Command {
-	var scopeName string
+	var scopeName, expiry string
 	command := &cobra.Command{
 		Use:     "create NAME --scope SCOPE",
 		Short:   "Create a token and print its secret, which is not stored",
-		Example: "  escrowdb token create checkout --scope write --endpoints cluster/endpoints.json > checkout.token",
+		Example: "  escrowdb token create checkout --scope payments --expires 2160h --endpoints cluster/endpoints.json > checkout.token",
 		Args:    requireArgumentCount(1),
 	}
 	newCredentialCommand(command, func(ctx context.Context, s *adminSession, arguments []string) error {
@@ -61,23 +61,45 @@ func newTokenCreateCommand() *cobra.Command {
 		}
 		next := s.Cluster.NewSuccessor()
 		secret := next.AddToken(name, scope)
+		if command.Flags().Changed("expires") {
+			var err error
+			if next.Tokens[len(next.Tokens)-1].ExpireTime, err = parseExpireTime(expiry, time.Now()); err != nil {
+				return err
+			}
+		}
 		if err := s.Apply(ctx, next); err != nil {
 			return err
 		}
 		_, err := fmt.Fprintln(command.OutOrStdout(), secret)
 		return err
 	})
-	command.Flags().StringVar(&scopeName, "scope", "", "read, write or admin; each includes the preceding ones")
+	command.Flags().StringVar(&scopeName, "scope", "", "read, payments, funding or freezes, or several with commas; write for all of those; admin")
+	command.Flags().StringVar(&expiry, "expires", "", "a duration such as 720h, or a time such as 2030-01-01T00:00:00Z (default never)")
 	cobra.CheckErr(command.MarkFlagRequired("scope"))
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("scope",
-		cobra.FixedCompletions([]string{"read", "write", "admin"}, cobra.ShellCompDirectiveNoFileComp)))
+		cobra.FixedCompletions(config.ScopeNames, cobra.ShellCompDirectiveNoFileComp)))
 	return command
 }
 
+func parseExpireTime(text string, now time.Time) (time.Time, error) {
+	expireTime, err := time.Parse(time.RFC3339, text)
+	if duration, durationErr := time.ParseDuration(text); durationErr == nil {
+		expireTime, err = now.Add(duration).Round(time.Second), nil
+	}
+	if err != nil || !expireTime.After(now) {
+		return time.Time{}, fmt.Errorf("--expires is %q, expected a duration such as 720h, or a future time such as 2030-01-01T00:00:00Z", text)
+	}
+	return expireTime, nil
+}
+
 func listTokens(_ context.Context, s *adminSession, _ []string) error {
-	table := outputTable{{"NAME", "SCOPE", "SHA256"}}
+	table := outputTable{{"NAME", "SCOPE", "SHA256", "EXPIRES"}}
 	for _, token := range s.Cluster.Tokens {
-		table.addRow(token.Name, token.Scope, token.SHA256[:12])
+		expiry := "never"
+		if !token.ExpireTime.IsZero() {
+			expiry = token.ExpireTime.Format(time.RFC3339)
+		}
+		table.addRow(token.Name, token.Scope, token.SHA256[:config.ShortHashLength], expiry)
 	}
 	return s.printOutput(s.logger.Writer(), s.Cluster.Tokens, table)
 }
@@ -92,9 +114,12 @@ func revokeToken(ctx context.Context, s *adminSession, arguments []string) error
 	if err != nil {
 		return err
 	}
-	// This also keeps the last admin token from being revoked.
 	if _, isKept := next.Authenticate(endpoints.Token); !isKept {
 		return fmt.Errorf("token %q authenticates this command; create another admin token, and put it in the endpoints file first", name)
+	}
+	isPermanentAdmin := func(token config.Token) bool { return token.Scope == config.ScopeAdmin && token.ExpireTime.IsZero() }
+	if !slices.ContainsFunc(next.Tokens, isPermanentAdmin) && slices.ContainsFunc(s.Cluster.Tokens, isPermanentAdmin) {
+		return fmt.Errorf("token %q is the last admin token that does not expire; create another first", name)
 	}
 	return s.applyRevocation(ctx, next, "token "+name)
 }

@@ -43,6 +43,8 @@ type Cluster struct {
 	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 	// MigratedVersion is the highest Version of the files of format 1 that the configuration descends from.
 	MigratedVersion uint64 `json:"migrated_version,omitempty"`
+	// History lists the newest changes, oldest first. Copies of a Cluster share it, so a change must replace it.
+	History []Change `json:"history,omitempty"`
 }
 
 // Region lists the nodes of one region. All of it but their addresses is the region's membership.

@@ -9,6 +9,7 @@ import (
 // CheckEdit is CheckSuccessor for a file that an operator has edited. It also requires that merging the file into c
 // results in exactly that file, so an accepted edit has the effect that it shows.
 func (c *Cluster) CheckEdit(next *Cluster) error {
+	next = next.ReplaceHistory(c.History) // Nodes ignore that of a file.
 	if err := c.CheckSuccessor(next); err != nil {
 		return err
 	}
@@ -55,7 +56,7 @@ func explainDiscardedEdit(merged, edited *Cluster) error {
 	for _, token := range edited.Tokens {
 		if index := merged.indexToken(token.SHA256); index < 0 {
 			return fmt.Errorf("token %q is revoked, and cannot return", token.Name)
-		} else if kept := merged.Tokens[index]; kept.Name != token.Name || kept.Scope != token.Scope {
+		} else if kept := merged.Tokens[index]; kept.Name != token.Name || kept.Scope != token.Scope || !kept.ExpireTime.Equal(token.ExpireTime) {
 			return fmt.Errorf("token %q is outdated: %w", token.Name, ErrConcurrentChange)
 		}
 	}

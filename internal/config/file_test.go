@@ -21,11 +21,11 @@ func TestTokensSurviveSaveAndLoad(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, cluster.Clone(), loaded)
 
-	scope, found := loaded.Authenticate(secret)
+	token, found := loaded.Authenticate(secret)
 	require.True(t, found)
-	require.True(t, scope.Allows(config.ScopeRead))
-	require.True(t, scope.Allows(config.ScopeWrite))
-	require.False(t, scope.Allows(config.ScopeAdmin))
+	require.True(t, token.Scope.Allows(config.ScopeRead))
+	require.True(t, token.Scope.Allows(config.ScopeWrite))
+	require.False(t, token.Scope.Allows(config.ScopeAdmin))
 	for _, invalid := range []string{"", secret + "x", cluster.Tokens[0].SHA256} {
 		_, found = loaded.Authenticate(invalid)
 		require.False(t, found)

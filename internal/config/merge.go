@@ -17,8 +17,8 @@ func (c *Cluster) ComputeDigest() uint64 { return xxhash.Sum64(encodeJSON(c.Clon
 //   - A region's membership is that with the later restore, and then the higher Region.Version. The region's
 //     coordinator commits one membership per version, so the later one descends from the earlier.
 //   - A restored region is open if either side has opened it after that restore.
-//   - A token stays unless either side has revoked it. Revoked certificates are a union. Versions take the maximum.
-//   - A node's addresses, a token's name and scope, the rights policy and the archive are those with the later Stamp.
+//   - A token stays unless either side has revoked it. Revoked certificates and the history are unions. Versions take the maximum.
+//   - A node's addresses, a token's settings, the rights policy and the archive are those with the later Stamp.
 //     A restore also replaces its region's addresses.
 func (c *Cluster) Merge(other *Cluster) *Cluster {
 	return c.mergeRegions(other, func(int) bool { return true })
@@ -27,7 +27,6 @@ func (c *Cluster) Merge(other *Cluster) *Cluster {
 // mergeRegions is Merge, except that it keeps c's membership of the regions for which isAccepted is false.
 func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool) *Cluster {
 	merged, other := c.MergeCredentials(source), source.Clone()
-	merged.ClusterVersion = max(c.ClusterVersion, other.ClusterVersion)
 	if other.RightsPolicyStamp.isAfter(merged.RightsPolicyStamp) {
 		merged.RightsPolicy, merged.RightsPolicyStamp = other.RightsPolicy, other.RightsPolicyStamp
 	}
@@ -51,12 +50,14 @@ func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool
 	return merged
 }
 
-// MergeCredentials returns a copy of c with the tokens and revocations of other merged in.
+// MergeCredentials returns a copy of c with the tokens, revocations and history of other merged in, and the cluster version
+// that they may need.
 func (c *Cluster) MergeCredentials(other *Cluster) *Cluster {
 	merged, stamped := c.Clone(), *other
 	stamped.Regions = nil
 	other = stamped.Clone()
-	merged.Tokens = mergeTokens(merged, other)
+	merged.Tokens, merged.History = mergeTokens(merged, other), mergeHistories(c.History, other.History)
+	merged.ClusterVersion = max(c.ClusterVersion, other.ClusterVersion)
 	merged.IssuedTokens = append(merged.IssuedTokens, other.IssuedTokens...)
 	merged.RevokedCertificates = append(merged.RevokedCertificates, other.RevokedCertificates...)
 	merged.Version, merged.MigratedVersion = max(c.Version, other.Version), max(c.MigratedVersion, other.MigratedVersion)

@@ -47,7 +47,7 @@ func drawChange(t *rapid.T, base modelState, step int, committed map[string]bool
 	case kind == 1:
 		next.Tokens, next.revokedTokens = next.Tokens[1:], append(next.revokedTokens, next.Tokens[0].Name)
 	case kind == 2:
-		next.Tokens[0].Scope = config.Scope(value)
+		next.Tokens[0].Scope = []config.Scope{config.ScopeRead, config.ScopeWrite, config.ScopeAdmin}[value-1]
 	case kind == 3:
 		next.RevokedCertificates = append(next.RevokedCertificates, fmt.Sprintf("%040x", value))
 		next.revokedCertificates = append(next.revokedCertificates, fmt.Sprintf("%040x", value))

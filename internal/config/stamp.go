@@ -71,8 +71,10 @@ func (c *Cluster) recordEdits() {
 			node.Stamp.recordValue(node.hashAddresses(), c.Version)
 		}
 	}
-	for index, token := range c.Tokens {
-		c.Tokens[index].Stamp.recordValue(hashValues(token.Name, token.Scope, token.IsMigrated), c.Version)
+	for index := range c.Tokens {
+		token := &c.Tokens[index]
+		token.ExpireTime = token.ExpireTime.UTC()
+		token.Stamp.recordValue(token.hashSettings(), c.Version)
 		c.IssuedTokens = append(c.IssuedTokens, token.SHA256)
 	}
 	c.Tokens = slices.SortedFunc(slices.Values(c.Tokens), func(a, b Token) int {

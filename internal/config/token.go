@@ -7,56 +7,53 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/version"
 )
-
-// Scope is the set of API operations that a token permits. Each scope includes the lower ones.
-type Scope uint8
-
-// The scopes, in ascending order. The zero Scope permits nothing.
-const (
-	ScopeRead Scope = iota + 1
-	ScopeWrite
-	ScopeAdmin
-)
-
-var scopeNames = []string{"read", "write", "admin"}
-
-// Allows reports whether a token of scope s may call an operation that requires the given scope.
-func (s Scope) Allows(required Scope) bool { return s.isValid() && s >= required }
-
-func (s Scope) isValid() bool { return s >= ScopeRead && s <= ScopeAdmin }
-
-// String returns the scope's name in the configuration file.
-func (s Scope) String() string {
-	if !s.isValid() {
-		return fmt.Sprintf("Scope(%d)", uint8(s))
-	}
-	return scopeNames[s-ScopeRead]
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (s Scope) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Scope) UnmarshalText(text []byte) error {
-	index := slices.Index(scopeNames, string(text))
-	if index < 0 {
-		return fmt.Errorf("scope is %q, expected read, write or admin", text)
-	}
-	*s = ScopeRead + Scope(index)
-	return nil
-}
 
 // Token is an API token. Only the hash of its secret is stored.
 type Token struct {
 	Name  string `json:"name"`
 	Scope Scope  `json:"scope"`
+	// ExpireTime is when nodes, by their own clocks, start to refuse the token. Zero means never.
+	ExpireTime time.Time `json:"expire_time,omitzero"`
 	// SHA256 is the hash of the secret in lower-case hexadecimal. Secrets are random, so a fast unsalted hash suffices.
 	SHA256 string `json:"sha256"`
 	// Stamp covers the other fields.
 	Stamp Stamp `json:"stamp,omitzero"`
 	// IsMigrated marks a token from a file of format 1.
 	IsMigrated bool `json:"migrated,omitempty"`
+}
+
+// ShortHashLength is the number of digits of Token.SHA256 that tell apart the tokens with one name.
+const ShortHashLength = 12
+
+func (t *Token) formatIdentity() string {
+	return fmt.Sprintf("%q (%.*s)", t.Name, ShortHashLength, t.SHA256)
+}
+
+func (t *Token) formatLimits() string {
+	if t.ExpireTime.IsZero() {
+		return fmt.Sprintf("scope %v", t.Scope)
+	}
+	return fmt.Sprintf("scope %v until %s", t.Scope, t.ExpireTime.Format(time.RFC3339))
+}
+
+// hashSettings has the value of earlier releases for a token without ExpireTime.
+func (t *Token) hashSettings() uint64 {
+	if t.ExpireTime.IsZero() {
+		return hashValues(t.Name, t.Scope, t.IsMigrated)
+	}
+	return hashValues(t.Name, t.Scope, t.IsMigrated, t.ExpireTime)
+}
+
+// getVersion returns the cluster version from which every node can decode t.
+func (t *Token) getVersion() version.Number {
+	if t.ExpireTime.IsZero() && (t.Scope == ScopeRead || t.Scope.Allows(ScopeWrite)) {
+		return version.Negotiated
+	}
+	return version.V4
 }
 
 // AddToken adds a token with a random secret to the configuration, and returns the secret.
@@ -67,15 +64,15 @@ func (c *Cluster) AddToken(name string, scope Scope) (secret string) {
 	return secret
 }
 
-// Authenticate returns the scope of the token with the given secret.
-func (c *Cluster) Authenticate(secret string) (Scope, bool) {
+// Authenticate returns the token with the given secret, which may have expired.
+func (c *Cluster) Authenticate(secret string) (Token, bool) {
 	hash := hashSecret(secret)
 	for _, token := range c.Tokens {
 		if subtle.ConstantTimeCompare(hash[:], []byte(token.SHA256)) == 1 {
-			return token.Scope, true
+			return token, true
 		}
 	}
-	return 0, false
+	return Token{}, false
 }
 
 func (c *Cluster) indexToken(hash string) int {

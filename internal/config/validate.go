@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"woodhaven.example/escrowdb/internal/version"
 )
@@ -30,6 +31,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("id is %q, expected 1 to 64 of A-Za-z0-9-", c.ID)
 	case c.ShardCount < 1 || c.ShardCount > MaxShardCount:
 		return fmt.Errorf("shard_count is %d, expected 1 to %d", c.ShardCount, MaxShardCount)
+	case len(c.History) > 0 && c.GetClusterVersion() < version.V4:
+		return fmt.Errorf("history needs cluster version %d", version.V4)
 	case len(c.Regions) < 1 || len(c.Regions) > MaxRegions:
 		return fmt.Errorf("regions has %d entries, expected 1 to %d", len(c.Regions), MaxRegions)
 	}
@@ -179,7 +182,11 @@ func (c *Cluster) validateTokens() error {
 		case token.Name == "":
 			return fmt.Errorf("tokens[%d].name is empty", index)
 		case !token.Scope.isValid():
-			return fmt.Errorf("token %q: scope must be read, write or admin", token.Name)
+			return fmt.Errorf("token %q: scope must be one or more of %s", token.Name, strings.Join(ScopeNames, ", "))
+		case token.getVersion() > c.GetClusterVersion():
+			return fmt.Errorf("token %q: its scope or expire_time needs cluster version %d; run `escrowdb cluster upgrade` first", token.Name, version.V4)
+		case token.ExpireTime.UTC().Year() < 1 || token.ExpireTime.UTC().Year() > 9999:
+			return fmt.Errorf("token %q: expire_time is %v, expected a year from 1 to 9999", token.Name, token.ExpireTime.UTC())
 		case !sha256Pattern.MatchString(token.SHA256):
 			// The value is omitted because it may be a secret pasted by mistake.
 			return fmt.Errorf("token %q: sha256 must be 64 lower-case hexadecimal digits", token.Name)

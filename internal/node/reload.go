@@ -92,11 +92,13 @@ func (r *reloader) reloadFile() {
 
 // reconcileFile merges an edit of the file into the running configuration, and stores what the file lacks.
 func (r *reloader) reconcileFile(file, current *config.Cluster) error {
-	switch file.ComputeDigest() {
-	case current.ComputeDigest():
+	if file.ComputeDigest() == current.ComputeDigest() {
 		r.stored = current
 		return nil
-	case r.stored.ComputeDigest():
+	}
+	// Only nodes write the history, and they extend it without a new version.
+	isCurrent := file.ReplaceHistory(current.History).ComputeDigest() == current.ComputeDigest()
+	if file = file.ReplaceHistory(r.stored.History); isCurrent || file.ComputeDigest() == r.stored.ComputeDigest() {
 		return r.storeCluster(current)
 	}
 	err := r.stored.CheckEdit(file)
@@ -104,7 +106,8 @@ func (r *reloader) reconcileFile(file, current *config.Cluster) error {
 		err = current.CheckSuccessor(file)
 	}
 	if err == nil {
-		r.adoptCluster(file)
+		merged := current.Merge(file)
+		r.adoptCluster(merged.RecordChanges(current, merged, "", time.Now()))
 	}
 	// A rejected edit must not keep a revocation from being stored.
 	if running := r.current.Load(); running != r.stored {
@@ -122,26 +125,38 @@ func (r *reloader) storeCluster(cluster *config.Cluster) error {
 	return nil
 }
 
-// applyCluster stores and adopts an operator's change.
-func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster) error {
+// applyCluster stores and adopts an operator's change, and records it under tokenName. It discards the history of next.
+func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, tokenName string) error {
+	next = next.ReplaceHistory(nil)
 	needsCommit, err := r.current.Load().CheckRequest(next, r.node.Region())
 	if err != nil {
 		return err
 	}
 	// The peers of a removed node ignore it, so only the operator can tell it. It stops before it sends another message.
 	if needsCommit && next.GetNode(r.node).State != config.NodeRemoved {
+		r.recordProposal(next, tokenName)
 		if err := r.commitMembership(ctx, next); err != nil {
 			return err
 		}
 	}
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
-	merged := r.current.Load().Merge(next)
+	current := r.current.Load()
+	merged := current.Merge(next)
+	merged = merged.RecordChanges(current, merged, tokenName, time.Now())
 	if err := r.storeCluster(merged); err != nil {
 		return err
 	}
 	r.adoptCluster(merged)
 	return nil
+}
+
+// recordProposal adds next's membership of this region to the history, since the coordinator may commit it after the call has failed.
+func (r *reloader) recordProposal(next *config.Cluster, tokenName string) {
+	current := r.current.Load()
+	proposed := current.Clone()
+	proposed.Version, proposed.Regions[r.node.Region()] = next.Version, next.Regions[r.node.Region()]
+	r.adoptCluster(current.RecordChanges(current, proposed, tokenName, time.Now()))
 }
 
 // commitMembership returns once the coordinator has decided the version of next's membership.

@@ -39,10 +39,17 @@ func TestReloadAcceptsOnlyValidSuccessors(t *testing.T) {
 	require.NoError(t, second.Save(path))
 	reloader.reloadFile()
 	require.Nil(t, reloader.alarm.Load())
-	require.Equal(t, second.Clone(), reloader.current.Load())
+	history := reloader.current.Load().History
+	require.Len(t, history, 1)
+	require.Contains(t, history[0].Description, `create token "new"`)
+	require.Equal(t, second.ReplaceHistory(history), reloader.current.Load())
 	require.Equal(t, []uint64{second.Version}, versions)
+	// The same file may be distributed again, without the history.
+	require.NoError(t, second.Save(path))
+	reloader.reloadFile()
+	require.Nil(t, reloader.alarm.Load())
 
-	fromPeer := second.NewSuccessor()
+	fromPeer := reloader.current.Load().NewSuccessor()
 	reloader.adoptCluster(fromPeer)
 	reloader.reloadFile()
 	stored, err := config.Load(path)
@@ -52,8 +59,10 @@ func TestReloadAcceptsOnlyValidSuccessors(t *testing.T) {
 	reloader.reloadFile()
 	require.Contains(t, *reloader.alarm.Load(), "version is 1")
 
-	require.NoError(t, reloader.applyCluster(t.Context(), fromPeer.NewSuccessor()))
-	require.ErrorContains(t, reloader.applyCluster(t.Context(), fromPeer), "version is 2, expected 4")
+	forged := fromPeer.NewSuccessor().ReplaceHistory([]config.Change{{TokenName: "forged"}})
+	require.NoError(t, reloader.applyCluster(t.Context(), forged, "admin"))
+	require.Equal(t, history, reloader.current.Load().History)
+	require.ErrorContains(t, reloader.applyCluster(t.Context(), fromPeer, "admin"), "version is 2, expected 4")
 }
 
 func TestNoFileUndoesARevocation(t *testing.T) {
@@ -91,12 +100,13 @@ func TestMembershipChangeNeedsTheCoordinator(t *testing.T) {
 	committed.GetNode(1).State, concurrent.GetNode(2).State = config.NodeDraining, config.NodeDraining
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorContains(t, reloader.applyCluster(canceled, concurrent), "has not committed version 1")
-	require.Same(t, first, reloader.current.Load())
-	require.Same(t, concurrent, reloader.proposal.Load())
+	require.ErrorContains(t, reloader.applyCluster(canceled, concurrent, "admin"), "has not committed version 1")
+	require.Equal(t, first.Clone(), reloader.current.Load().ReplaceHistory(nil))
+	require.Equal(t, "propose membership version 1 of region us: mark us-3 as draining", reloader.current.Load().History[0].Description)
+	require.Equal(t, concurrent.Clone(), reloader.proposal.Load())
 
 	reloader.adoptCluster(committed)
 	require.ErrorIs(t, reloader.commitMembership(t.Context(), concurrent), config.ErrConcurrentChange)
-	require.ErrorIs(t, reloader.applyCluster(t.Context(), concurrent), config.ErrConcurrentChange)
-	require.NoError(t, reloader.applyCluster(t.Context(), committed))
+	require.ErrorIs(t, reloader.applyCluster(t.Context(), concurrent, "admin"), config.ErrConcurrentChange)
+	require.NoError(t, reloader.applyCluster(t.Context(), committed, "admin"))
 }

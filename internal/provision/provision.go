@@ -89,7 +89,7 @@ func writeFiles(directory string, cluster *config.Cluster) error {
 	if cluster.Archive != nil {
 		cluster.EditArchive().KeySHA256 = key.ComputeSHA256()
 	}
-	for scope := config.ScopeRead; scope <= config.ScopeAdmin; scope++ {
+	for _, scope := range []config.Scope{config.ScopeRead, config.ScopeWrite, config.ScopeAdmin} {
 		secret := cluster.AddToken(scope.String(), scope)
 		if err := config.WriteFile(getTokenPath(directory, scope), []byte(secret+"\n")); err != nil {
 			return err

@@ -22,8 +22,8 @@ func TestWriteCreatesPrivateFilesOnce(t *testing.T) {
 
 	cluster, err := config.Load(GetConfigPath(directory))
 	require.NoError(t, err)
-	scope, _ := cluster.Authenticate(token)
-	require.Equal(t, config.ScopeAdmin, scope)
+	admin, _ := cluster.Authenticate(token)
+	require.Equal(t, config.ScopeAdmin, admin.Scope)
 	for id := range cluster.IterateNodes() {
 		_, err := credentials.Load(credentials.GetDirectory(GetConfigPath(directory)), cluster, id)
 		require.NoError(t, err)

@@ -87,8 +87,6 @@ func (s *service) convertBatch(
 	if int64(timeoutMs) > MaxTimeout.Milliseconds() {
 		batchErr = newFieldError("timeout_ms", timeoutMs, "the limit is %d", MaxTimeout.Milliseconds())
 	}
-	readErr := cmp.Or(options.requireScope(config.ScopeRead), batchErr)
-	writeErr := cmp.Or(options.requireScope(config.ScopeWrite), batchErr)
 
 	slab := make([]struct {
 		request wire.Request
@@ -99,21 +97,29 @@ func (s *service) convertBatch(
 	for index, operation := range batch.Operations {
 		slot := &slab[index]
 		slot.request.Token, slot.request.TimeoutMs = timestamps, timeoutMs
-		err := writeErr
+		scope := config.ScopePayments
 		switch operation.Request.(type) {
 		case *pb.Operation_GetAccount, *pb.Operation_GetPayment:
-			err = readErr
+			scope = config.ScopeRead
+		case *pb.Operation_CreateAccount, *pb.Operation_Deposit, *pb.Operation_Withdraw:
+			scope = config.ScopeFunding
+		case *pb.Operation_FreezeAccount, *pb.Operation_UnfreezeAccount:
+			scope = config.ScopeFreezes
 		case *pb.Operation_Transfer:
 			slot.payees[0] = &slot.payee
 			slot.request.Payees = slot.payees[:]
 		}
-		if err == nil {
+		err := batchErr
+		if !options.scope.Allows(scope) {
+			err = options.requireScope(scope)
+		} else if err == nil {
 			err = s.converter.ConvertOperation(operation, &slot.request)
 		}
 		if err != nil {
 			rejections = append(rejections, completion{tag: operation.Tag, err: err})
 			continue
 		}
+		slot.request.SetTokenName(options.tokenName)
 		requests, tags = append(requests, &slot.request), append(tags, operation.Tag)
 	}
 	return requests, tags, rejections

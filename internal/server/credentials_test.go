@@ -155,9 +155,10 @@ func TestEveryMethodAndJSONRouteChecksCredentials(t *testing.T) {
 	}
 }
 
-func TestEveryStreamOperationChecksItsScope(t *testing.T) {
-	f := startFixture(t, &fixedBackend{response: &wire.Response{Code: wire.Code_UNAVAILABLE}}, nil)
-	stream, err := f.client.Execute(withAuthorization(t.Context(), f.readHeader))
+// listDeniedOperations reports, for the name of each stream operation, whether header lacks its scope.
+func (f *fixture) listDeniedOperations(t *testing.T, header string) map[string]bool {
+	isDenied := map[string]bool{}
+	stream, err := f.client.Execute(withAuthorization(t.Context(), header))
 	require.NoError(t, err)
 	fields := new(pb.Operation).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()
 	for index := range fields.Len() {
@@ -166,7 +167,14 @@ func TestEveryStreamOperationChecksItsScope(t *testing.T) {
 		require.NoError(t, stream.Send(&pb.OperationBatch{Operations: []*pb.Operation{operation}}))
 		results, err := stream.Recv()
 		require.NoError(t, err)
-		isDenied := codes.Code(results.Results[0].GetError().GetCode()) == codes.PermissionDenied
+		isDenied[name] = codes.Code(results.Results[0].GetError().GetCode()) == codes.PermissionDenied
+	}
+	return isDenied
+}
+
+func TestEveryStreamOperationChecksItsScope(t *testing.T) {
+	f := startFixture(t, &fixedBackend{response: &wire.Response{Code: wire.Code_UNAVAILABLE}}, nil)
+	for name, isDenied := range f.listDeniedOperations(t, f.readHeader) {
 		require.Equal(t, !readOnlyName.MatchString(name), isDenied, name)
 	}
 }

@@ -31,8 +31,8 @@ const (
 
 // callOptions holds the parsed HTTP headers or gRPC metadata of a call.
 type callOptions struct {
-	secret string
-	scope  config.Scope
+	secret, tokenName string
+	scope             config.Scope
 	// revoked ends when the secret stops being valid. Only streams have it.
 	revoked context.Context
 	token   []uint64
@@ -79,7 +79,7 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 	return context.WithValue(ctx, callOptionsKey{}, &options), nil
 }
 
-// authenticateCall sets the secret and the scope of options.
+// authenticateCall sets the secret, the token name and the scope of options.
 func (s *service) authenticateCall(values []string, options *callOptions) error {
 	if len(values) != 1 {
 		return status.Errorf(codes.Unauthenticated,
@@ -90,11 +90,15 @@ func (s *service) authenticateCall(values []string, options *callOptions) error 
 		return status.Error(codes.Unauthenticated, "invalid Authorization header: expected \"Bearer TOKEN\"")
 	}
 	secret = strings.TrimSpace(secret)
-	scope, found := s.cluster.Load().Authenticate(secret)
+	apiToken, found := s.cluster.Load().Authenticate(secret)
 	if !found {
 		return status.Error(codes.Unauthenticated, "invalid Authorization header: unknown token")
 	}
-	options.secret, options.scope = secret, scope
+	if !apiToken.ExpireTime.IsZero() && time.Until(apiToken.ExpireTime) <= 0 {
+		return status.Errorf(codes.Unauthenticated, "invalid Authorization header: token %q expired at %s", apiToken.Name,
+			apiToken.ExpireTime.Format(time.RFC3339))
+	}
+	options.secret, options.tokenName, options.scope = secret, apiToken.Name, apiToken.Scope
 	return nil
 }
 

@@ -16,7 +16,7 @@ const (
 )
 
 func (s *service) SetPlacementHint(ctx context.Context, message *pb.PlacementHint) (*pb.PlacementHint, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertPlacementHint, s.converter.renderHint)
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertPlacementHint, s.converter.renderHint)
 }
 
 // ConvertPlacementHint converts to a SET_HINT request.

@@ -46,9 +46,9 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 		expectedResponse string
 	}{
 		{"POST /v1/accounts", `{"id":"us.a.b","currency":"USD"}`,
-			&wire.Request{Operation: wire.Operation_OPEN, Account: "us.a.b", Currency: "USD"}, formatWrite("us.a.b")},
+			&wire.Request{Operation: wire.Operation_OPEN, Account: "us.a.b", Currency: "USD", Terms: &wire.Terms{TokenName: "writer"}}, formatWrite("us.a.b")},
 		{depositRoute, `{"id":"eu.k","amount":9223372036854775807}`,
-			&wire.Request{Operation: wire.Operation_DEPOSIT, Account: "us.a", PaymentId: "eu.k", Amount: math.MaxInt64},
+			&wire.Request{Operation: wire.Operation_DEPOSIT, Account: "us.a", PaymentId: "eu.k", Amount: math.MaxInt64, Terms: &wire.Terms{TokenName: "writer"}},
 			formatWrite("eu.k")},
 		{"POST /v1/accounts/us.../withdrawals", `{"account_id":"us...","id":"eu.k","amount":"9007199254740993","local_only":true}`,
 			&wire.Request{Operation: wire.Operation_WITHDRAW, Account: "us...", PaymentId: "eu.k", Amount: 1<<53 + 1, LocalOnly: true},
@@ -165,7 +165,7 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 	requireRejected(400, "3 components", "GET /v1/audit", "", tokenHeader, token.Format([]uint64{0, 0, 1}))
 	requireRejected(401, "unknown token", "GET /v1/status", "", authorizationHeader, "Bearer wrong")
 	requireRejected(401, "Bearer TOKEN", depositRoute, "{", authorizationHeader, "")
-	requireRejected(403, "requires scope write", depositRoute, depositBody, authorizationHeader, f.readHeader)
+	requireRejected(403, "requires scope funding", depositRoute, depositBody, authorizationHeader, f.readHeader)
 	requireRejected(404, "no route", "GET /v1/missing", "")
 	requireRejected(405, "no route", "POST /v1/audit", "")
 	requireRejected(413, "262144 bytes", depositRoute, strings.Repeat(" ", MaxBodySize+1))

@@ -90,6 +90,7 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 			results[index] = &pb.ReplayResult{Outcome: pb.ReplayOutcome_invalid, Message: status.Convert(err).Message()}
 			continue
 		}
+		request.SetTokenName(options.tokenName)
 		finished := make(chan struct{})
 		predecessors := order.AddWrite(request, finished)
 		group.Go(func() {

@@ -2,13 +2,14 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
 
-var errTokenRevoked = status.Error(codes.Unauthenticated, "the Authorization token of this stream was revoked, or its scope changed")
+var errTokenRevoked = status.Error(codes.Unauthenticated, "the Authorization token of this stream has expired, was revoked, or has changed")
 
 // announceReload wakes every watchToken.
 func (s *service) announceReload() {
@@ -17,16 +18,24 @@ func (s *service) announceReload() {
 	}
 }
 
-// watchToken calls revoke once the call's token no longer has its scope. It returns when ctx ends.
+// watchToken calls revoke once the call's token has expired, or no longer has its name and scope. It returns when ctx ends.
 func (s *service) watchToken(ctx context.Context, revoke func()) {
 	options := getCallOptions(ctx)
 	for {
 		reloaded := *s.reloaded.Load()
-		if scope, _ := s.cluster.Load().Authenticate(options.secret); scope != options.scope {
+		apiToken, _ := s.cluster.Load().Authenticate(options.secret)
+		if apiToken.Scope != options.scope || apiToken.Name != options.tokenName {
 			revoke()
 			return
 		}
+		var expired <-chan time.Time
+		if !apiToken.ExpireTime.IsZero() {
+			expired = time.After(time.Until(apiToken.ExpireTime))
+		}
 		select {
+		case <-expired:
+			revoke()
+			return
 		case <-reloaded:
 		case <-ctx.Done():
 			return

@@ -11,7 +11,7 @@ import (
 )
 
 func (s *service) SetRightsRegions(ctx context.Context, message *pb.SetRightsRegionsRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertSetRightsRegions, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertSetRightsRegions, s.converter.RenderWrite)
 }
 
 // ConvertSetRightsRegions converts to a SET_RIGHTS_REGIONS request.

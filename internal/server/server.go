@@ -42,7 +42,7 @@ type Options struct {
 	// NodeTLS verifies the API listeners of other nodes, from which the web console collects reports.
 	NodeTLS *tls.Config
 	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route.
-	ApplyCluster func(ctx context.Context, next *config.Cluster) error
+	ApplyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
 	// Pacer advises the Execute streams that accept the node's pace. Nil asks for nothing.
 	Pacer *pace.Pacer
 	// Logger defaults to slog.Default().

@@ -21,7 +21,7 @@ type service struct {
 	cluster      atomic.Pointer[config.Cluster]
 	converter    *Converter
 	backend      Backend
-	applyCluster func(ctx context.Context, next *config.Cluster) error
+	applyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
 	// stopping ends when Server.Stop is called.
 	stopping context.Context
 	// reloaded is closed and replaced after each change of cluster.
@@ -39,19 +39,19 @@ type service struct {
 func (s *service) getUptime() time.Duration { return time.Since(s.startTime) }
 
 func (s *service) CreateAccount(ctx context.Context, message *pb.CreateAccountRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertCreateAccount, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopeFunding, message, s.converter.ConvertCreateAccount, s.converter.RenderWrite)
 }
 
 func (s *service) Deposit(ctx context.Context, message *pb.DepositRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertDeposit, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopeFunding, message, s.converter.ConvertDeposit, s.converter.RenderWrite)
 }
 
 func (s *service) Withdraw(ctx context.Context, message *pb.WithdrawRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertWithdraw, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopeFunding, message, s.converter.ConvertWithdraw, s.converter.RenderWrite)
 }
 
 func (s *service) Transfer(ctx context.Context, message *pb.TransferRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertTransfer, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertTransfer, s.converter.RenderWrite)
 }
 
 func (s *service) GetAccount(ctx context.Context, message *pb.GetAccountRequest) (*pb.Account, error) {
@@ -93,6 +93,7 @@ func executeUnary[Message, Result any](
 	if err := convert(message, request); err != nil {
 		return nil, s.metrics.countRejection(err)
 	}
+	request.SetTokenName(options.tokenName)
 	startTime, timeout := getReceiveTime(ctx), options.selectTimeout(ctx)
 	response, err := s.submitWithinLimit(ctx, request, startTime, timeout)
 	class := requestClass{operation: request.Operation, code: wire.Code_TIMEOUT}

@@ -9,31 +9,31 @@ import (
 )
 
 func (s *service) CreateHold(ctx context.Context, message *pb.CreateHoldRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertCreateHold, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertCreateHold, s.converter.RenderWrite)
 }
 
 func (s *service) AdjustHold(ctx context.Context, message *pb.AdjustHoldRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertAdjustHold, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertAdjustHold, s.converter.RenderWrite)
 }
 
 func (s *service) CaptureHold(ctx context.Context, message *pb.CaptureHoldRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertCaptureHold, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertCaptureHold, s.converter.RenderWrite)
 }
 
 func (s *service) VoidHold(ctx context.Context, message *pb.VoidHoldRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertVoidHold, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertVoidHold, s.converter.RenderWrite)
 }
 
 func (s *service) Refund(ctx context.Context, message *pb.RefundRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertRefund, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertRefund, s.converter.RenderWrite)
 }
 
 func (s *service) FreezeAccount(ctx context.Context, message *pb.FreezeRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertFreezeAccount, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopeFreezes, message, s.converter.ConvertFreezeAccount, s.converter.RenderWrite)
 }
 
 func (s *service) UnfreezeAccount(ctx context.Context, message *pb.UnfreezeRequest) (*pb.WriteResponse, error) {
-	return executeUnary(ctx, s, config.ScopeWrite, message, s.converter.ConvertUnfreezeAccount, s.converter.RenderWrite)
+	return executeUnary(ctx, s, config.ScopeFreezes, message, s.converter.ConvertUnfreezeAccount, s.converter.RenderWrite)
 }
 
 func (s *service) GetHold(ctx context.Context, message *pb.GetHoldRequest) (*pb.Hold, error) {
