@@ -47,8 +47,9 @@ type Budget struct {
 // OfferStep adds step to the next RunSlice.
 func (b *Budget) OfferStep(step Step) { b.offers = append(b.offers, step) }
 
-// RunSlice accrues share of the time since its last call, spends it on the offered steps, and drops the offers.
-func (b *Budget) RunSlice(now time.Duration, share float64) {
+// RunSlice accrues share of the time since its last call, spends it on the offered steps, and drops the offers. It
+// reports whether any of them had work left.
+func (b *Budget) RunSlice(now time.Duration, share float64) (isLimited bool) {
 	b.balance = min(b.balance+time.Duration(share*float64(now-b.accrualTime)), time.Duration(share*float64(accrualLimit)))
 	b.accrualTime = now
 	for ; b.balance > 0 && len(b.offers) > 0; b.stepCount++ {
@@ -56,7 +57,9 @@ func (b *Budget) RunSlice(now time.Duration, share float64) {
 			b.offers = slices.Delete(b.offers, index, index+1)
 		}
 	}
+	isLimited = len(b.offers) > 0
 	b.DropOffers()
+	return isLimited
 }
 
 // TryStep runs step between two slices, if the last one left time over. It reports whether the task still has work.

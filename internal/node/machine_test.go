@@ -16,14 +16,14 @@ func TestMachineCounters(t *testing.T) {
 	require.Empty(t, counters)
 
 	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
-		"stat": {Data: []byte("cpu  100 200 300 9000 8000 400 500 50 0 0\nctxt 77\n")},
+		"stat": {Data: []byte("cpu  100 200 300 9000 8000 400 500 50 0 0\ncpu0 100 200 300 9000 8000 400 500 50 0 0\nctxt 77\n")},
 		"net/dev": {Data: []byte("header\nheader\n" +
 			"lo: 0 900 0 0 0 0 0 0 0 900 0 0 0 0 0 0\neth0: 0 31 0 0 0 0 0 0 0 21 0 0 0 0 0 0\ntun0: 0 30 0 0 0 0 0 0 0 20 0 0 0 0 0 0\n")},
 	}))
 	addMachineCounters(counters, directory)
 	require.Equal(t, map[string]uint64{
 		"machine_cpu_microseconds": 15_000_000, "machine_stolen_microseconds": 500_000, "machine_context_switches": 77,
-		"machine_packets_sent": 21, "machine_packets_received": 31,
+		"machine_cpu_count": 1, "machine_packets_sent": 21, "machine_packets_received": 31,
 	}, counters)
 }
 

@@ -22,6 +22,7 @@ func (h *Host) runBackgroundSlice() {
 	if h.Err != nil || len(h.Damages) > 0 {
 		h.Background.DropOffers()
 		h.HistoryReads.DropOffers()
+		h.Backfill.DropOffers()
 		return
 	}
 	h.directory.Tick()
@@ -39,4 +40,6 @@ func (h *Host) runBackgroundSlice() {
 	}
 	h.HistoryReads.RunSlice(h.Now, max(share, minHistoryReadShare))
 	h.Background.RunSlice(h.Now, share)
+	isBackfillLimited := h.Backfill.RunSlice(h.Now, h.Tuning.BackgroundShare+h.idleShare.Get())
+	h.idleShare.Update(h.Now, isBackfillLimited, h.options.SampleUtilization)
 }

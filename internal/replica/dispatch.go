@@ -59,6 +59,11 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 			h.shards[message.Shard].ReceiveSegmentUpload(from, message)
 		}
 	}
+	for _, grant := range envelope.BackfillGrants {
+		if int(grant.Shard) < h.ShardCount && h.shards[grant.Shard] != nil {
+			h.shards[grant.Shard].ReceiveBackfillGrant(grant)
+		}
+	}
 	for index, received := range envelope.Calls {
 		if index%ledger.PrefetchBatchSize == 0 {
 			h.directory.PrefetchPayees(envelope.Calls[index:])

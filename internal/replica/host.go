@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/archive"
+	"woodhaven.example/escrowdb/internal/background"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/coordinator"
 	"woodhaven.example/escrowdb/internal/outbox"
@@ -33,6 +34,7 @@ type Host struct {
 	startup    startup
 	membership membership
 	repair     repairState
+	idleShare  background.IdleShare
 	activity   postingActivity
 	header     turnHeader
 	load       pace.LoadMeter
@@ -82,7 +84,7 @@ func NewHost(options Options) (*Host, error) {
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
 	}
 	h.Now, h.outbox, h.directory = options.Clock.Elapsed(), outbox.New(h.Context, options.Network), shard.NewDirectory(h.Context, h.shards)
-	h.HistoryReads.ReadClock = options.Clock.Elapsed
+	h.HistoryReads.ReadClock, h.Backfill.ReadClock = options.Clock.Elapsed, options.Clock.Elapsed
 	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
 	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed}
 	h.supportedVersions, h.archive = version.GetSupported(), newArchiveCache(h.Context, options.Archive)

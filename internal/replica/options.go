@@ -58,6 +58,9 @@ type Options struct {
 	RecreationDelay time.Duration
 	// GetResources must not block. Without it, the node receives no re-created shard.
 	GetResources func() Resources
+	// SampleUtilization returns the busy fraction of the CPU before its previous call, and must not block. Without it, backfill
+	// gets no idle time.
+	SampleUtilization func() float64
 	// SkipWitnessCheck is the operator's word that the disk is current, for a node that can reach no witness.
 	SkipWitnessCheck bool
 }

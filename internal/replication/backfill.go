@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -15,14 +14,12 @@ import (
 
 // Backfill has one flow control: a window per link, which the receiver grants in its statuses. A batch occupies the window
 // until the receiver proposes it, so the sender follows the slower of the link and the receiver, and no commit latency
-// enters the loop. Both ends work in steps of the node's background budget. journal/backfill-pacing.md has the reasons.
+// enters the loop. Both ends work in steps of turn.Context.Backfill. journal/backfill-pacing.md has the reasons.
 const (
-	// backfillStepSize is the volume that one background step sends or proposes.
+	// backfillStepSize is the volume that one step sends or proposes.
 	backfillStepSize = 32 << 10
-	// backfillByteCost is the estimated CPU time that a replica needs to log and apply one byte of backfill.
-	backfillByteCost = 6 * time.Nanosecond
-	// ungrantedWindowSize applies to a receiver of cluster version 3, which grants no window.
-	ungrantedWindowSize = 64 << 10
+	// backfillByteCost is the estimated CPU time in which a leader receives, logs, replicates and applies one byte of backfill.
+	backfillByteCost = 16 * time.Nanosecond
 )
 
 // incomingBackfill is the receiver's side of the missing history of one origin.
@@ -46,14 +43,6 @@ func (b *incomingBackfill) getProposedOffset() uint64 {
 		return b.queued[0].Start.Offset
 	}
 	return b.received.Offset
-}
-
-// outgoingBackfill is the sender's side of one subscription. Its zero value is no subscription.
-type outgoingBackfill struct {
-	sender stream.Sender
-	// end and limits are from the peer's newest status.
-	end    stream.Cursor
-	limits stream.Limits
 }
 
 // getPeerHistoryEnd returns the offset before which peer has every record of origin.
@@ -102,69 +91,12 @@ func (r *Replicator) grantBackfill(peer int, status *wire.LinkStatus) {
 	}
 	for _, catchUp := range status.CatchUps {
 		if catchUp.SubscribesBackfill {
-			start := catchUp.MissingStart.Offset
-			committingSize := max(r.incoming[catchUp.Origin].backfill.getProposedOffset(), start) - start
+			start, backfill := catchUp.MissingStart.Offset, &r.incoming[catchUp.Origin].backfill
+			committingSize := max(backfill.getProposedOffset(), start) - start
+			catchUp.HasQueuedBackfill = len(backfill.queued) > 0
 			catchUp.BackfillWindow = uint32(committingSize) + uint32(flow.window.GetSize()/subscriptionCount)
 		}
 	}
-}
-
-// receiveBackfillGrant takes the cursor and the window for origin from a new status of peer.
-func (r *Replicator) receiveBackfillGrant(peer, origin int) error {
-	backfill, status := &r.outgoing[peer][origin].backfill, r.getPeerCatchUp(peer, origin)
-	cursor := stream.DecodeCursor(status.GetMissingStart())
-	span := r.ledger.GetSpan(origin, cursor.Offset)
-	if !status.GetSubscribesBackfill() || cursor.Offset >= span.GetEnd().Offset {
-		*backfill = outgoingBackfill{}
-		return nil
-	}
-	if cursor.Offset < backfill.sender.GetAcknowledged() {
-		backfill.sender = stream.Sender{}
-	}
-	if err := backfill.sender.Acknowledge(&span, cursor, r.turn.Now); err != nil {
-		*backfill = outgoingBackfill{}
-		return err
-	}
-	backfill.end, backfill.limits = stream.DecodeCursor(status.MissingEnd), replicationLimits
-	backfill.limits.WindowSize = cmp.Or(int(status.BackfillWindow), ungrantedWindowSize)
-	backfill.limits.BatchSize = min(max(backfill.limits.WindowSize/4, 1), backfillStepSize)
-	return nil
-}
-
-func (r *Replicator) getBackfillSpan(peer, origin int) ledger.Span {
-	backfill := &r.outgoing[peer][origin].backfill
-	span := r.ledger.GetSpan(origin, backfill.sender.GetAcknowledged())
-	span.Truncate(backfill.end)
-	return span
-}
-
-// findDueBackfill returns the first subscription from nextSubscription on that has a batch to send.
-func (r *Replicator) findDueBackfill() (peer, origin int, found bool) {
-	regionCount := len(r.incoming)
-	for distance := range regionCount * regionCount {
-		index := r.nextSubscription + distance
-		peer, origin = index/regionCount%regionCount, index%regionCount
-		if backfill := &r.outgoing[peer][origin].backfill; backfill.end.Offset > 0 && r.links.IsDirect(peer) {
-			if span := r.getBackfillSpan(peer, origin); backfill.sender.IsDue(&span, backfill.limits, r.turn.Now) {
-				return peer, origin, true
-			}
-		}
-	}
-	return 0, 0, false
-}
-
-// sendBackfillStep is a background.Step that sends one batch. The subscriptions take turns.
-func (r *Replicator) sendBackfillStep() (hasMore bool) {
-	peer, origin, found := r.findDueBackfill()
-	if !found {
-		return false
-	}
-	r.nextSubscription = peer*len(r.incoming) + origin + 1
-	backfill, span := &r.outgoing[peer][origin].backfill, r.getBackfillSpan(peer, origin)
-	_, err := r.sendNextBatch(peer, &backfill.sender, &span, backfill.limits, batchTemplate{origin: origin, isBackfill: true})
-	r.handleStreamError(peer, origin, err)
-	_, _, hasMore = r.findDueBackfill()
-	return hasMore && err == nil
 }
 
 func (r *Replicator) receiveBackfillBatch(peer, origin int, batch stream.Batch) error {
@@ -198,7 +130,7 @@ func (r *Replicator) receiveBackfillBatch(peer, origin int, batch stream.Batch) 
 func (r *Replicator) canProposeBackfill() bool {
 	for origin := range r.incoming {
 		if len(r.incoming[origin].backfill.queued) > 0 {
-			return !r.proposer.IsSaturated() && !r.IsCatchingUp()
+			return !r.proposer.IsSaturated() && !r.IsCatchingUp() && !r.ledger.IsFolding()
 		}
 	}
 	return false
@@ -214,7 +146,7 @@ func (r *Replicator) proposeBackfillStep() (hasMore bool) {
 	}
 	// Followers apply whatever commits, so a leader is also charged for the followers on its node, whose leaders do the same.
 	replicaCount := min(r.turn.HostedShardCount, config.ReplicaCount)
-	r.turn.Background.ChargeDeferredWork(time.Duration(size*replicaCount) * backfillByteCost)
+	r.turn.Backfill.ChargeDeferredWork(time.Duration(size*replicaCount) * backfillByteCost)
 	return r.canProposeBackfill()
 }
 
@@ -244,16 +176,6 @@ func (r *Replicator) followMissingHistory(origin int) {
 	} else if incoming.backfill.rangeEnd != missing.End.Offset {
 		incoming.backfill.rangeEnd = missing.End.Offset
 		r.links.RequestStatus(r.chooseBackfillSource(origin, missing.Start.Offset))
-	}
-}
-
-// offerBackfillSteps offers only steps that have work, since the budget charges for each.
-func (r *Replicator) offerBackfillSteps() {
-	if r.canProposeBackfill() {
-		r.turn.Background.OfferStep(r.proposeBackfillStep)
-	}
-	if _, _, found := r.findDueBackfill(); found {
-		r.turn.Background.OfferStep(r.sendBackfillStep)
 	}
 }
 

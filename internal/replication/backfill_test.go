@@ -2,12 +2,14 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -25,7 +27,7 @@ const relayedOrigin = 1
 
 func newSenderFixture(t *testing.T, streamSize uint64) *senderFixture {
 	fixture := shardtest.NewFixture(t, 3, 1)
-	f := &senderFixture{Replicator: New(NewReadySums(fixture.Turn, fixture.Ledger), fixture.Links, fixture.Proposer), t: t}
+	f := &senderFixture{Replicator: newReplicator(fixture), t: t}
 	var markers stream.Backlog
 	for markers.GetEnd().Offset < streamSize {
 		markers.Append([]byte{1, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0})
@@ -56,13 +58,19 @@ func (f *senderFixture) runTicks(count int) {
 	for range count {
 		f.turn.Now += turn.TickInterval
 		f.Tick()
-		f.turn.Background.RunSlice(f.turn.Now, turn.NewSingleCoreTuning().BackgroundShare)
+		f.backfill.Tick()
+		f.turn.Backfill.RunSlice(f.turn.Now, turn.NewSingleCoreTuning().BackgroundShare)
 	}
 	require.NoError(f.t, f.turn.Err)
 }
 
 func (f *senderFixture) countBytesInFlight(peer int) int {
-	return f.outgoing[peer][relayedOrigin].backfill.sender.CountBytesInFlight()
+	for _, served := range f.backfill.subscriptions {
+		if served.peer == peer {
+			return served.sender.CountBytesInFlight()
+		}
+	}
+	return 0
 }
 
 func TestSenderFillsTheWindowUntilBackfillIsComplete(t *testing.T) {
@@ -88,10 +96,40 @@ func TestPeersShareTheSendersBackgroundBudget(t *testing.T) {
 	f.receiveGrant(1, 0, 768<<10)
 	f.receiveGrant(2, 0, 768<<10)
 	require.Zero(t, f.countBytesInFlight(1)+f.countBytesInFlight(2))
-	// These ticks accrue 1 ms, and the first follows an idle time. A step costs at least 0.1 ms.
+	// These ticks accrue 1 ms, and the first follows an idle time. A step costs 0.1 ms, and 0.17 ms for its bytes.
 	f.runTicks(4)
-	require.InDelta(t, 12*backfillStepSize, f.countBytesInFlight(1)+f.countBytesInFlight(2), 2*backfillStepSize)
+	require.InDelta(t, 5*backfillStepSize, f.countBytesInFlight(1)+f.countBytesInFlight(2), backfillStepSize)
 	require.InDelta(t, f.countBytesInFlight(1), f.countBytesInFlight(2), backfillStepSize)
+}
+
+func TestSubscriptionMovesToTheNextReplicaOnlyIfItsSenderStalls(t *testing.T) {
+	const peer = 2
+	f := newSenderFixture(t, 1000)
+	f.group = followerList{1, 2}
+	getSenderAfter := func(duration time.Duration, hasQueuedBackfill bool) config.NodeID {
+		f.turn.Now += duration
+		f.receiveStatus(peer, &wire.LinkStatus{CatchUps: []*wire.CatchUpStatus{{
+			Origin: relayedOrigin, SubscribesBackfill: true, HasQueuedBackfill: hasQueuedBackfill,
+			MissingStart: new(wire.Cursor), MissingEnd: f.ledger.GetStreamEnd(relayedOrigin).Encode(),
+		}}})
+		return f.outgoing[peer][relayedOrigin].backfill.node
+	}
+	const interval = link.StatusInterval
+	statusCount := int(2 * replicationLimits.ResendTimeout / interval)
+	for range 2 * statusCount {
+		require.EqualValues(t, 2, getSenderAfter(interval, true))
+	}
+	require.Len(t, f.backfill.outbox.GetEnvelope(2, false).BackfillGrants, 2*statusCount)
+	require.Empty(t, f.backfill.subscriptions)
+	for _, expected := range [][2]config.NodeID{{2, 1}, {1, f.turn.Node}, {f.turn.Node, 2}} {
+		for range statusCount - 1 {
+			require.Equal(t, expected[0], getSenderAfter(interval, false))
+		}
+		require.Equal(t, expected[1], getSenderAfter(interval, false))
+	}
+	require.Len(t, f.backfill.subscriptions, 1)
+	f.runTicks(int(replicationLimits.ResendTimeout / turn.TickInterval))
+	require.Empty(t, f.backfill.subscriptions)
 }
 
 func TestOnlyUnproposedBatchesOccupyTheWindow(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
@@ -15,10 +16,16 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-func newTestLeader(t *testing.T) *Replicator {
-	fixture := shardtest.NewFixture(t, 2, 1)
-	return New(NewReadySums(fixture.Turn, fixture.Ledger), fixture.Links, fixture.Proposer)
+type followerList []config.NodeID
+
+func (l followerList) ListCurrentFollowers() []config.NodeID { return l }
+
+func newReplicator(fixture *shardtest.Fixture) *Replicator {
+	sender := NewBackfillSender(fixture.Turn, fixture.Outbox, fixture.Ledger)
+	return New(NewReadySums(fixture.Turn, fixture.Ledger), sender, followerList{}, fixture.Links, fixture.Proposer)
 }
+
+func newTestLeader(t *testing.T) *Replicator { return newReplicator(shardtest.NewFixture(t, 2, 1)) }
 
 func receiveRecord(t *testing.T, l *Replicator, number byte) {
 	start := l.ledger.GetStreamEnd(1)
@@ -53,7 +60,7 @@ func TestTransferThatItsSourceAbandonedExpires(t *testing.T) {
 	receiveRecord(t, l, 1)
 	net := newNetHeader(l.ledger.GetStreamEnd(1))
 	require.NoError(t, l.ledger.Apply(ledger.AppendNet(nil, 1, 1, net.Batch)))
-	l = New(l.sums, l.links, l.proposer)
+	l = New(l.sums, l.backfill, l.group, l.links, l.proposer)
 	for number := range byte(100) {
 		receiveRecord(t, l, number+2)
 		l.turn.Now += time.Minute

@@ -29,6 +29,8 @@ type Replicator struct {
 	shard    int
 	ledger   *ledger.Ledger
 	sums     *ReadySums
+	backfill *BackfillSender
+	group    FollowerLister
 	links    *link.Table
 	proposer *proposal.Proposer
 	// incoming is indexed by origin, and outgoing by peer and origin.
@@ -39,8 +41,6 @@ type Replicator struct {
 	// lastOrigin is the origin whose net change or backfill was last proposed.
 	lastOrigin      int
 	appliedNetCount int
-	// nextSubscription, as peer*RegionCount + origin, is the subscription that is sent backfill next.
-	nextSubscription int
 	// stageTime is the earliest time for the next batch of a net change.
 	stageTime time.Duration
 	// hasApplied means that an entry has been applied since the last tick.
@@ -87,7 +87,7 @@ type incomingStream struct {
 
 type outgoingStream struct {
 	live     stream.Sender
-	backfill outgoingBackfill
+	backfill backfillAssignment
 	// isFlowing means that the peer has been sent plain records since it subscribed.
 	isFlowing bool
 	net       outgoingNet
@@ -96,11 +96,11 @@ type outgoingStream struct {
 }
 
 // New returns the Replicator of one term of the shard that sums belongs to.
-func New(sums *ReadySums, links *link.Table, proposer *proposal.Proposer) *Replicator {
+func New(sums *ReadySums, backfill *BackfillSender, group FollowerLister, links *link.Table, proposer *proposal.Proposer) *Replicator {
 	regionCount := sums.turn.RegionCount
 	r := &Replicator{
 		turn: sums.turn, shard: sums.ledger.GetShard(), ledger: sums.ledger, sums: sums, links: links, proposer: proposer,
-		incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
+		backfill: backfill, group: group, incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
 		flows: make([]linkFlow, regionCount), appliedNetCount: sums.ledger.CountAppliedNets(),
 	}
 	for region := range regionCount {
@@ -243,9 +243,9 @@ func (r *Replicator) ReceiveStatus(peer int, update link.Update) {
 			outgoing.net = outgoingNet{}
 		}
 		if update.IsNewLink {
-			outgoing.backfill = outgoingBackfill{}
+			outgoing.backfill = backfillAssignment{}
 		}
-		r.handleStreamError(peer, origin, r.receiveBackfillGrant(peer, origin))
+		r.forwardBackfillGrant(peer, origin)
 	}
 	r.sendBatchesTo(peer, false)
 	r.recordPeerOffset(peer, status)
@@ -254,7 +254,7 @@ func (r *Replicator) ReceiveStatus(peer int, update link.Update) {
 func (o *outgoingStream) reportGap(gap *wire.StreamBatch) {
 	switch {
 	case gap.IsBackfill:
-		o.backfill.sender.ReportGap(gap.Pass)
+		o.backfill.gapPass = gap.Pass
 	case gap.NetId == 0:
 		o.live.ReportGap(gap.Pass)
 	case o.net.encoder != nil && o.net.encoder.ID == gap.NetId && gap.Pass == o.net.sender.GetPass():
@@ -287,9 +287,8 @@ func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
 
 // batchTemplate holds the fields that the batches of one sender have in common.
 type batchTemplate struct {
-	origin     int
-	isBackfill bool
-	netID      uint64
+	origin int
+	netID  uint64
 }
 
 // sendRecords sends the batches of source that are due to a peer whose newest status has cursor.
@@ -306,48 +305,41 @@ func (r *Replicator) sendRecords(
 		return err
 	}
 	for {
-		if isSent, err := r.sendNextBatch(peer, sender, source, limits, template); !isSent {
+		batch, isDue, err := sender.NextBatch(source, limits, r.turn.Now)
+		if !isDue {
 			return err
 		}
+		message := newBatchMessage(r.turn, r.shard, peer, template.origin, sender, batch)
+		message.Batches[0].NetId = template.netID
+		r.links.SendDirect(peer, message, true)
 	}
 }
 
-func (r *Replicator) sendNextBatch(
-	peer int, sender *stream.Sender, source stream.Source, limits stream.Limits, template batchTemplate,
-) (isSent bool, err error) {
-	batch, isDue, err := sender.NextBatch(source, limits, r.turn.Now)
-	if !isDue {
-		return false, err
+// newBatchMessage returns the message to peer for a batch that sender has just returned.
+func newBatchMessage(context *turn.Context, shard, peer, origin int, sender *stream.Sender, batch stream.Batch) *wire.RegionMessage {
+	if origin != context.Region {
+		context.Counters["stream_batches_relayed"]++
 	}
-	message := r.links.NewMessage(peer)
-	message.Batches = []*wire.StreamBatch{{
-		Origin: uint32(template.origin), Start: batch.Start.Encode(), Records: batch.Records,
-		IsBackfill: template.isBackfill, NetId: template.netID, Pass: sender.GetPass(),
-	}}
-	if template.isBackfill {
-		message.Batches[0].SendTimeMs = uint64(r.turn.Now.Milliseconds())
+	return &wire.RegionMessage{
+		Shard: uint32(shard), FromRegion: uint32(context.Region), ToRegion: uint32(peer),
+		Batches: []*wire.StreamBatch{{Origin: uint32(origin), Start: batch.Start.Encode(), Records: batch.Records, Pass: sender.GetPass()}},
 	}
-	r.links.SendDirect(peer, message, true)
-	if template.origin != r.turn.Region {
-		r.turn.Counters["stream_batches_relayed"]++
-	}
-	return true, nil
 }
 
-// handleStreamError raises an alarm for a fork, and stops the node for any other error but a miss in the archive's cache.
 func (r *Replicator) handleStreamError(peer, origin int, err error) {
-	if errors.Is(err, stream.ErrFork) {
-		r.raiseForkAlarm(peer, origin)
-	} else {
-		r.turn.RecordFailure(archive.IgnoreMiss(err))
-	}
+	reportStreamError(r.turn, r.shard, peer, origin, err)
 }
 
-func (r *Replicator) raiseForkAlarm(peer, origin int) {
-	regions := r.turn.Cluster.Regions
-	r.turn.Counters["stream_forks"]++
-	r.turn.RaiseAlarm(fmt.Sprintf("shard %d: the stream of origin %s differs from the copy in %s, and is stopped",
-		r.shard, regions[origin].Name, regions[peer].Name))
+// reportStreamError raises an alarm for a fork, and stops the node for any other error but a miss in the archive's cache.
+func reportStreamError(context *turn.Context, shard, peer, origin int, err error) {
+	if !errors.Is(err, stream.ErrFork) {
+		context.RecordFailure(archive.IgnoreMiss(err))
+		return
+	}
+	regions := context.Cluster.Regions
+	context.Counters["stream_forks"]++
+	context.RaiseAlarm(fmt.Sprintf("shard %d: the stream of origin %s differs from the copy in %s, and is stopped",
+		shard, regions[origin].Name, regions[peer].Name))
 }
 
 // ReceiveBatch takes a batch of any stream from peer.
@@ -441,6 +433,8 @@ func (r *Replicator) Tick() TickResult {
 		r.hasApplied = false
 		r.stageNets()
 	}
-	r.offerBackfillSteps()
+	if r.canProposeBackfill() {
+		r.turn.Backfill.OfferStep(r.proposeBackfillStep)
+	}
 	return result
 }

@@ -41,6 +41,7 @@ type Replica struct {
 	comparison comparison
 	deferred   deferredWrites
 	sums       *replication.ReadySums
+	backfill   *replication.BackfillSender
 	audits     *followerAudits
 	archiving  *archiving.Worker
 }
@@ -49,7 +50,8 @@ type Replica struct {
 func NewReplica(services Services, state *ledger.Ledger) *Replica {
 	return &Replica{
 		Ledger: state, services: services, turn: services.Turn, shard: state.GetShard(), sums: replication.NewReadySums(services.Turn, state),
-		audits: newFollowerAudits(services, state), archiving: archiving.NewWorker(services.Turn, services.Outbox, state),
+		backfill: replication.NewBackfillSender(services.Turn, services.Outbox, state),
+		audits:   newFollowerAudits(services, state), archiving: archiving.NewWorker(services.Turn, services.Outbox, state),
 	}
 }
 
@@ -64,7 +66,7 @@ func (s *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
 	s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
 	s.group, err = startGroup(s, func(leading bool) {
 		if s.EndTerm(); leading {
-			s.leader = newLeader(s.services, s.Ledger, s.group, &s.clock, s.sums, &s.deferred)
+			s.leader = newLeader(s.services, s.Ledger, s.group, &s.clock, s.sums, s.backfill, &s.deferred)
 		}
 	})
 	return err
@@ -132,6 +134,7 @@ func (s *Replica) Tick() {
 		})
 	}
 	s.audits.handleTick()
+	s.backfill.Tick()
 	if !s.group.IsTransferring() {
 		s.CancelTransfer()
 	}
@@ -146,6 +149,9 @@ func (s *Replica) Tick() {
 		s.leader.handleTick()
 	}
 }
+
+// ReceiveBackfillGrant takes a subscription that the shard's leader has assigned to this replica.
+func (s *Replica) ReceiveBackfillGrant(grant *wire.BackfillGrant) { s.backfill.ReceiveGrant(grant) }
 
 // Flush proposes and sends what this turn has gathered.
 func (s *Replica) Flush() {

@@ -11,7 +11,7 @@ import (
 
 // measureBackfillRate isolates ap from the deposits of four regions, and returns the most bytes of backfill that its
 // one-core leader proposes in one period, per second.
-func measureBackfillRate(t *testing.T, diskDelay time.Duration) (bytesPerSecond float64) {
+func measureBackfillRate(t *testing.T, diskDelay time.Duration, isSaturated bool) (bytesPerSecond float64) {
 	const period, stepCount = 500 * time.Millisecond, 10
 	spec, err := workload.Parse([]byte(`{name: deposits, accounts: 200, rate: 60000,
   populations: [{name: all, weight: 1, balance: 0, homes: {us: 1, eu: 1, sa: 1, af: 1}}],
@@ -23,7 +23,7 @@ func measureBackfillRate(t *testing.T, diskDelay time.Duration) (bytesPerSecond 
 	r.runLoad(6 * time.Second)
 	r.finishRun()
 
-	r.scenario.diskDelay = diskDelay
+	r.scenario.diskDelay, r.client.isLoading = diskDelay, isSaturated
 	r.unblockLinks()
 	var totals []uint64
 	for healTime, missingSize := r.now, uint64(0); missingSize > 0 || r.now < healTime+convergenceLimit; _, missingSize = r.getWorstLag() {
@@ -37,14 +37,21 @@ func measureBackfillRate(t *testing.T, diskDelay time.Duration) (bytesPerSecond 
 	return bytesPerSecond
 }
 
-// The rates are in simulated time. 100,000 postings of transfers have 4 MB, and the budget of one core covers 8.3 MB/s.
-func TestBackfillRunsAtThePaceOfTheBackgroundBudget(t *testing.T) {
-	for name, diskDelay := range map[string]time.Duration{"fast disk": time.Millisecond, "slow disk": 40 * time.Millisecond} {
+// The rates are in simulated time. Ten minutes at peak need 1.9 MB/s to be filled in five, and the budget of one core covers 3.1 MB/s.
+func TestBackfillRunsAtThePaceOfItsBudgetAndInIdleTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		diskDelay        time.Duration
+		isSaturated      bool
+		minRate, maxRate float64
+	}{
+		"saturated with a slow disk": {40 * time.Millisecond, true, 2.6e6, 3.1e6},
+		"idle":                       {time.Millisecond, false, 4e6, 25e6},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bytesPerSecond := measureBackfillRate(t, diskDelay)
-			require.Greater(t, bytesPerSecond, 4e6)
-			require.Less(t, bytesPerSecond, 8.3e6)
+			bytesPerSecond := measureBackfillRate(t, test.diskDelay, test.isSaturated)
+			require.Greater(t, bytesPerSecond, test.minRate)
+			require.Less(t, bytesPerSecond, test.maxRate)
 		})
 	}
 }

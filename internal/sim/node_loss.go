@@ -20,6 +20,14 @@ func getAmpleResources() replica.Resources {
 	return replica.Resources{AvailableMemory: 1 << 40, AvailableDisk: 1 << 40}
 }
 
+// sampleUtilization takes every node as saturated during the load, and as idle otherwise.
+func (s *simulation) sampleUtilization() float64 {
+	if s.client != nil && s.client.isLoading {
+		return 1
+	}
+	return 0
+}
+
 // selectRecreationDelay must precede startCluster.
 func (s *simulation) selectRecreationDelay() {
 	if faults := s.options.Faults; slices.Contains(faults, nodeLossFault) && (len(faults) <= 2 || s.options.Seed%nodeLossSeedInterval == 0) {

@@ -42,9 +42,9 @@ type Context struct {
 	// ObservedClock is the highest clock of another shard that this node's proposals must be past.
 	ObservedClock cut.Timestamp
 
-	// Background and HistoryReads take offers during a tick. They are separate, so that readers cannot starve the other work.
-	Background, HistoryReads background.Budget
-	ApplyTimer               ApplyTimer
+	// Background, HistoryReads and Backfill take offers during a tick. They are separate, so that none starves another.
+	Background, HistoryReads, Backfill background.Budget
+	ApplyTimer                         ApplyTimer
 	// TickWait is how long the current tick was due while the event loop was between turns, and so waiting for the CPU.
 	TickWait time.Duration
 

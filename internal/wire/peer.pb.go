@@ -66,6 +66,7 @@ type Envelope struct {
 	BlockRequests      []*BlockRange    `protobuf:"bytes,50,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
 	BlockReplies       []*BlockRange    `protobuf:"bytes,51,rep,name=block_replies,json=blockReplies,proto3" json:"block_replies,omitempty"`
 	SegmentUploads     []*SegmentUpload `protobuf:"bytes,95,rep,name=segment_uploads,json=segmentUploads,proto3" json:"segment_uploads,omitempty"`
+	BackfillGrants     []*BackfillGrant `protobuf:"bytes,110,rep,name=backfill_grants,json=backfillGrants,proto3" json:"backfill_grants,omitempty"`
 	PayeeRequests      []*PayeeRequest  `protobuf:"bytes,60,rep,name=payee_requests,json=payeeRequests,proto3" json:"payee_requests,omitempty"`
 	PayeePages         []*PayeePage     `protobuf:"bytes,61,rep,name=payee_pages,json=payeePages,proto3" json:"payee_pages,omitempty"`
 	// The highest cluster version that the sender has seen. Nothing in the envelope is newer.
@@ -334,6 +335,13 @@ func (x *Envelope) GetBlockReplies() []*BlockRange {
 func (x *Envelope) GetSegmentUploads() []*SegmentUpload {
 	if x != nil {
 		return x.SegmentUploads
+	}
+	return nil
+}
+
+func (x *Envelope) GetBackfillGrants() []*BackfillGrant {
+	if x != nil {
+		return x.BackfillGrants
 	}
 	return nil
 }
@@ -935,8 +943,10 @@ type SpeedReport struct {
 	ApplyCost uint32 `protobuf:"varint,1,opt,name=apply_cost,json=applyCost,proto3" json:"apply_cost,omitempty"`
 	// The follower has handed over because it was slow, and the group has not been idle since.
 	DeclinesHandback bool `protobuf:"varint,2,opt,name=declines_handback,json=declinesHandback,proto3" json:"declines_handback,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The follower is still filling a cache that a leader needs.
+	IsWarmingUp   bool `protobuf:"varint,9,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SpeedReport) Reset() {
@@ -979,6 +989,13 @@ func (x *SpeedReport) GetApplyCost() uint32 {
 func (x *SpeedReport) GetDeclinesHandback() bool {
 	if x != nil {
 		return x.DeclinesHandback
+	}
+	return false
+}
+
+func (x *SpeedReport) GetIsWarmingUp() bool {
+	if x != nil {
+		return x.IsWarmingUp
 	}
 	return false
 }
@@ -2328,8 +2345,10 @@ type CatchUpStatus struct {
 	NetCursor *Cursor `protobuf:"bytes,8,opt,name=net_cursor,json=netCursor,proto3" json:"net_cursor,omitempty"`
 	// With subscribes_backfill: the bytes after missing_start that the peer may send. Cluster version 3 leaves it 0.
 	BackfillWindow uint32 `protobuf:"varint,9,opt,name=backfill_window,json=backfillWindow,proto3" json:"backfill_window,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Backfill has arrived and waits to be proposed, so its sender is not what delays it.
+	HasQueuedBackfill bool `protobuf:"varint,10,opt,name=has_queued_backfill,json=hasQueuedBackfill,proto3" json:"has_queued_backfill,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CatchUpStatus) Reset() {
@@ -2418,6 +2437,102 @@ func (x *CatchUpStatus) GetBackfillWindow() uint32 {
 	return 0
 }
 
+func (x *CatchUpStatus) GetHasQueuedBackfill() bool {
+	if x != nil {
+		return x.HasQueuedBackfill
+	}
+	return false
+}
+
+// BackfillGrant passes a peer's subscription from a shard's leader to the replica that serves it. Cluster version 4.
+type BackfillGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The config.NodeID of the peer's leader.
+	Receiver uint32         `protobuf:"varint,2,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	Status   *CatchUpStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// Changes when the batches in flight must be taken as lost.
+	AssignmentId uint64 `protobuf:"fixed64,4,opt,name=assignment_id,json=assignmentId,proto3" json:"assignment_id,omitempty"`
+	// The pass in which the receiver has found a gap, or 0.
+	GapPass uint32 `protobuf:"varint,5,opt,name=gap_pass,json=gapPass,proto3" json:"gap_pass,omitempty"`
+	// The leader's monotonic time, which the receiver expects in StreamBatch.send_time_ms.
+	LeaderTimeMs  uint64 `protobuf:"varint,6,opt,name=leader_time_ms,json=leaderTimeMs,proto3" json:"leader_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackfillGrant) Reset() {
+	*x = BackfillGrant{}
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackfillGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackfillGrant) ProtoMessage() {}
+
+func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
+func (*BackfillGrant) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *BackfillGrant) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BackfillGrant) GetReceiver() uint32 {
+	if x != nil {
+		return x.Receiver
+	}
+	return 0
+}
+
+func (x *BackfillGrant) GetStatus() *CatchUpStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *BackfillGrant) GetAssignmentId() uint64 {
+	if x != nil {
+		return x.AssignmentId
+	}
+	return 0
+}
+
+func (x *BackfillGrant) GetGapPass() uint32 {
+	if x != nil {
+		return x.GapPass
+	}
+	return 0
+}
+
+func (x *BackfillGrant) GetLeaderTimeMs() uint64 {
+	if x != nil {
+		return x.LeaderTimeMs
+	}
+	return 0
+}
+
 type StreamBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Origin     uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -2435,7 +2550,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2562,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2575,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -2523,7 +2638,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2650,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2663,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -2577,7 +2692,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2704,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2717,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -2638,7 +2753,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2765,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2778,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -2691,7 +2806,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2818,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2831,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -2737,7 +2852,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xfa\x10\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xc1\x11\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -2777,7 +2892,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bfragment\x18\x16 \x01(\v2\x17.escrowdb.wire.FragmentR\bfragment\x12@\n" +
 	"\x0eblock_requests\x182 \x03(\v2\x19.escrowdb.wire.BlockRangeR\rblockRequests\x12>\n" +
 	"\rblock_replies\x183 \x03(\v2\x19.escrowdb.wire.BlockRangeR\fblockReplies\x12E\n" +
-	"\x0fsegment_uploads\x18_ \x03(\v2\x1c.escrowdb.wire.SegmentUploadR\x0esegmentUploads\x12B\n" +
+	"\x0fsegment_uploads\x18_ \x03(\v2\x1c.escrowdb.wire.SegmentUploadR\x0esegmentUploads\x12E\n" +
+	"\x0fbackfill_grants\x18n \x03(\v2\x1c.escrowdb.wire.BackfillGrantR\x0ebackfillGrants\x12B\n" +
 	"\x0epayee_requests\x18< \x03(\v2\x1b.escrowdb.wire.PayeeRequestR\rpayeeRequests\x129\n" +
 	"\vpayee_pages\x18= \x03(\v2\x18.escrowdb.wire.PayeePageR\n" +
 	"payeePages\x12'\n" +
@@ -2833,11 +2949,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\r \x01(\fR\acontext\x12'\n" +
 	"\x0fis_announcement\x18\x0e \x01(\bR\x0eisAnnouncement\x120\n" +
-	"\x05speed\x18\x0f \x01(\v2\x1a.escrowdb.wire.SpeedReportR\x05speed\"Y\n" +
+	"\x05speed\x18\x0f \x01(\v2\x1a.escrowdb.wire.SpeedReportR\x05speed\"}\n" +
 	"\vSpeedReport\x12\x1d\n" +
 	"\n" +
 	"apply_cost\x18\x01 \x01(\rR\tapplyCost\x12+\n" +
-	"\x11declines_handback\x18\x02 \x01(\bR\x10declinesHandback\"\xee\x01\n" +
+	"\x11declines_handback\x18\x02 \x01(\bR\x10declinesHandback\x12\"\n" +
+	"\ris_warming_up\x18\t \x01(\bR\visWarmingUp\"\xee\x01\n" +
 	"\bLogChunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\rR\x03log\x12%\n" +
@@ -2959,7 +3076,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"sendTimeMs\x12)\n" +
 	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x12(\n" +
 	"\x10outgoing_net_ids\x18\f \x03(\x06R\x0eoutgoingNetIdsB\x11\n" +
-	"\x0f_queue_delay_ms\"\xed\x02\n" +
+	"\x0f_queue_delay_ms\"\x9d\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
 	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +
@@ -2970,7 +3087,16 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06net_id\x18\a \x01(\x06R\x05netId\x124\n" +
 	"\n" +
 	"net_cursor\x18\b \x01(\v2\x15.escrowdb.wire.CursorR\tnetCursor\x12'\n" +
-	"\x0fbackfill_window\x18\t \x01(\rR\x0ebackfillWindow\"\xda\x01\n" +
+	"\x0fbackfill_window\x18\t \x01(\rR\x0ebackfillWindow\x12.\n" +
+	"\x13has_queued_backfill\x18\n" +
+	" \x01(\bR\x11hasQueuedBackfill\"\xdd\x01\n" +
+	"\rBackfillGrant\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\breceiver\x18\x02 \x01(\rR\breceiver\x124\n" +
+	"\x06status\x18\x03 \x01(\v2\x1c.escrowdb.wire.CatchUpStatusR\x06status\x12#\n" +
+	"\rassignment_id\x18\x04 \x01(\x06R\fassignmentId\x12\x19\n" +
+	"\bgap_pass\x18\x05 \x01(\rR\agapPass\x12$\n" +
+	"\x0eleader_time_ms\x18\x06 \x01(\x04R\fleaderTimeMs\"\xda\x01\n" +
 	"\vStreamBatch\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12\x18\n" +
@@ -3007,7 +3133,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
 	(*ProxiedEnvelope)(nil), // 1: escrowdb.wire.ProxiedEnvelope
@@ -3034,26 +3160,27 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*RegionMessage)(nil),   // 22: escrowdb.wire.RegionMessage
 	(*LinkStatus)(nil),      // 23: escrowdb.wire.LinkStatus
 	(*CatchUpStatus)(nil),   // 24: escrowdb.wire.CatchUpStatus
-	(*StreamBatch)(nil),     // 25: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 26: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 27: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 28: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 29: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 30: escrowdb.wire.DiskPosition
-	(*Membership)(nil),      // 31: escrowdb.wire.Membership
-	(*NodeReport)(nil),      // 32: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),    // 33: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),       // 34: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),       // 35: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 36: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),  // 37: escrowdb.wire.SegmentObjects
-	(*Request)(nil),         // 38: escrowdb.wire.Request
-	(*Response)(nil),        // 39: escrowdb.wire.Response
-	(*Cursor)(nil),          // 40: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 41: escrowdb.wire.Cut
+	(*BackfillGrant)(nil),   // 25: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),     // 26: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),   // 27: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),   // 28: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),    // 29: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),   // 30: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),    // 31: escrowdb.wire.DiskPosition
+	(*Membership)(nil),      // 32: escrowdb.wire.Membership
+	(*NodeReport)(nil),      // 33: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),    // 34: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),       // 35: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),       // 36: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),    // 37: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),  // 38: escrowdb.wire.SegmentObjects
+	(*Request)(nil),         // 39: escrowdb.wire.Request
+	(*Response)(nil),        // 40: escrowdb.wire.Response
+	(*Cursor)(nil),          // 41: escrowdb.wire.Cursor
+	(*Cut)(nil),             // 42: escrowdb.wire.Cut
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	30, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	31, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	3,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
 	6,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
 	12, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
@@ -3068,52 +3195,54 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	22, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	8,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	8,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	28, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	29, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	29, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	30, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	5,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	31, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	32, // 19: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	32, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	33, // 19: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
 	4,  // 20: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
 	11, // 21: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
 	11, // 22: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
 	9,  // 23: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	33, // 24: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	34, // 25: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	2,  // 26: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	1,  // 27: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	35, // 28: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	36, // 29: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	7,  // 30: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	37, // 31: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	10, // 32: escrowdb.wire.SegmentUpload.damaged:type_name -> escrowdb.wire.DamagedObject
-	38, // 33: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	39, // 34: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	40, // 35: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	40, // 36: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	41, // 37: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	20, // 38: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	41, // 39: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
-	41, // 40: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	23, // 41: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	25, // 42: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	26, // 43: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	27, // 44: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	12, // 45: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	13, // 46: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	25, // 47: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	40, // 48: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	24, // 49: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	40, // 50: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	40, // 51: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	40, // 52: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	40, // 53: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
-	40, // 54: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	30, // 55: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	25, // 24: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	34, // 25: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	35, // 26: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	2,  // 27: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	1,  // 28: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	36, // 29: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	37, // 30: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	7,  // 31: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	38, // 32: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	10, // 33: escrowdb.wire.SegmentUpload.damaged:type_name -> escrowdb.wire.DamagedObject
+	39, // 34: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	40, // 35: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	41, // 36: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	41, // 37: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	42, // 38: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	20, // 39: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
+	42, // 40: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	42, // 41: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	23, // 42: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	26, // 43: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	27, // 44: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	28, // 45: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	12, // 46: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	13, // 47: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	26, // 48: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	41, // 49: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	24, // 50: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	41, // 51: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	41, // 52: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	41, // 53: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	41, // 54: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	24, // 55: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	41, // 56: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	31, // 57: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -3132,7 +3261,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// watchUtilization returns a replica.Options.SampleUtilization. Each call starts the measurement that the next one returns, since
+// reading /proc/stat would delay the event loop.
+func watchUtilization(ctx context.Context, stages *stageTimes) func() float64 {
+	var latestBits atomic.Uint64
+	requests := make(chan struct{}, 1)
+	go func() {
+		previous, previousTime := map[string]uint64{}, time.Now()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-requests:
+			}
+			counters, now := map[string]uint64{}, time.Now()
+			addProcessCounters(counters, nil)
+			addMachineCounters(counters, procfs.DefaultMountPoint)
+			stages.addCounters(counters)
+			latestBits.Store(math.Float64bits(computeUtilization(previous, counters, now.Sub(previousTime))))
+			previous, previousTime = counters, now
+		}
+	}()
+	return func() float64 {
+		select {
+		case requests <- struct{}{}:
+		default:
+		}
+		return math.Float64frombits(latestBits.Load())
+	}
+}
+
+// computeUtilization returns the highest busy fraction of the event loop, of the cores that the process may use, and of the machine.
+func computeUtilization(start, end map[string]uint64, duration time.Duration) float64 {
+	getShare := func(name string) float64 {
+		return (float64(end[name]) - float64(start[name])) / float64(max(1, duration.Microseconds()))
+	}
+	return max(getShare("stage_turn_microseconds"), getShare("cpu_microseconds")/float64(runtime.GOMAXPROCS(0)),
+		(getShare("machine_cpu_microseconds")+getShare("machine_stolen_microseconds"))/float64(max(1, end["machine_cpu_count"])))
+}

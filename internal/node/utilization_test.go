@@ -1,0 +1,20 @@
+package node
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUtilizationIsThatOfTheBusiestResource(t *testing.T) {
+	start := map[string]uint64{"stage_turn_microseconds": 100}
+	for name, end := range map[string]map[string]uint64{
+		"event loop": {"stage_turn_microseconds": 600, "cpu_microseconds": 400},
+		"process":    {"stage_turn_microseconds": 200, "cpu_microseconds": 500 * uint64(runtime.GOMAXPROCS(0))},
+		"machine":    {"machine_cpu_microseconds": 1500, "machine_stolen_microseconds": 500, "machine_cpu_count": 4},
+	} {
+		require.InDelta(t, 0.5, computeUtilization(start, end, time.Millisecond), 1e-9, name)
+	}
+}
