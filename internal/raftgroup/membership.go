@@ -123,7 +123,7 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
 }
 
 // balanceLeadership hands leadership to the first fit replica of the placement if this one is unfit or departs, and
-// otherwise back to the preferred leader once that has been fit for a while, or to a faster replica.
+// otherwise back to the preferred leader once that has been fit for a while, or to a spare node or a faster replica.
 func (g *Group) balanceLeadership(caughtUp []uint64) {
 	state := &g.membership
 	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) {
@@ -151,8 +151,19 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 		g.Logger.Info("handing over leadership", "to_preferred_leader", !mustYield, "disk_lag", state.slowFor.String())
 		g.startHandover(successors[0])
 	case state.extraHandbackDelay == 0 && !g.IsHandingOver():
-		g.moveToFasterReplica(successors)
+		if index := slices.IndexFunc(successors, g.isSpareNode); index >= 0 && state.preferredFor == 0 {
+			g.Logger.Info("handing over leadership to a node that leads no group")
+			g.startHandover(successors[index])
+		} else {
+			g.moveToFasterReplica(successors)
+		}
 	}
+}
+
+// isSpareNode reports whether node leads no group, while an election has added this one to another group of this node. The
+// preferred leader is excluded, since its handback has further conditions.
+func (g *Group) isSpareNode(node config.NodeID) bool {
+	return g.Self != g.Placement[0] && node != g.Placement[0] && g.Node.CountLedGroups(node) == 0 && g.Node.CountLedGroups(g.Self) > 1
 }
 
 func (g *Group) startHandover(successor config.NodeID) {

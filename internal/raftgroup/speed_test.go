@@ -152,3 +152,12 @@ func TestStoppingLeaderAvoidsSlowPreferredLeader(t *testing.T) {
 	require.Len(t, changes, 1)
 	require.Equal(t, 1, changes[0].index)
 }
+
+func TestElectedLeaderOfAnotherGroupMovesToASpareNode(t *testing.T) {
+	c := startCluster(t)
+	c.nodes[1].otherLedCount, c.nodes[0].isIsolated = 1, true
+	c.runFor(10 * time.Second)
+	require.True(t, c.nodes[2].isLeading)
+	require.Equal(t, 1, c.nodes[1].counters["leadership_handovers"])
+	require.Zero(t, c.nodes[2].counters["leadership_handovers"])
+}
