@@ -33,19 +33,19 @@ var callLimitFailure = wire.NewFailure(wire.Code_OVERLOADED, "the node has reach
 func (s *service) submitWithinLimit(
 	ctx context.Context, request *wire.Request, receiveTime time.Time, timeout time.Duration,
 ) (*wire.Response, error) {
-	limit := int64(maxUnaryCalls)
-	if request.IsFreezeChange() {
-		limit = maxAcceptedCalls
-	} else if request.Operation != wire.Operation_STATUS {
-		if !s.queue.acquireSlot(ctx, receiveTime.Add(timeout*3/4)) {
-			return callLimitFailure, ConvertError(callLimitFailure)
-		}
-		defer s.queue.releaseSlot()
+	var hasSlot bool
+	switch {
+	case request.IsFreezeChange():
+		hasSlot = s.queue.tryAcquireSlot(maxAcceptedCalls)
+	case request.Operation == wire.Operation_STATUS:
+		hasSlot = s.queue.tryAcquireSlot(maxUnaryCalls)
+	default:
+		hasSlot = s.queue.acquireSlot(ctx, receiveTime.Add(timeout*3/4))
 	}
-	defer s.callCount.Add(-1)
-	if s.callCount.Add(1) > limit {
+	if !hasSlot {
 		return callLimitFailure, ConvertError(callLimitFailure)
 	}
+	defer s.queue.releaseSlot()
 	return s.executeRequest(ctx, request, receiveTime, timeout)
 }
 
@@ -57,7 +57,7 @@ func (s *service) submitWithinLimit(
 func (s *service) delayRejection(ctx context.Context, startTime time.Time, timeout time.Duration) {
 	defer s.delayedRejectionCount.Add(-1)
 	delayedCount := s.delayedRejectionCount.Add(1)
-	if delayedCount+s.callCount.Load() > maxOpenCalls {
+	if delayedCount+s.queue.getActiveCount() > maxOpenCalls {
 		return
 	}
 	maxDelay := time.Duration(maxRejectionDelayShare*float64(min(timeout, DefaultTimeout))) - time.Since(startTime)

@@ -70,10 +70,10 @@ func TestRejectionDelay(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newFixedService(t.Context(), c.code)
-			s.callCount.Store(c.callCount)
+			s.queue.activeCount = c.callCount
 			s.delayedRejectionCount.Store(c.delayedCount)
 			require.Equal(t, c.expected, measureDeposit(t.Context(), s, c.timeout), name)
-			require.Equal(t, c.callCount, s.callCount.Load(), name)
+			require.Equal(t, c.callCount, s.queue.activeCount, name)
 			require.Equal(t, c.delayedCount, s.delayedRejectionCount.Load(), name)
 		})
 	}

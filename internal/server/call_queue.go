@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// callQueue holds the JSON requests and unary gRPC calls that exceed the backend's admission limit, in order of arrival.
-// The zero value has no limit.
+// callQueue counts the JSON requests and unary gRPC calls in flight, and holds those that exceed the backend's admission
+// limit, in order of arrival. The zero value has no such limit.
 //
 // Rejecting such a call costs most of the CPU time of executing it, and its client may retry at once. A waiting call
 // costs none, and keeps its client from sending (journal/retry-storms.md).
@@ -47,21 +47,39 @@ func (q *callQueue) hasSlotLocked() bool {
 }
 
 func (q *callQueue) admitWaitersLocked() {
-	// A waiter that took a slot beyond maxUnaryCalls would be rejected.
-	for q.waiters.Len() > 0 && q.hasSlotLocked() && q.activeCount < maxUnaryCalls {
-		q.activeCount++
+	for q.waiters.Len() > 0 && q.hasSlotLocked() && q.takeSlotLocked(maxUnaryCalls) {
 		close(q.waiters.Remove(q.waiters.Front()).(*callWaiter).admitted)
 	}
 }
 
-// acquireSlot returns false if the queue is full, or if endTime or the end of ctx comes first. Otherwise the caller must
-// call releaseSlot.
+func (q *callQueue) takeSlotLocked(maxCount int64) bool {
+	if q.activeCount >= maxCount {
+		return false
+	}
+	q.activeCount++
+	return true
+}
+
+// tryAcquireSlot is acquireSlot ahead of the waiters, and with maxCount in place of both limits.
+func (q *callQueue) tryAcquireSlot(maxCount int64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.takeSlotLocked(maxCount)
+}
+
+func (q *callQueue) getActiveCount() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.activeCount
+}
+
+// acquireSlot returns false if maxUnaryCalls are in flight below the admission limit, if the queue is full, or if endTime or the
+// end of ctx comes first. Otherwise the caller must call releaseSlot.
 func (q *callQueue) acquireSlot(ctx context.Context, endTime time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.waiters.Len() == 0 && q.hasSlotLocked() {
-		q.activeCount++
-		return true
+		return q.takeSlotLocked(maxUnaryCalls)
 	}
 	if q.activeCount+int64(q.waiters.Len()) >= maxAcceptedCalls {
 		return false

@@ -32,8 +32,8 @@ type service struct {
 	pacer        *pace.Pacer
 	reportClient *http.Client
 
-	queue                            callQueue
-	callCount, delayedRejectionCount atomic.Int64
+	queue                 callQueue
+	delayedRejectionCount atomic.Int64
 }
 
 func (s *service) getUptime() time.Duration { return time.Since(s.startTime) }
