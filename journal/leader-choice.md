@@ -14,13 +14,23 @@ All real runs below are on one shared 32-core machine, at load averages of 30 to
 | --- | --- |
 | Time of `Ledger.Apply` per byte | All replicas apply the same entries. But a leader's placement policy runs inside it, so one call in 17 is timed and deducted. |
 | That alone | A leader that shared its core with four busy loops reached only 1.38 times a follower's time. As a follower it then looked the fastest, at 29 against 34 to 37 ns per byte. An entry is too short to be preempted. |
-| That, times the lateness of the 5 ms tick | Chosen. The mean tick interval was 8.7 ms on a shared core, and 5.35 to 5.55 ms on all other nodes, leaders or not. |
+| That, times the lateness of the 5 ms tick | Replaced, see the next row. The mean tick interval was 8.7 ms on a shared core, and 5.35 to 5.55 ms on all other nodes, leaders or not. |
+| That, times the wait of a due tick between turns | Chosen. A saturated leader's own turns also made its ticks late, up to 11 ms apart under `bulk`, while its time per byte was within 15% of its followers'. See below. |
 | Time of a sync | Not built. The followers commit without a leader's slow disk, a lag of 600 ms already causes a handover, and the event loop sees a sync's end later on a leader. |
 | A fixed calibration loop | Not built. It costs CPU, and is as blind to preemption. |
 
 A leader's time per byte was still 0.98 to 1.32 times its followers' on equal nodes, in four runs of `peak` at 15,000/s on one shard. The cause was
 not isolated; colder caches are the suspect. At the first ratio, 1.3, a run on the overloaded machine had two moves with no slowed node, while the
 same run at 1.5 had none. So the ratio is 1.5, which a machine of half the speed exceeds.
+
+On an idle 32-core machine, `bulk` for 7 s, in three alternating runs:
+
+| Ticks count as late | Moves for speed | Thousand payments/s | p99, ms |
+| --- | --- | --- | --- |
+| For any cause (`8b84ded`) | 10, 8, 3 | 414 (the machine's first run), 505, 534 | 667, 340, 189 |
+| Between turns only (`cd4daa6`) | 0, 0, 0 | 552, 564, 571 | 259, 138, 138 |
+
+A loop that never sleeps has no such wait. It is then preempted within its turns, which its time per byte shows.
 
 The median of five periods ignores a single stall. A difference alone moves nothing: a leader of half the speed whose commits are on time stays.
 

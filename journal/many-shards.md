@@ -61,16 +61,34 @@ The busiest leader was saturated. That run timed out before its latencies were c
 | 25 s, while the payee tables filled | 0.955 | 251, 578 | 1,141, 894 | 1,478, 1,274 | 17,173 | 19 | 8 |
 | 15 s | 0.978 | 248, 507 | 1,191, 928 | 1,517, 1,299 | 7,304 | 12 | 3 |
 
-Reads miss the target of 300 ms. A watched read takes two rounds, and even the model watches about 3% of the reads. So the target needs about
-half the interval, which the followers cannot afford in a mesh, or under 1% of watched reads. The model's p99 of 280 ms was too optimistic.
+Reads missed the target of 300 ms, and the model's p99 of 280 ms was too optimistic.
 
 In the first run the coordinator's leader lost its leadership, and the node that leads shard 0 had both groups for 10 s. That shard had 0.749 on time.
-Passing the second group to a replica that leads none would avoid that.
+A leader that an election gives a second group now passes it to a replica that leads none.
+
+## Rounds that carry the answers
+
+**Wrong guess: watches set the read p99.** The model counts about 3% of the reads as watched, but with 1,000,000 accounts only 0.1 to 0.5% take two
+rounds. The others probably join the watch of a waiting debit. A read waits for the slowest of 64 sources, so the machines' p99 is more likely
+that of stalls and handovers anywhere in the region, added to a median of 250 ms.
+
+Two leaders exchanged four envelopes per interval of 195 ms: a round and an answer each way. Now they alternate every quarter of that interval, and
+a round carries the answer. A read then waits 1.5 periods of 97 ms plus one delay, not 195 ms plus two. Only send times change, so the safety argument does not.
+
+| Model, one run each | Accounts | Read p50, p99, p99.9, ms | On time | Leader's messages | Follower's |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1,000,000 | 240, 277, 475 | 0.992 | 759 | 1,399 |
+| A late answer waits for the next round | | 173, 241, 341 | 0.993 | 758 | 1,418 |
+| **A late answer leaves at once** (`91835a4`) | | 173, 210, 342 | 0.990 | 759 | 1,423 |
+| Before | 100,000 | p99 473 | 0.987 | 778 | 1,368 |
+| A late answer leaves at once | | 172, 339, 360 | 0.987 | 779 | 1,387 |
+
+- At 24 shards half a period is shorter than the path through two proxies. With late answers waiting, the read p99 rose from 158 to 187 ms. Hence the least period.
+- The phases follow the wall clock. Deriving them from the peer's messages has a stable state in which both send at once, by calculation.
+- Listing every read's account in its first round was not built. By estimate it would make 0.4% of the payments wait for their credit, to speed up as few reads.
 
 ## Not done
 
 - **A grid.** By estimate, 14 links that send every 15 ms take 1,870 messages per shard and second. The mesh takes 1,440, and its period grows with the
   shard count. A grid would shorten reads, and expose each route to a third shard's machines.
-- **Handovers while all leaders are saturated.** A saturated leader's ticks are late, which probably makes it look slower than its followers. Its
-  notices could carry its cost ratio, so that it moves only if that exceeds the other leaders'.
 - **The coordinator** has 2,220 messages per second and 59% of a core, the most of any node.
