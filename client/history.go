@@ -65,13 +65,24 @@ func (c *Client) ListChanges(
 // ctx, which it yields as an error. To process each change once, store a page's NextCursor atomically with its effects.
 // [ErrRestored] means that a region was restored: discard all that the feed gave, and follow it from the empty cursor.
 func (c *Client) FollowChanges(ctx context.Context, cursor string, options ...CallOption) iter.Seq2[*pb.ListChangesResponse, error] {
+	return c.followChanges(ctx, cursor, nil, options)
+}
+
+// FollowChangesSince is [Client.FollowChanges] for the changes whose time is at or after start. Its cursors keep that bound.
+func (c *Client) FollowChangesSince(ctx context.Context, start time.Time, options ...CallOption) iter.Seq2[*pb.ListChangesResponse, error] {
+	return c.followChanges(ctx, "", timestamppb.New(start), options)
+}
+
+func (c *Client) followChanges(
+	ctx context.Context, cursor string, start *timestamppb.Timestamp, options []CallOption,
+) iter.Seq2[*pb.ListChangesResponse, error] {
 	return func(yield func(*pb.ListChangesResponse, error) bool) {
-		request := &pb.ListChangesRequest{Cursor: cursor, PageSize: MaxFeedPageSize}
+		request := &pb.ListChangesRequest{Cursor: cursor, StartTime: start, PageSize: MaxFeedPageSize}
 		for {
 			page, err := c.ListChanges(ctx, request, options...)
 			// While a region waits for missing history, has_more is set and the cursor may stay the same.
 			isStalled := page.GetNextCursor() == request.Cursor
-			if request.Cursor = page.GetNextCursor(); !yield(page, err) || err != nil {
+			if request.Cursor, request.StartTime = page.GetNextCursor(), nil; !yield(page, err) || err != nil {
 				return
 			}
 			if !page.GetHasMore() || isStalled {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
@@ -35,6 +36,12 @@ func (c *Client) ListEntries(
 // number of accounts, [Options.AttemptTimeout] does not apply.
 func (c *Client) GetAudit(ctx context.Context, options ...CallOption) (*pb.Audit, error) {
 	return callUnary(ctx, c, pb.LedgerClient.GetAudit, &pb.GetAuditRequest{}, 0, options)
+}
+
+// GetAuditAt is [Client.GetAudit] for the changes at or before cutOff. It also takes time in proportion to the changes since
+// then; after a timeout, another call continues the work.
+func (c *Client) GetAuditAt(ctx context.Context, cutOff time.Time, options ...CallOption) (*pb.Audit, error) {
+	return callUnary(ctx, c, pb.LedgerClient.GetAudit, &pb.GetAuditRequest{Time: timestamppb.New(cutOff)}, 0, options)
 }
 
 // NodeReport is one node's answer to [Client.GetStatus]: a status or an error.

@@ -147,6 +147,7 @@ func newAccountEntriesCommand() *cobra.Command {
 	command.Flags().Int32Var(&request.PageSize, "page-size", 100, fmt.Sprintf("entries per page, at most %d", client.MaxPageSize))
 	command.Flags().StringVar(&request.PageToken, "page-token", "", "`token` of the page to list, from the same region")
 	command.Flags().BoolVar(&listsAll, "all", false, "list every page")
+	command.Flags().BoolVar(&request.NewestFirst, "newest-first", false, "start with the entry that arrived last")
 	command.MarkFlagsMutuallyExclusive("all", "page-size")
 	command.MarkFlagsMutuallyExclusive("all", "page-token")
 	return command
@@ -158,14 +159,11 @@ func fetchEntries(
 	if !listsAll {
 		return ledger.ListEntries(ctx, request)
 	}
-	var all pb.ListEntriesResponse
-	for entry, err := range ledger.IterateEntries(ctx, request.GetAccountId()) {
-		if err != nil {
-			return nil, err
-		}
-		all.Entries = append(all.Entries, entry)
+	entries, err := collectItems(ledger.IterateEntries(ctx, request.GetAccountId()))
+	if request.GetNewestFirst() {
+		slices.Reverse(entries)
 	}
-	return &all, nil
+	return &pb.ListEntriesResponse{Entries: entries}, err
 }
 
 func buildEntryTable(entries []*pb.Entry) outputTable {

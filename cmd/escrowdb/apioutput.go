@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 	"text/tabwriter"
 
@@ -57,6 +58,17 @@ func (f *apiFlags) printOutput(output io.Writer, document any, tables ...outputT
 		return err
 	}
 	return writer.Flush()
+}
+
+// collectItems returns the items of a listing, up to its first error.
+func collectItems[Item any](listing iter.Seq2[Item, error]) (items []Item, _ error) {
+	for item, err := range listing {
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, item)
+	}
+	return items, nil
 }
 
 func formatReason(reason pb.Reason) string {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,14 +33,20 @@ type auditDocument struct {
 
 func newAuditCommand() *cobra.Command {
 	var flags apiFlags
+	var cutOff time.Time
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "Check that each region's balances sum to its net inflow, and compare the regions",
 		Args:  requireArgumentCount(0),
 		RunE: func(command *cobra.Command, _ []string) error {
 			results, err := queryRegions(command.Context(), &flags, func(ctx context.Context, ledger *client.Client) regionAuditResult {
-				audit, err := ledger.GetAudit(ctx)
-				return regionAuditResult{region: ledger.GetRegion(), audit: audit, err: err}
+				result := regionAuditResult{region: ledger.GetRegion()}
+				if command.Flags().Changed("at") {
+					result.audit, result.err = ledger.GetAuditAt(ctx, cutOff)
+				} else {
+					result.audit, result.err = ledger.GetAudit(ctx)
+				}
+				return result
 			})
 			if err != nil {
 				return err
@@ -49,15 +56,17 @@ func newAuditCommand() *cobra.Command {
 	}
 	flags.registerConnectionFlags(command, defaultAuditTimeout, "`region` to audit (default: all)")
 	flags.registerTokenFlag(command)
+	command.Flags().TimeVar(&cutOff, "at", time.Time{}, timeFormats, "cut-off: an RFC 3339 `time`, or a date, which means its start in UTC (default: now)")
 	return command
 }
 
-// reportAudits prints results, and returns an error if a region did not answer or does not balance.
+// reportAudits prints results, and returns an error if a region did not answer or does not balance, or if final audits differ.
 func reportAudits(output io.Writer, flags *apiFlags, results []regionAuditResult) error {
 	document := auditDocument{Regions: map[string]apiJSON{}, Errors: map[string]string{}}
 	regions := outputTable{{"REGION", "ACCOUNTS", "PAYMENTS", "DIGEST"}}
 	totals := outputTable{{"REGION", "CURRENCY", "BALANCE SUM", "NET INFLOW"}}
-	digests := map[string]bool{}
+	digests, finalDigests := map[string]bool{}, map[string]bool{}
+	var provisionalRegions []string
 	var failures []error
 	for _, result := range results {
 		if result.err != nil {
@@ -68,6 +77,11 @@ func reportAudits(output io.Writer, flags *apiFlags, results []regionAuditResult
 		}
 		document.Regions[result.region] = apiJSON{result.audit}
 		digests[result.audit.GetDigest()] = true
+		if result.audit.GetFinal() {
+			finalDigests[result.audit.GetDigest()] = true
+		} else if result.audit.GetTime() != nil {
+			provisionalRegions = append(provisionalRegions, result.region)
+		}
 		regions.addRow(result.region, result.audit.GetAccountCount(), result.audit.GetPaymentCount(), result.audit.GetDigest())
 		for _, total := range result.audit.GetTotals() {
 			totals.addRow(result.region, total.GetCurrency(), total.GetBalanceSum(), total.GetNetInflow())
@@ -76,6 +90,9 @@ func reportAudits(output io.Writer, flags *apiFlags, results []regionAuditResult
 					result.region, total.GetCurrency(), total.GetBalanceSum(), total.GetNetInflow()))
 			}
 		}
+	}
+	if len(finalDigests) > 1 {
+		failures = append(failures, errors.New("the regions' final audits of one cut-off have different digests"))
 	}
 	document.Balanced = len(failures) == 0
 	document.DigestsAgree = len(digests) == 1 && len(document.Errors) == 0
@@ -91,8 +108,13 @@ func reportAudits(output io.Writer, flags *apiFlags, results []regionAuditResult
 		summary.addRow("Digests were not compared: that needs two regions.")
 	case len(digests) == 1:
 		summary.addRow(fmt.Sprintf("Digests agree in %d of %d regions.", len(document.Regions), len(results)))
-	default:
+	case len(finalDigests) <= 1:
 		summary.addRow("Digests differ, as expected while payments are in flight or a region is cut off.")
+	}
+	if len(provisionalRegions) > 0 {
+		summary.addRow(fmt.Sprintf("Not final in %s: changes up to the cut-off may still arrive.", strings.Join(provisionalRegions, ", ")))
+	} else if len(finalDigests) > 0 {
+		summary.addRow("Final: no region can add a change up to the cut-off.")
 	}
 	return errors.Join(append(failures, flags.printOutput(output, document, regions, totals, summary))...)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,7 @@ func newChangesCommand() *cobra.Command {
 	var flags apiFlags
 	var cursor string
 	var follows bool
+	var start time.Time
 	command := &cobra.Command{
 		Use:   "changes --region REGION",
 		Short: "Print a region's change feed, which lists every confirmed write once",
@@ -38,7 +40,11 @@ func newChangesCommand() *cobra.Command {
 					fmt.Fprintf(command.ErrOrStderr(), "To continue, pass --cursor=%s\n", cursor)
 				}
 			}()
-			for page, err := range ledger.FollowChanges(command.Context(), cursor) {
+			pages := ledger.FollowChanges(command.Context(), cursor)
+			if command.Flags().Changed("start") {
+				pages = ledger.FollowChangesSince(command.Context(), start)
+			}
+			for page, err := range pages {
 				if command.Context().Err() != nil && follows {
 					break
 				}
@@ -63,6 +69,8 @@ func newChangesCommand() *cobra.Command {
 	flags.registerTokenFlag(command)
 	command.Flags().StringVar(&cursor, "cursor", "", "`cursor` from this region to continue at, or \"latest\" (default: the first change)")
 	command.Flags().BoolVar(&follows, "follow", false, "wait for new changes until interrupted")
+	command.Flags().TimeVar(&start, "start", time.Time{}, timeFormats, "list only the changes from this RFC 3339 `time` or date in UTC on")
+	command.MarkFlagsMutuallyExclusive("cursor", "start")
 	return command
 }
 

@@ -13,7 +13,8 @@ import (
 
 func newHoldCommand() *cobra.Command {
 	command := newParentCommand("hold", "Authorise a payment, and capture or void it later")
-	command.AddCommand(newHoldCreateCommand(), newHoldAdjustCommand(), newHoldCaptureCommand(), newHoldVoidCommand(), newHoldGetCommand())
+	command.AddCommand(newHoldCreateCommand(), newHoldAdjustCommand(), newHoldCaptureCommand(), newHoldVoidCommand())
+	command.AddCommand(newHoldGetCommand(), newHoldListCommand())
 	return command
 }
 
@@ -156,17 +157,23 @@ func newHoldGetCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				table := outputTable{{"ID", "STATE", "PAYEE", "AMOUNT", "CAPTURED", "RELEASED", "REMAINING", "EXPIRES"}}
-				var captured, released any = hold.GetCaptured(), hold.GetReleased()
-				if hold.GetState() == pb.HoldState_unknown {
-					captured, released = "unknown", "unknown"
-				}
-				table.addRow(hold.GetId(), hold.GetState(), hold.GetTo(), hold.GetAmount(), captured, released,
-					hold.GetRemaining(), formatTimestamp(hold.GetExpireTime()))
-				return flags.printOutput(command.OutOrStdout(), apiJSON{hold}, table)
+				return flags.printOutput(command.OutOrStdout(), apiJSON{hold}, buildHoldTable(hold))
 			})
 		},
 	}
 	flags.registerFlags(command)
 	return command
+}
+
+func buildHoldTable(holds ...*pb.Hold) outputTable {
+	table := outputTable{{"ID", "STATE", "PAYEE", "AMOUNT", "CAPTURED", "RELEASED", "REMAINING", "EXPIRES"}}
+	for _, hold := range holds {
+		var captured, released any = hold.GetCaptured(), hold.GetReleased()
+		if hold.GetState() == pb.HoldState_unknown {
+			captured, released = "unknown", "unknown"
+		}
+		table.addRow(hold.GetId(), hold.GetState(), hold.GetTo(), hold.GetAmount(), captured, released,
+			hold.GetRemaining(), formatTimestamp(hold.GetExpireTime()))
+	}
+	return table
 }

@@ -3,11 +3,13 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 )
 
 func newPaymentCommand() *cobra.Command {
 	var flags apiFlags
+	var listsRefunds bool
 	command := &cobra.Command{
 		Use:     "payment ACCOUNT PAYMENT_ID",
 		Short:   "Show the outcome of a payment from an account, or of a deposit to it",
@@ -15,17 +17,37 @@ func newPaymentCommand() *cobra.Command {
 		Args:    requireArgumentCount(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runWithClient(arguments[1], func(ledger *client.Client) error {
+				if listsRefunds {
+					refunds, err := collectItems(ledger.IterateRefunds(command.Context(), arguments[0], arguments[1]))
+					if err != nil {
+						return err
+					}
+					return flags.printOutput(command.OutOrStdout(), apiJSON{&pb.ListRefundsResponse{Refunds: refunds}}, buildRefundTable(refunds))
+				}
 				payment, err := ledger.GetPayment(command.Context(), arguments[0], arguments[1])
 				if err != nil {
 					return err
 				}
-				table := outputTable{{"ID", "STATUS", "REASON", "KIND", "AMOUNT", "PAYEES", "TIME"}}
+				table := outputTable{{"ID", "STATUS", "REASON", "KIND", "AMOUNT", "PAYEES", "TIME", "LIMIT"}}
+				var limit any = ""
+				if payment.AmountLimit != nil {
+					limit = payment.GetAmountLimit()
+				}
 				table.addRow(payment.GetId(), payment.GetStatus(), formatReason(payment.GetReason()), payment.GetKind(),
-					payment.GetAmount(), formatPayees(payment.GetPayees()), formatTimestamp(payment.GetTime()))
+					payment.GetAmount(), formatPayees(payment.GetPayees()), formatTimestamp(payment.GetTime()), limit)
 				return flags.printOutput(command.OutOrStdout(), apiJSON{payment}, table)
 			})
 		},
 	}
 	flags.registerFlags(command)
+	command.Flags().BoolVar(&listsRefunds, "refunds", false, "list the payment's confirmed refunds instead")
 	return command
+}
+
+func buildRefundTable(refunds []*pb.Payment) outputTable {
+	table := outputTable{{"TIME", "ID", "FROM", "AMOUNT", "REFERENCE"}}
+	for _, refund := range refunds {
+		table.addRow(formatTimestamp(refund.GetTime()), refund.GetId(), refund.GetAccountId(), refund.GetAmount(), quoteText(refund.GetReference()))
+	}
+	return table
 }

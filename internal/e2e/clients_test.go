@@ -29,13 +29,29 @@ func runProgram(t *testing.T, directory string, environment []string, name strin
 	return string(output)
 }
 
-func TestGeneratedNodeClientRunsTheCardFlow(t *testing.T) {
-	c, directory := getSharedCluster(t), t.TempDir()
-	url, payer, payee := c.endpoints.Regions["us"].Nodes[0].HTTP, newID("us"), newID("eu")
+// generateNodeClient returns the path of a module that it generates from the OpenAPI document of the node at url.
+func generateNodeClient(t *testing.T, url string) string {
+	directory := t.TempDir()
 	runProgram(t, externalDirectory, nil, "node_modules/.bin/swagger-typescript-api", "generate",
 		"--path", url+"/openapi.json", "--output", directory, "--js", "--name", "api")
 	clientPath := filepath.Join(directory, "api.mjs")
 	require.NoError(t, os.Rename(filepath.Join(directory, "api.js"), clientPath))
+	return clientPath
+}
+
+func TestGeneratedNodeClientReadsTheBooks(t *testing.T) {
+	c := getSharedCluster(t)
+	arguments := []string{"books.js", generateNodeClient(t, c.endpoints.Regions["us"].Nodes[0].HTTP), newID("us"), newID("eu")}
+	for _, region := range regions {
+		arguments = append(arguments, c.endpoints.Regions[region].Nodes[0].HTTP)
+	}
+	runProgram(t, externalDirectory, []string{"TOKEN=" + c.endpoints.Token}, "node", arguments...)
+}
+
+func TestGeneratedNodeClientRunsTheCardFlow(t *testing.T) {
+	c := getSharedCluster(t)
+	url, payer, payee := c.endpoints.Regions["us"].Nodes[0].HTTP, newID("us"), newID("eu")
+	clientPath := generateNodeClient(t, url)
 	runProgram(t, externalDirectory, []string{"TOKEN=" + c.endpoints.Token}, "node", "card_flow.js", clientPath, url, payer, payee)
 	c.requireBalances(t, map[string]int64{payer: 2, payee: exactAmount - 2})
 }

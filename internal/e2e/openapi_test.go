@@ -117,7 +117,7 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 		{"GetBalance", `{"time": "2027-01-01T00:00:00Z"}`, 200},
 		{"GetStatement", `{"start_time": "2020-01-01T00:00:00Z", "page_size": 5}`, 200},
 		{"GetStatementCsv", `{"end_time": "9999-01-01T00:00:00Z"}`, 200},
-		{"ListChanges", `{"page_size": 50}`, 200},
+		{"ListChanges", `{"page_size": 50, "start_time": "2020-01-01T00:00:00Z"}`, 200},
 		{"GetStatus", `{"hot_account_count": 5}`, 200},
 		{"ReplayWrites", `{"writes": [{
 			"request": {"deposit": {"account_id": "ACCOUNT", "id": "us.deposit", "amount": "100"}},
@@ -125,7 +125,8 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 				"cross_region": false, "lifted_freeze_ids": []}
 		}]}`, 200},
 		{"GetAccount", `{}`, 200}, {"GetHold", `{}`, 200}, {"GetPayment", `{}`, 200}, {"ListEntries", `{}`, 200},
-		{"GetAudit", `{}`, 200}, {"GetConfiguration", `{}`, 200}, {"ApplyConfiguration", `{}`, 400},
+		{"ListHolds", `{"page_size": 5}`, 200}, {"ListRefunds", `{"page_size": 5}`, 200},
+		{"GetAudit", `{"time": "2027-01-01T00:00:00Z"}`, 200}, {"GetConfiguration", `{}`, 200}, {"ApplyConfiguration", `{}`, 400},
 	} {
 		require.Contains(t, routes, step.method)
 		delete(uncalledRoutes, step.method)

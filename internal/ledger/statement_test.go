@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -102,6 +103,22 @@ func TestStatementsMatchASortOfTheHistory(t *testing.T) {
 			}
 		}
 		require.Equal(t, expected, actual, "round %d", round)
+
+		query.NewestFirst, query.First, actual = true, SortKey{Timestamp: end}, nil
+		for hasMore := true; hasMore; {
+			page := target.StartStatement(query, &caches[region])
+			done, err := page.RunStep(math.MaxInt)
+			require.NoError(t, err)
+			require.True(t, done)
+			require.Equal(t, []money.Sum{opening, balance, closing}, []money.Sum{page.Opening, page.BeforePage, page.Closing})
+			for _, record := range page.Records {
+				query.First = record.GetSortKey()
+				actual, balance = append(actual, query.First), balance.AddAmount(-record.GetBalanceChange())
+			}
+			hasMore = len(page.Records) == query.Limit
+		}
+		slices.Reverse(actual)
+		require.Equal(t, expected, actual, "round %d with NewestFirst", round)
 	}
 }
 
