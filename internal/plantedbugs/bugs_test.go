@@ -222,6 +222,15 @@ var plantedBugs = []plantedBug{
 	{"image_drops_freezes", "kill,power_loss", []substitution{
 		{"ledger/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, encodeFreezeList(nil))"},
 	}},
+	{"audit_is_final_early", "partition", []substitution{
+		{"router/snapshot.go", "component < cutOff.Timestamp", "component+1e9 < cutOff.Timestamp"},
+	}},
+	{"time_mark_lags", "partition", []substitution{
+		{"ledger/receive.go", "timeMark{l.GetArrivalCount(), l.clock}", "timeMark{l.GetArrivalCount(), next.Vector[0]}"},
+	}},
+	{"hold_pages_mix_states", "partition", []substitution{
+		{"ledger/listing.go", "hold.Last.previous >= newest", "false"},
+	}},
 	{"keep_net_overlap", "catch_up", []substitution{
 		{"ledger/net_builder.go", "b.planScans(cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.planScans(cursor.Offset, offset, sign)\n}\n"},
 	}},
