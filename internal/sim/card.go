@@ -24,8 +24,12 @@ func (t *randomTraffic) sendCardProbe() {
 	switch draw := random.IntN(100); {
 	case draw < 55:
 		transfer := t.drawTransfer(t.card, t.card)
-		timeout := drawElement(random, drawLogUniform(random, 10*time.Second, time.Hour), drawLogUniform(random, time.Millisecond, time.Second))
-		t.sendCardFlow(checker.NewHold(t.s.mintOrderedID(t.drawRegion()), transfer.Account, transfer.Payee, t.drawAmount(), timeout))
+		hold := checker.NewHold(t.s.mintOrderedID(t.drawRegion()), transfer.Account, transfer.Payee, t.drawAmount(), t.drawHoldTimeout())
+		if random.drawChance(0.1) {
+			t.sendVoidBeforeHold(hold)
+		} else {
+			t.sendCardFlow(hold)
+		}
 	case draw < 70:
 		transfer := t.drawTransfer(t.card, t.card)
 		transfer.ID = t.s.mintOrderedID(t.drawRegion())
@@ -62,24 +66,91 @@ func (t *randomTraffic) sendFreezeFlow(account checker.AccountIndex) {
 
 // sendCardFlow sends write, and follow-ups that race with it, with each other and with a hold's expiry.
 func (t *randomTraffic) sendCardFlow(write checker.Write) {
-	random, sent := t.s.random, t.sendPayment(write)
 	t.s.recordTimedWrite(write)
-	for range random.IntN(5) {
-		kind := pb.PaymentKind_refund
-		if write.Kind == pb.PaymentKind_hold {
-			kind = drawElement(random, pb.PaymentKind_capture, pb.PaymentKind_capture, pb.PaymentKind_capture, pb.PaymentKind_hold_void)
-		} else if write.Kind == pb.PaymentKind_capture && random.drawChance(0.6) {
+	t.scheduleFollowUps(t.sendPayment(write))
+}
+
+// sendVoidBeforeHold sends a void with allow_missing, and its hold at once or up to a second later.
+func (t *randomTraffic) sendVoidBeforeHold(hold checker.Write) {
+	s, owner := t.s, t.s.getOwner(hold.ID)
+	s.recordTimedWrite(hold)
+	recorded := s.client.recordPayment(hold)
+	void := hold.NewFollowUp(recorded.index, pb.PaymentKind_hold_void, s.mintOrderedID(owner), 0)
+	void.Terms.AllowMissing = true
+	t.sendPayment(void)
+	s.client.scheduleLoad(drawLogUniform(s.random, 10*time.Microsecond, time.Second), func() {
+		t.sendAttempts(recorded, drawElement(s.random, owner, owner, t.drawRegion()), 0.5)
+		t.scheduleFollowUps(recorded)
+	})
+}
+
+func (t *randomTraffic) scheduleFollowUps(sent *payment) {
+	random := t.s.random
+	count := random.IntN(5)
+	if sent.Kind == pb.PaymentKind_hold {
+		count += random.IntN(3)
+	}
+	for range count {
+		if sent.Kind == pb.PaymentKind_capture && random.drawChance(0.6) {
 			continue
 		}
 		t.s.client.scheduleLoad(drawLogUniform(random, 5*time.Millisecond, time.Second), func() {
-			amount := drawElement(random, write.Amount, 1+random.Int64N(write.Amount), 1+write.Amount/3)
-			followUp := write.NewFollowUp(sent.index, kind, t.s.mintOrderedID(t.s.getOwner(write.ID)), amount)
-			if followUp.Terms.KeepOpen = kind == pb.PaymentKind_capture && random.drawChance(0.6); kind == pb.PaymentKind_capture {
+			switch followUp := t.drawFollowUp(sent); followUp.Kind {
+			case pb.PaymentKind_capture:
 				t.sendCardFlow(followUp)
-			} else {
+			case pb.PaymentKind_hold_adjustment:
+				t.s.recordTimedWrite(followUp)
+				fallthrough
+			default:
 				t.sendPayment(followUp)
 			}
 		})
+	}
+}
+
+func (t *randomTraffic) drawHoldTimeout() time.Duration {
+	random := t.s.random
+	return drawElement(random, drawLogUniform(random, 10*time.Second, time.Hour), drawLogUniform(random, time.Millisecond, time.Second))
+}
+
+// drawFollowUp returns a refund of a transfer or capture, or an adjustment, capture or void of a hold.
+func (t *randomTraffic) drawFollowUp(parent *payment) checker.Write {
+	const adjustment, capture = pb.PaymentKind_hold_adjustment, pb.PaymentKind_capture
+	random, kind := t.s.random, pb.PaymentKind_refund
+	if parent.Kind == pb.PaymentKind_hold {
+		kind = drawElement(random, adjustment, adjustment, capture, capture, capture, capture, pb.PaymentKind_hold_void)
+	}
+	amount := drawElement(random, parent.Amount, 1+random.Int64N(parent.Amount), 1+parent.Amount/3)
+	allowsExcess := kind == capture && random.drawChance(0.35)
+	mayDraw := kind == adjustment || allowsExcess
+	if mayDraw && random.drawChance(0.6) {
+		amount = parent.Amount + drawElement[int64](random, 1, 1, 8)*t.drawAmount()
+	}
+	write := parent.NewFollowUp(parent.index, kind, t.s.mintOrderedID(t.s.getOwner(parent.ID)), amount)
+	write.LocalOnly, write.Terms.AllowExcess = mayDraw && random.drawChance(0.1), allowsExcess
+	switch {
+	case kind == adjustment && random.drawChance(0.5):
+		write.Terms.Timeout = t.drawHoldTimeout()
+	case kind == capture:
+		if write.Terms.KeepOpen = random.drawChance(0.6); amount > 1 && random.drawChance(0.3) {
+			write.Legs = t.drawCaptureLegs(&write)
+		}
+	case kind == pb.PaymentKind_hold_void:
+		write.Terms.AllowMissing = random.drawChance(0.3)
+	}
+	return write
+}
+
+// drawCaptureLegs splits a fee off capture, or rarely omits the hold's payee. It may return nil.
+func (t *randomTraffic) drawCaptureLegs(capture *checker.Write) []checker.Leg {
+	fee := checker.Leg{Payee: t.drawAccount(t.card), Amount: 1 + t.s.random.Int64N(capture.Amount-1)}
+	switch {
+	case fee.Payee == capture.Account || fee.Payee == capture.Payee:
+		return nil
+	case t.s.random.drawChance(0.1):
+		return []checker.Leg{{Payee: fee.Payee, Amount: capture.Amount}}
+	default:
+		return []checker.Leg{fee, {Payee: capture.Payee, Amount: capture.Amount - fee.Amount}}
 	}
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -66,6 +68,22 @@ type timedWrite struct {
 	sentAt, timeout time.Duration
 	// processes lists the servers of the write's region if each had learned the agreed time.
 	processes []*process
+	// extensionIDs lists the adjustments of a hold that have a timeout. date is set in each once a feed has listed it.
+	extensionIDs []string
+	date         time.Time
+}
+
+// getEarliestDeadline returns the earliest true time at which hold may expire. A feed may list an adjustment after the expiry.
+func (m *clockMonitor) getEarliestDeadline(hold timedWrite) time.Duration {
+	last, unlisted := hold, time.Duration(math.MaxInt64)
+	for _, id := range hold.extensionIDs {
+		if extension := m.writes[id]; extension.date.IsZero() {
+			unlisted = min(unlisted, extension.sentAt+extension.timeout)
+		} else if extension.date.After(last.date) {
+			last = extension
+		}
+	}
+	return min(unlisted, last.sentAt+last.timeout)
 }
 
 func (m *clockMonitor) countSteppedServers(home *region) int {
@@ -112,6 +130,10 @@ func (s *simulation) recordTimedWrite(write checker.Write) {
 	timed := timedWrite{sentAt: s.now, processes: listInformedProcesses(s.regions[s.getOwner(write.ID)])}
 	if write.Kind == pb.PaymentKind_hold {
 		timed.timeout = write.Terms.Timeout
+	} else if write.Kind == pb.PaymentKind_hold_adjustment && write.Terms.Timeout > 0 {
+		hold := s.clockMonitor.writes[write.Terms.RelatedID]
+		timed.timeout, hold.extensionIDs = write.Terms.Timeout, append(hold.extensionIDs, write.ID)
+		s.clockMonitor.writes[write.Terms.RelatedID] = hold
 	}
 	s.clockMonitor.writes[write.ID] = timed
 }
@@ -130,8 +152,11 @@ func (s *simulation) checkTimes(changes []*pb.Payment) {
 		if date > s.now+maxTimeError {
 			failRun("{%v} is dated %v ahead", change, date-s.now)
 		}
-		hold := m.writes[change.GetRelatedId()]
-		if remaining := hold.sentAt + hold.timeout - s.now; change.GetKind() == pb.PaymentKind_hold_expiry && remaining > maxTimeError {
+		if adjustment := m.writes[change.GetId()]; change.GetKind() == pb.PaymentKind_hold_adjustment && adjustment.timeout > 0 {
+			adjustment.date = change.GetTime().AsTime()
+			m.writes[change.GetId()] = adjustment
+		}
+		if remaining := m.getEarliestDeadline(m.writes[change.GetRelatedId()]) - s.now; change.GetKind() == pb.PaymentKind_hold_expiry && remaining > maxTimeError {
 			failRun("hold %s expired at least %v early", change.GetRelatedId(), remaining)
 		}
 		if write := m.writes[change.GetId()]; write.processes != nil && date < write.sentAt-maxTimeError {
@@ -147,17 +172,17 @@ func (s *simulation) checkTimes(changes []*pb.Payment) {
 func (s *simulation) findLastLateExpiry(limit time.Duration) (lastDueTime time.Duration) {
 	for _, feed := range s.client.feedReaders {
 		feed.readToEnd()
-		dates := map[string]time.Duration{}
+		// deadlineChanges has, by hold ID, the change that has set its deadline.
+		deadlineChanges := map[string]*pb.Payment{}
 		for _, change := range feed.changes {
-			holdID := change.GetRelatedId()
-			switch hold := s.clockMonitor.writes[holdID]; change.GetKind() {
-			case pb.PaymentKind_hold:
-				dates[change.GetId()] = change.GetTime().AsTime().Sub(epoch)
-			case pb.PaymentKind_hold_expiry:
-				if dueTime := dates[holdID] + hold.timeout; dates[holdID] > hold.sentAt+maxTimeError && dueTime <= limit {
+			holdID := cmp.Or(change.GetRelatedId(), change.GetId())
+			if s.clockMonitor.writes[change.GetId()].timeout > 0 {
+				deadlineChanges[holdID] = change
+			} else if dated := deadlineChanges[holdID]; dated != nil && change.GetKind() == pb.PaymentKind_hold_expiry {
+				date, write := dated.GetTime().AsTime().Sub(epoch), s.clockMonitor.writes[dated.GetId()]
+				if dueTime := date + write.timeout; date > write.sentAt+maxTimeError && dueTime <= limit {
 					lastDueTime = max(lastDueTime, dueTime)
 				}
-			default:
 			}
 		}
 	}

@@ -66,7 +66,9 @@ func (s *simulation) loseAndRestoreRegion() {
 	l.checkLostToken()
 	l.replayRecord()
 	s.openRegion(l.region)
+	l.checkHoldTotals()
 	l.checkCaptures()
+	l.sendLateHolds(1)
 	l.checkSecondReplay()
 	l.checkRetries()
 	l.checkRefundLimits()
@@ -114,6 +116,7 @@ func (l *regionLoss) writeUntilLoss(salvaged *backup.Archive) {
 				l.restartRegion()
 			}
 		}
+		l.sendLateHolds(0.2)
 		l.runRound(l.drawRound())
 		if l.tight.runSteps(tightStepCount); round == lossRoundCount-1 {
 			l.tight.runLastTransfer()
@@ -240,14 +243,7 @@ func (l *regionLoss) addEffect(write *replayedWrite) {
 	for accountID, change := range write.balanceChanges {
 		l.balances[accountID] += change
 	}
-	switch capture := write.operation.GetCaptureHold(); {
-	case write.hold == nil:
-		write.remaining = write.operation.GetCreateHold().GetAmount()
-	case capture.GetKeepOpen():
-		write.hold.remaining -= capture.Amount
-	default:
-		write.hold.remaining = 0
-	}
+	write.updateHold()
 }
 
 // waitForEqualAudits also requires that every audit until then conserves money.

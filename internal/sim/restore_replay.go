@@ -176,19 +176,20 @@ func (l *regionLoss) checkSecondReplay() {
 // isOverdueAtRestore reports whether the restored clocks start at or after the hold_deadline of hold. The replay must then
 // expire it, whatever the wall clocks show.
 func (l *regionLoss) isOverdueAtRestore(hold *replayedWrite) bool {
-	return hold.answer.HoldDeadline != nil && *hold.answer.HoldDeadline <= l.resumeTimestamp
+	deadline := hold.getDeadlineWrite().answer.HoldDeadline
+	return deadline != nil && *deadline <= l.resumeTimestamp
 }
 
 // getAllowedDelay returns how late docs/guarantees.md#clocks lets hold expire. That is the lead of its date, if a majority of wrong
 // clocks has caused one, and has no bound while no majority is right.
 func (l *regionLoss) getAllowedDelay(hold *replayedWrite) time.Duration {
-	switch s := l.s; {
+	switch s, dated := l.s, hold.getDeadlineWrite(); {
 	case l.isOverdueAtRestore(hold):
 		return 0
 	case !s.hasRightClockMajority():
 		return unboundedDelay
 	case len(s.listWrongRegions()) > len(s.regions)/2:
-		return max(0, time.Unix(0, int64(hold.answer.Timestamp)).Sub(epoch)-hold.answerTime)
+		return max(0, time.Unix(0, int64(dated.answer.Timestamp)).Sub(epoch)-dated.answerTime)
 	default:
 		return 0
 	}
@@ -208,7 +209,7 @@ func (l *regionLoss) checkCaptures() {
 	l.runWrites(captures)
 	for _, capture := range captures {
 		timeout, isConfirmed := capture.hold.getHoldTimeout(), capture.answer.Status == pb.Status_confirmed
-		delay := startTime - (capture.hold.answerTime + timeout + maxTimeError)
+		delay := startTime - (capture.hold.getDeadlineWrite().answerTime + timeout + maxTimeError)
 		hasExpired := l.isOverdueAtRestore(capture.hold) || (l.restartTime == 0 && delay > l.getAllowedDelay(capture.hold))
 		if l.s.counters["sim_restore_captures_"+capture.answer.Status.String()]++; (isConfirmed && hasExpired) || (!isConfirmed && timeout > expiringHoldTimeout) {
 			failRun("after a restore and a replay, a capture of {%v}, which was confirmed %v earlier, returned {%v}",

@@ -5,8 +5,6 @@ import (
 	"strconv"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
@@ -76,9 +74,13 @@ func (w *tightWorkload) runSteps(count int) {
 	}
 }
 
-func (w *tightWorkload) spendShare(accountID string) {
+func (w *tightWorkload) readShare(accountID string) int64 {
 	share, _ := strconv.ParseInt(w.loss.requireAccount(w.loss.region, accountID).Rights[w.loss.s.cluster.Regions[w.loss.region].Name], 10, 64)
-	if share == 0 {
+	return share
+}
+
+func (w *tightWorkload) spendShare(accountID string) {
+	if share := w.readShare(accountID); share == 0 {
 		w.runDeposit(w.loss.region, accountID)
 	} else {
 		w.runDebit(accountID, drawElement(w.loss.s.random, share, share, share, (share+1)/2))
@@ -119,28 +121,26 @@ func (w *tightWorkload) runLastTransfer() {
 	w.runTransfer(w.loss.newWrite(w.lastAccountID), 1)
 }
 
-// runFollowUp captures or voids hold, or waits for its expiry and spends what that released.
+// runFollowUp adjusts, captures or voids hold, or waits for its expiry, spends what that released, and may then capture it late.
 func (w *tightWorkload) runFollowUp(hold *replayedWrite) {
 	s := w.loss.s
 	if w.lastAccountID = hold.accountID; hold.getHoldTimeout() != expiringHoldTimeout || w.expiryWaitCount == 2 || s.random.drawChance(0.3) {
-		w.runWrite(w.loss.drawFollowUp(hold))
+		write, _ := w.loss.drawHoldChange(hold, w.readShare(hold.accountID), w.accountIDs)
+		w.runWrite(write)
 		return
 	}
 	w.expiryWaitCount++
-	s.runFor(max(0, hold.answerTime+expiringHoldTimeout+200*time.Millisecond-s.now))
+	s.runFor(max(0, hold.getDeadlineWrite().answerTime+expiringHoldTimeout+200*time.Millisecond-s.now))
 	if w.holds = slices.DeleteFunc(w.holds, func(other *replayedWrite) bool { return other == hold }); s.random.drawChance(0.8) {
 		s.counters["sim_restore_spent_expiries"]++
 		w.spendShare(hold.accountID)
 	}
-}
-
-func (w *replayedWrite) setHold(payeeID string, amount int64, timeout time.Duration) {
-	w.payees = []*pb.Payee{{To: payeeID, Amount: amount}}
-	w.operation.Request = &pb.Operation_CreateHold{
-		CreateHold: &pb.CreateHoldRequest{AccountId: w.accountID, Id: w.id, To: payeeID, Amount: amount, Timeout: durationpb.New(timeout)},
+	if s.random.drawChance(0.5) {
+		w.runDeposit(w.loss.region, hold.accountID)
+		capture := w.loss.newWrite(hold.accountID)
+		capture.setCapture(hold, max(1, w.readShare(hold.accountID)), s.random.drawChance(0.3))
+		if capture.operation.GetCaptureHold().AllowExcess = true; w.runWrite(capture) {
+			s.counters["sim_restore_late_captures"]++
+		}
 	}
-}
-
-func (w *replayedWrite) getHoldTimeout() time.Duration {
-	return w.operation.GetCreateHold().GetTimeout().AsDuration()
 }

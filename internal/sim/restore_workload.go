@@ -19,10 +19,12 @@ type replayedWrite struct {
 	// answer is that from before the restore.
 	answer     *pb.WriteResponse
 	answerTime time.Duration
-	// hold is that of a capture or void.
+	// hold is that of an adjustment, capture or void.
 	hold *replayedWrite
-	// remaining is what the confirmed follow-ups have left of a confirmed hold.
-	remaining int64
+	// remaining and captured are what the confirmed follow-ups have left and taken of a confirmed hold.
+	remaining, captured int64
+	// extension is the last confirmed adjustment of a hold that has a timeout.
+	extension *replayedWrite
 }
 
 // restoreWorkload draws rounds of writes in one region, on accounts of its own. A write depends only on the confirmed
@@ -92,6 +94,9 @@ func (w *restoreWorkload) spendBudget(write *replayedWrite, amount int64) *repla
 func (w *restoreWorkload) drawPayment(accountID string) *replayedWrite {
 	random, write := w.s.random, w.newWrite(accountID)
 	others := slices.DeleteFunc(slices.Clone(w.accountIDs), func(other string) bool { return other == accountID })
+	if random.drawChance(0.05) {
+		return w.newEarlyVoid(accountID, drawElement(random, others...))
+	}
 	switch amount := 1 + random.Int64N(300); random.IntN(5) {
 	case 0:
 		write.operation.Request = &pb.Operation_Deposit{Deposit: &pb.DepositRequest{AccountId: accountID, Id: write.id, Amount: 5 * amount}}
@@ -120,26 +125,12 @@ func (w *restoreWorkload) newRefund(parent *replayedWrite, payeeID string, amoun
 }
 
 func (w *restoreWorkload) drawFollowUp(parent *replayedWrite) *replayedWrite {
-	random := w.s.random
-	payee := drawElement(random, parent.payees...)
-	write, amount := w.newWrite(parent.accountID), drawElement(random, payee.Amount, 1+payee.Amount/3, 1+payee.Amount/4)
-	switch {
-	case parent.operation.GetCreateHold() == nil:
-		return w.spendBudget(w.newRefund(parent, payee.To, amount), amount)
-	case random.drawChance(0.15):
-		write.hold = parent
-		write.operation.Request = &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{AccountId: write.accountID, HoldId: parent.id, Id: write.id}}
-	default:
-		write.setCapture(parent, amount, random.drawChance(0.6))
+	if parent.operation.GetCreateHold() != nil {
+		return w.spendBudget(w.drawHoldChange(parent, 1+w.s.random.Int64N(200), w.accountIDs))
 	}
-	return write
-}
-
-func (w *replayedWrite) setCapture(hold *replayedWrite, amount int64, keepOpen bool) {
-	w.addPayee(hold.payees[0].To, amount)
-	w.hold, w.operation.Request = hold, &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{
-		AccountId: w.accountID, HoldId: hold.id, Id: w.id, Amount: amount, KeepOpen: keepOpen,
-	}}
+	payee := drawElement(w.s.random, parent.payees...)
+	amount := drawElement(w.s.random, payee.Amount, 1+payee.Amount/3, 1+payee.Amount/4)
+	return w.spendBudget(w.newRefund(parent, payee.To, amount), amount)
 }
 
 func (w *replayedWrite) isFunding() bool {
