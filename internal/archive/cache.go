@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,7 +27,21 @@ const (
 type Miss struct {
 	// Shard is that of the reader.
 	Shard int
-	fetch *fetch
+	// IsFailing means that the last request for the data, or to the store, has failed.
+	IsFailing      bool
+	fetch          *fetch
+	ignoresFailure bool
+}
+
+// NewPendingMiss returns a Miss that ends with the call of finish.
+func NewPendingMiss(shard int) (miss *Miss, finish func(err error)) {
+	miss = &Miss{Shard: shard, fetch: new(fetch)}
+	return miss, miss.fetch.notifyWaiters
+}
+
+// IgnoreFailure returns a Miss whose reader also repeats the read after an error, since it has another source.
+func (m *Miss) IgnoreFailure() *Miss {
+	return &Miss{Shard: m.Shard, fetch: m.fetch, ignoresFailure: true}
 }
 
 func (m *Miss) Error() string {
@@ -35,7 +50,14 @@ func (m *Miss) Error() string {
 
 // Await calls done in a later turn: with nil if repeating the read may make progress, or with the error of the store. It must be
 // called in the turn of the read.
-func (m *Miss) Await(done func(err error)) { m.fetch.waiters = append(m.fetch.waiters, done) }
+func (m *Miss) Await(done func(err error)) {
+	m.fetch.waiters = append(m.fetch.waiters, func(err error) {
+		if m.ignoresFailure {
+			err = nil
+		}
+		done(err)
+	})
+}
 
 // FindMiss returns the Miss that err wraps, or nil.
 func FindMiss(err error) *Miss {
@@ -49,6 +71,16 @@ func IgnoreMiss(err error) error {
 		return nil
 	}
 	return err
+}
+
+// SelectError returns the first error that is no Miss, or else the first Miss. It combines the results of reads that are fetched together.
+func SelectError(errs ...error) error {
+	for _, err := range errs {
+		if IgnoreMiss(err) != nil {
+			return err
+		}
+	}
+	return cmp.Or(errs...)
 }
 
 type fetch struct{ waiters []func(err error) }
@@ -108,6 +140,10 @@ type Cache struct {
 	retryTime   time.Duration
 	// nextTick is the fetch of the reads that cannot start a request yet.
 	nextTick fetch
+	// isFailing means that the store has not served the last request.
+	isFailing bool
+	// damaged has the objects that TakeDamage has not returned yet.
+	damaged []ObjectID
 }
 
 // NewCache returns an empty Cache, which calls onFetch with the result of each request.
@@ -121,7 +157,7 @@ func NewCache(store Store, onFetch func(objectName string, err error)) *Cache {
 func (c *Cache) GetStore() Store { return c.store }
 
 // NewMiss returns a Miss that ends at the next Tick.
-func (c *Cache) NewMiss(shard int) *Miss { return &Miss{shard, &c.nextTick} }
+func (c *Cache) NewMiss(shard int) *Miss { return &Miss{Shard: shard, fetch: &c.nextTick} }
 
 // Tick ends the waits that depend on no request.
 func (c *Cache) Tick(now time.Duration) {
@@ -142,7 +178,8 @@ func (c *Cache) Read(location Location, offset uint64, length int) ([]byte, erro
 	var miss *Miss
 	for page := (pageID{location, first}); page.index <= last; page.index++ {
 		if c.pages.find(page) == nil {
-			miss = &Miss{location.Shard, c.startFetch(page, last)}
+			isFailing := c.isFailing || c.failedPages[page] || (miss != nil && miss.IsFailing)
+			miss = &Miss{Shard: location.Shard, IsFailing: isFailing, fetch: c.startFetch(page, last)}
 		}
 	}
 	if miss != nil {
@@ -160,6 +197,38 @@ func (c *Cache) Read(location Location, offset uint64, length int) ([]byte, erro
 		c.excerpts.add(id, data)
 	}
 	return data, nil
+}
+
+// Prefetch starts to fetch the pages of a range that the Cache lacks.
+func (c *Cache) Prefetch(location Location, offset, length uint64) {
+	last := (offset + length - 1) / pagePayloadSize
+	for page := (pageID{location, offset / pagePayloadSize}); length > 0 && page.index <= last; page.index++ {
+		if c.pages.find(page) == nil {
+			c.startFetch(page, last)
+		}
+	}
+}
+
+const maxDamagedObjects = 64
+
+// ObserveRead records the result of a request for an object.
+func (c *Cache) ObserveRead(id ObjectID, err error) {
+	c.isFailing = err != nil && !IsDamage(err)
+	if IsDamage(err) && id.Section != 0 && len(c.damaged) < maxDamagedObjects && !slices.Contains(c.damaged, id) {
+		c.damaged = append(c.damaged, id)
+	}
+	c.onFetch(id.GetName(), err)
+}
+
+// TakeDamage returns the objects of a shard that reads have found damaged or missing since the last call.
+func (c *Cache) TakeDamage(shard int) (taken []ObjectID) {
+	c.damaged = slices.DeleteFunc(c.damaged, func(id ObjectID) bool {
+		if id.Shard == shard {
+			taken = append(taken, id)
+		}
+		return id.Shard == shard
+	})
+	return taken
 }
 
 // startFetch returns the fetch of page. A new one also covers the object's pages up to lastIndex, and more for a scan.
@@ -194,7 +263,7 @@ func (c *Cache) startFetch(page pageID, lastIndex uint64) *fetch {
 		if err != nil {
 			c.failedPages[page], err = true, fmt.Errorf("read %s: %w", name, err)
 		}
-		c.onFetch(name, err)
+		c.ObserveRead(page.getObject(), err)
 		started.notifyWaiters(err)
 	})
 	return started

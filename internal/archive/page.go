@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 )
 
-// A page is a range of a segment's bytes and then a checksum of those and of the page's position. Only a segment's last page
+// A page is a range of a section's bytes and then a checksum of those and of the page's position. Only a section's last page
 // is shorter than PageSize.
 const (
 	checksumSize    = 4
@@ -16,10 +16,11 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Location identifies one upload of a segment.
+// Location identifies a section of one upload of a segment.
 type Location struct {
 	Shard            int
 	Number, UploadID uint64
+	Section          Section
 }
 
 type pageID struct {
@@ -28,11 +29,13 @@ type pageID struct {
 }
 
 func (p pageID) getObjectName() string {
-	return fmt.Sprintf("shard-%d/%08d-%016x-%d", p.Shard, p.Number, p.UploadID, p.index/pagesPerObject)
+	return fmt.Sprintf("shard-%d/%08d-%016x-%d-%d", p.Shard, p.Number, p.UploadID, p.Section, p.index/pagesPerObject)
 }
 
+func (p pageID) getObject() ObjectID { return ObjectID{p.Location, p.index / pagesPerObject} }
+
 func (p pageID) computeChecksum(payload []byte) uint32 {
-	return crc32.Update(uint32(p.UploadID+p.index), castagnoliTable, payload)
+	return crc32.Update(uint32(p.UploadID+p.index)+uint32(p.Section)<<24, castagnoliTable, payload)
 }
 
 // verifyPage returns the payload of an encoded page, or nil if it is damaged.

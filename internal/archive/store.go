@@ -5,7 +5,7 @@ package archive
 const (
 	// PageSize is the unit of reads and checksums.
 	PageSize = 16 << 10
-	// MaxObjectSize is the size of every object of a segment but the last.
+	// MaxObjectSize is the size of every object of a section but the last.
 	MaxObjectSize = 64 * PageSize
 )
 
@@ -17,4 +17,6 @@ type Store interface {
 	// GetRange reads length bytes of an object from offset, or fewer if the object ends before. Both are multiples of
 	// PageSize. The error wraps os.ErrNotExist for a missing object, and storage.ErrCorrupt for one that fails authentication.
 	GetRange(name string, offset, length int, done func(data []byte, err error))
+	// DeleteObject removes an object. A missing one is no error.
+	DeleteObject(name string, done func(err error))
 }

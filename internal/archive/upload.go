@@ -14,7 +14,7 @@ const (
 	retryDelay = 250 * time.Millisecond
 )
 
-// Upload stores the bytes of one segment. It reads every object back, and repeats it until that returns the same bytes.
+// Upload stores the bytes of one section. It reads every object back, and repeats it until that returns the same bytes.
 type Upload struct {
 	store Store
 	// page is the page at the end of buffer, which holds the current object.
@@ -46,7 +46,7 @@ func (u *Upload) HasRoom() bool { return !u.isClosed && u.pendingCount < maxPend
 // IsVerified reports whether the store has returned the whole content.
 func (u *Upload) IsVerified() bool { return u.isClosed && u.pendingCount == 0 }
 
-// Append copies data to the end of the segment.
+// Append copies data to the end of the section.
 func (u *Upload) Append(data []byte) {
 	for len(data) > 0 {
 		count := min(len(data), pagePayloadSize-len(u.buffer)%PageSize)
@@ -60,7 +60,7 @@ func (u *Upload) Append(data []byte) {
 	}
 }
 
-// Close ends the segment.
+// Close ends the section.
 func (u *Upload) Close() {
 	if len(u.buffer)%PageSize > 0 {
 		u.finishPage()

@@ -254,7 +254,7 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 			return l.archive.applyCatalog(objects)
 		}
 	case commandHorizon:
-		l.archive.horizon = max(l.archive.horizon, int(reader.ReadUvarint(uint64(len(l.archive.segments)))))
+		l.archive.horizon = max(l.archive.horizon, int(reader.ReadUvarint(uint64(l.archive.countUploaded()))))
 	case commandEvidence:
 		return l.applyEvidence(reader)
 	case commandCut:

@@ -1,14 +1,14 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// idFilter maps the keys that the indexes of the segments below the horizon lack to their links. Every replica fills it from the
+// idFilter maps the keys below the horizon whose time does not name their segment to its number. Every replica fills it from the
 // archive.
 type idFilter struct {
 	index *storage.Index
@@ -18,8 +18,9 @@ type idFilter struct {
 }
 
 const (
-	filterKeysPerStep = 2048
-	// filterPrefetchCount is the number of segments whose first keys are fetched at once.
+	filterKeysPerStep = 4096
+	// After a miss, the next filterPrefetchSize bytes of keys, of at most filterPrefetchCount segments, are fetched at once.
+	filterPrefetchSize  = 4 << 20
 	filterPrefetchCount = 32
 )
 
@@ -28,41 +29,56 @@ func (l *Ledger) HasCompleteFilter() bool { return l.isFiltered(l.archive.delete
 
 // isFiltered reports whether the filter's runs have the keys of the first segmentCount segments.
 func (l *Ledger) isFiltered(segmentCount int) bool {
-	return segmentCount == 0 || l.filter.index.GetCoveredLimit() > l.countArchivedArrivals(segmentCount)
+	return l.filter.index.GetCoveredLimit() >= uint64(segmentCount)
 }
 
 // HasFilterStep reports whether RunFilterStep has work.
 func (l *Ledger) HasFilterStep() bool {
-	return !l.isFiltered(l.archive.horizon) && !l.filter.index.IsFlushing()
+	return !l.isFiltered(l.archive.horizon) && !l.filter.index.IsBusy()
 }
 
 // RunFilterStep adds the next keys below the horizon to the filter. The error may be an archive.Miss.
 func (l *Ledger) RunFilterStep() error {
 	filter := &l.filter
-	for filter.segmentCount < l.archive.horizon &&
-		(l.isFiltered(filter.segmentCount+1) || filter.keyCount == l.archive.segments[filter.segmentCount].Objects.FilterKeyCount) {
-		filter.segmentCount, filter.keyCount = filter.segmentCount+1, 0
+	if coveredCount := int(filter.index.GetCoveredLimit()); filter.segmentCount < coveredCount {
+		filter.segmentCount, filter.keyCount = coveredCount, 0
 	}
 	if filter.segmentCount == l.archive.horizon {
-		filter.index.FlushBelow(l.countArchivedArrivals(l.archive.horizon) + 1)
+		filter.index.FlushBelow(uint64(l.archive.horizon))
 		return nil
 	}
-	keys, err := l.readFilterKeys(filter.segmentCount, filter.keyCount)
-	for distance := 1; err != nil && filter.keyCount == 0 && distance < min(filterPrefetchCount, l.archive.horizon-filter.segmentCount); distance++ {
-		_, _ = l.readFilterKeys(filter.segmentCount+distance, 0)
+	source, err := l.archive.readSegment(filter.segmentCount)
+	if err != nil {
+		return err
+	}
+	count := min(filterKeysPerStep, source.end.Objects.FilterKeyCount-filter.keyCount)
+	keys, err := source.readSection(archive.SectionFilterKeys, filter.keyCount*filterKeySize, int(count)*filterKeySize)
+	if archive.FindMiss(err) != nil {
+		return archive.SelectError(err, l.prefetchFilterKeys())
+	} else if err != nil {
+		return err
 	}
 	for encoded := range slices.Chunk(keys, filterKeySize) {
-		if entry := decodeSegmentEntry(encoded); entry.link >= filter.index.GetCoveredLimit() {
-			filter.index.Insert(storage.IndexKey{Hash: entry.hash, Order: binary.BigEndian.Uint64(encoded[segmentEntrySize:])}, entry.link)
-		}
-		filter.keyCount++
+		filter.index.Insert(decodeFilterKey(encoded), uint64(filter.segmentCount))
 	}
-	return err
+	if filter.keyCount += count; filter.keyCount == source.end.Objects.FilterKeyCount {
+		filter.segmentCount, filter.keyCount = filter.segmentCount+1, 0
+	}
+	return nil
 }
 
-func (l *Ledger) readFilterKeys(number int, first uint64) ([]byte, error) {
-	count := min(filterKeysPerStep, l.archive.segments[number].Objects.FilterKeyCount-first)
-	return l.archive.readSegment(number, l.archive.getSectionStart(number, l.countLogs())+first*filterKeySize, int(count)*filterKeySize)
+func (l *Ledger) prefetchFilterKeys() error {
+	offset, remainingSize := l.filter.keyCount*filterKeySize, uint64(filterPrefetchSize)
+	for number := l.filter.segmentCount; number < min(l.archive.horizon, l.filter.segmentCount+filterPrefetchCount); number++ {
+		source, err := l.archive.readSegment(number)
+		if err != nil {
+			return err
+		}
+		size := min(remainingSize, source.end.Objects.FilterKeyCount*filterKeySize-offset)
+		l.archive.cache.Prefetch(source.getLocation().SelectSection(archive.SectionFilterKeys), offset, size)
+		offset, remainingSize = 0, remainingSize-size
+	}
+	return nil
 }
 
 // countImagedArrivals returns the number of arrivals that an image includes which can be sent to a new replica.
@@ -76,18 +92,32 @@ func (l *Ledger) countImagedArrivals() uint64 {
 // imageBytesPerAccount approximates the size of an image.
 const imageBytesPerAccount = 32
 
+// isImaged reports whether the image includes the postings and the net changes of the first segmentCount segments.
+func (l *Ledger) isImaged(segmentCount int) bool {
+	for origin := range l.origins {
+		var imagedCount uint64
+		if l.countImagedArrivals() > 0 {
+			imagedCount = l.images.current.NetCounts[origin]
+		}
+		if ranges := l.origins[origin].ranges; imagedCount < uint64(len(ranges)) &&
+			ranges[imagedCount].netOffset < getLogEnd(l.archive.getEnd(segmentCount), len(l.origins)+2+2*origin) {
+			return false
+		}
+	}
+	return l.countArchivedArrivals(segmentCount) <= l.countImagedArrivals()
+}
+
 // isImageNeededForDeletion reports whether a new image would free more history than it writes.
 func (l *Ledger) isImageNeededForDeletion() bool {
-	return l.countArchivedArrivals(l.archive.horizon) > l.countImagedArrivals() && l.replayed > l.images.current.GetStart() &&
-		(l.countArchivedArrivals(l.archive.deletedCount) > l.countImagedArrivals() ||
-			l.GetSizeAfter(l.archive.deletedCount)-l.GetSizeAfter(l.archive.horizon) >= imageBytesPerAccount*uint64(l.CountAccounts()+l.openHolds.Len()))
+	return l.archive.horizon > 0 && !l.isImaged(l.archive.horizon) && l.replayed > l.images.current.GetStart() && (!l.isImaged(l.archive.deletedCount) ||
+		l.GetSizeAfter(l.archive.deletedCount)-l.GetSizeAfter(l.archive.horizon) >= imageBytesPerAccount*uint64(l.CountAccounts()+l.openHolds.Len()))
 }
 
 // DeleteSegments deletes the segments below the horizon that the image and the filter cover, and returns their number. The next
 // checkpoint frees their disk space.
 func (l *Ledger) DeleteSegments() int {
 	count := l.archive.deletedCount
-	for !l.isBasePinned && count < l.archive.horizon && l.isFiltered(count+1) && l.countArchivedArrivals(count+1) <= min(l.countImagedArrivals(), l.replayed) {
+	for !l.isBasePinned && count < l.archive.horizon && l.isFiltered(count+1) && l.isImaged(count+1) && l.countArchivedArrivals(count+1) <= l.replayed {
 		count++
 	}
 	addedCount := count - l.archive.deletedCount
@@ -99,9 +129,10 @@ func (l *Ledger) DeleteSegments() int {
 
 func (l *Ledger) setDeletedCount(count int) {
 	l.archive.deletedCount = count
+	l.archive.dropRecords(count)
 	for index := range l.countLogs() {
 		log := l.getLog(index)
-		log.deletedLength = l.archive.getLogEnd(count, index)
+		log.deletedLength = getLogEnd(l.archive.getEnd(count), index)
 		log.file.DeletePrefix(log.deletedLength)
 	}
 	l.index.DropRunsBelow(l.countArchivedArrivals(count) + 1)

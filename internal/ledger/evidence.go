@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -31,7 +32,20 @@ type evidenceItem struct {
 	record []byte
 }
 
-func (e *evidence) appendLinks(links []uint64, key storage.IndexKey) []uint64 {
+func (i *evidenceItem) appendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, i.hash), i.link), uint64(i.previous))
+	return codec.AppendBytes(binary.AppendUvarint(append(buffer, byte(i.origin)), i.offset), i.record)
+}
+
+func readEvidenceItem(reader *codec.Reader) evidenceItem {
+	return evidenceItem{
+		segmentEntry{reader.ReadUint64(), reader.ReadUvarint(math.MaxUint64)},
+		arrival{link(reader.ReadUvarint(storage.MaxIndexValue)), int(reader.ReadUint8()), reader.ReadUvarint(math.MaxUint64)},
+		reader.ReadBytes(),
+	}
+}
+
+func (e *evidence) appendLinks(links []uint64, key historyKey) []uint64 {
 	for _, item := range e.items {
 		if item.hash == key.Hash && item.link != 0 {
 			links = append(links, item.link)
@@ -40,40 +54,74 @@ func (e *evidence) appendLinks(links []uint64, key storage.IndexKey) []uint64 {
 	return links
 }
 
-// readItem reads into record the first item that matches, if the state machine has one.
-func (e *evidence) readItem(record *Record, matches func(item evidenceItem) bool) (bool, error) {
-	index := slices.IndexFunc(e.items, matches)
-	if index < 0 {
-		return false, nil
-	}
-	record.arrival = e.items[index].arrival
-	return true, record.decodeStreamRecord(e.items[index].record)
+func (r *Record) decodeItem(item *evidenceItem) error {
+	r.arrival = item.arrival
+	return r.decodeStreamRecord(item.record)
 }
 
-// collectCandidates adds the candidates of key that are below the horizon, unless an earlier lookup has.
-func (l *Ledger) collectCandidates(key storage.IndexKey) error {
-	if len(l.evidence.appendLinks(nil, key)) > 0 {
+// readCandidate reads one of l.candidates.
+func (l *Ledger) readCandidate(candidate uint64, record *Record) error {
+	items := l.archivedItems
+	if l.evidence.isApplying {
+		items = l.evidence.items
+	}
+	if index := slices.IndexFunc(items, func(item evidenceItem) bool { return item.link == candidate }); index >= 0 {
+		return record.decodeItem(&items[index])
+	}
+	return l.readRecord(link(candidate), record)
+}
+
+// readOwnPosting reads the posting at offset in this region's stream, and collects it if it is below the horizon.
+func (l *Ledger) readOwnPosting(offset uint64, record *Record) (err error) {
+	items, item := l.retainedHolds.current, evidenceItem{arrival: arrival{origin: l.options.Region, offset: offset}}
+	if l.evidence.isApplying {
+		items = l.evidence.items
+	}
+	if index := slices.IndexFunc(items, func(other evidenceItem) bool { return other.origin == item.origin && other.offset == offset }); index >= 0 {
+		item.record = items[index].record
+	} else if offset >= l.origins[item.origin].length {
+		return fmt.Errorf("%w: there is no posting at offset %d", ErrInvariant, offset)
+	} else if item.record, err = l.readStreamRecord(item.arrival); err != nil {
+		return err
+	}
+	if l.evidence.isCollecting && offset < l.GetOwnStreamEnd(l.evidence.horizon) {
+		l.evidence.items = append(l.evidence.items, item)
+	}
+	return record.decodeItem(&item)
+}
+
+func (l *Ledger) readStreamRecord(position arrival) ([]byte, error) {
+	records, err := l.readStreamRecords(position, typicalRecordSize)
+	_, size := stream.SplitRecord(records)
+	return records[:size], err
+}
+
+// loadItems reads the postings at links, which are indexed under hash. It continues after a miss.
+func (l *Ledger) loadItems(hash uint64, links []uint64) (items []evidenceItem, missErr error) {
+	for _, target := range links {
+		item := evidenceItem{segmentEntry: segmentEntry{hash, target}}
+		var err error
+		if item.arrival, err = l.readArrival(link(target)); err == nil {
+			item.record, err = l.readStreamRecord(item.arrival)
+		}
+		if missErr = archive.SelectError(missErr, err); err == nil {
+			items = append(items, item)
+		}
+	}
+	return items, missErr
+}
+
+// collectCandidates adds the local candidates of key that are below the horizon, and the archived ones, unless an earlier lookup has.
+func (l *Ledger) collectCandidates(key historyKey) error {
+	if len(l.candidates) == 0 || len(l.evidence.appendLinks(nil, key)) > 0 {
 		return nil
 	}
-	for _, candidate := range l.candidates {
-		if candidate > l.countArchivedArrivals(l.evidence.horizon) {
-			continue
-		}
-		found, err := l.readArrival(link(candidate))
-		if err == nil {
-			err = l.collectItem(segmentEntry{key.Hash, candidate}, found)
-		}
-		if err != nil {
-			return err
-		}
+	links := l.candidates[:len(l.candidates)-len(l.archivedItems)]
+	for len(links) > 0 && links[0] > l.countArchivedArrivals(l.evidence.horizon) {
+		links = links[1:]
 	}
-	return nil
-}
-
-func (l *Ledger) collectItem(entry segmentEntry, found arrival) error {
-	records, err := l.readStreamRecords(found, typicalRecordSize)
-	_, size := stream.SplitRecord(records)
-	l.evidence.items = append(l.evidence.items, evidenceItem{entry, found, records[:size]})
+	items, err := l.loadItems(key.Hash, links)
+	l.evidence.items = append(append(l.evidence.items, items...), l.archivedItems...)
 	return err
 }
 
@@ -90,8 +138,7 @@ func (l *Ledger) appendEvidence(entry []byte, horizon int, lookUp func() error) 
 	}
 	entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, commandEvidence), uint64(horizon)), uint64(len(items)))
 	for _, item := range items {
-		entry = binary.AppendUvarint(binary.LittleEndian.AppendUint64(entry, item.hash), item.link)
-		entry = codec.AppendBytes(binary.AppendUvarint(append(entry, byte(item.origin)), item.offset), item.record)
+		entry = item.appendTo(entry)
 	}
 	return entry, nil
 }
@@ -103,11 +150,11 @@ func (l *Ledger) applyEvidence(reader *codec.Reader) error {
 	}
 	l.evidence.items = nil
 	for count := reader.ReadUvarint(math.MaxUint32); count > 0 && reader.Err() == nil; count-- {
-		l.evidence.items = append(l.evidence.items, evidenceItem{
-			segmentEntry{reader.ReadUint64(), reader.ReadUvarint(l.countArchivedArrivals(l.archive.horizon))},
-			arrival{origin: int(reader.ReadUvarint(uint64(len(l.origins) - 1))), offset: reader.ReadUvarint(math.MaxUint64)},
-			reader.ReadBytes(),
-		})
+		item := readEvidenceItem(reader)
+		if item.origin >= len(l.origins) {
+			reader.Fail()
+		}
+		l.evidence.items = append(l.evidence.items, item)
 	}
 	return reader.Err()
 }

@@ -39,7 +39,7 @@ func OpenWithoutReplay(options Options, state, files []byte, damaged DamagedFile
 		credits:   make([]creditStream, options.ShardCount),
 		accounts:  newAccountTable(options.RegionCount),
 		openHolds: newOpenHolds(),
-		archive:   archiveState{segmentTable: segmentTable{cache: options.Archive}},
+		archive:   archiveState{segmentTable: segmentTable{cache: options.Archive, regionCount: options.RegionCount}},
 	}
 	stored := new(wire.LedgerFiles)
 	if err := stored.UnmarshalVT(files); err != nil {
@@ -55,6 +55,7 @@ func OpenWithoutReplay(options Options, state, files []byte, damaged DamagedFile
 	if err := l.openFiles(stored, damaged); err != nil {
 		return nil, err
 	}
+	l.archive.dropRecords(int(stored.DeletedSegmentCount))
 	if err := l.restoreState(decoded, lengths); err != nil {
 		return nil, err
 	}
@@ -83,18 +84,17 @@ func (l *Ledger) openFiles(stored *wire.LedgerFiles, damaged DamagedFiles) (err 
 			return err
 		}
 	}
-	if l.index, err = l.openIndex("index", stored.Index, stored.IndexRunLimits, damaged.Index); err != nil {
+	if l.index, err = l.openIndex("index", stored.Index, storage.IndexOptions{RunLimits: stored.IndexRunLimits, DiscardRuns: damaged.Index}); err != nil {
 		return err
 	}
-	if l.filter.index, err = l.openIndex("filter", stored.Filter, nil, damaged.Filter); err != nil {
+	if l.filter.index, err = l.openIndex("filter", stored.Filter, storage.IndexOptions{IsCompact: true, DiscardRuns: damaged.Filter}); err != nil {
 		return err
 	}
 	return l.openImage(stored.Image)
 }
 
-func (l *Ledger) openIndex(suffix string, state []byte, runLimits []uint64, isDamaged bool) (*storage.Index, error) {
-	options := l.options.Index
-	options.DiscardRuns, options.IsPaced, options.RunLimits = isDamaged, l.options.IsPaced, runLimits
+func (l *Ledger) openIndex(suffix string, state []byte, options storage.IndexOptions) (*storage.Index, error) {
+	options.MemtableEntries, options.IsPaced = l.options.Index.MemtableEntries, l.options.IsPaced
 	return storage.OpenIndex(l.options.FS, l.options.Scheduler, l.getFileName(suffix), state, options)
 }
 
@@ -179,7 +179,9 @@ func (l *Ledger) SyncFiles(done func(files []byte, release func())) {
 const maxUnwrittenBytes = 64 << 20
 
 // IsCurrent reports whether the accounts and the index include all applied postings. Only then may they be read.
-func (l *Ledger) IsCurrent() bool { return l.replayed == l.GetArrivalCount() && !l.images.isLoading }
+func (l *Ledger) IsCurrent() bool {
+	return l.replayed == l.GetArrivalCount() && !l.images.isLoading && len(l.archivedNets) == 0
+}
 
 // IsBacklogged reports whether the disk is too far behind for more history to be added.
 func (l *Ledger) IsBacklogged() bool {
@@ -221,6 +223,9 @@ func (l *Ledger) RunBackgroundWork() error {
 
 // replayArrivals derives the state of at most limit more postings. It counts the imaged postings down to find their ordinals.
 func (l *Ledger) replayArrivals(limit int) error {
+	if len(l.archivedNets) > 0 {
+		return l.loadArchivedNet()
+	}
 	if err := l.countImagedPostings(limit); err != nil || l.images.imaged.next < l.images.imaged.end {
 		return err
 	}

@@ -54,11 +54,11 @@ func (p *Posting) getSubject() []byte {
 	return p.GetRelatedName()
 }
 
-func newFollowUpKey(followUp *Posting, origin int, sequence uint64) storage.IndexKey {
-	return storage.IndexKey{
+func newFollowUpKey(followUp *Posting, origin int, sequence uint64) historyKey {
+	return historyKey{origin: origin, time: ids.GetTimeOrder(followUp.GetRelatedName()), IndexKey: storage.IndexKey{
 		Hash:  mixHash(mixHash(xxhash.Sum64(followUp.getSubject()), sequence), uint64(followUp.Account)<<8|uint64(origin)) &^ anchorBit,
 		Order: ids.GetOrder(followUp.GetRelatedName()),
-	}
+	}}
 }
 
 // findLastFollowUp reads into last the newest follow-up with the account and subject of sibling and a sequence number above

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -122,11 +121,7 @@ func (l *Ledger) readArrival(target link) (arrival, error) {
 // typicalRecordSize is enough to read most postings at the first attempt.
 const typicalRecordSize = 96
 
-func (l *Ledger) readRecord(target link, record *Record) error {
-	found, err := l.evidence.readItem(record, func(item evidenceItem) bool { return link(item.link) == target })
-	if found {
-		return err
-	}
+func (l *Ledger) readRecord(target link, record *Record) (err error) {
 	if record.arrival, err = l.readArrival(target); err != nil {
 		return err
 	}
@@ -182,38 +177,49 @@ func mixHash(a, b uint64) uint64 {
 // anchorBit is the lowest hash bit that the index stores. It is set in the keys of anchors only.
 const anchorBit = 1 << (64 - storage.IndexHashBits)
 
-func newPaymentKey(shortIDHash uint32, origin int, name *Name) storage.IndexKey {
-	return storage.IndexKey{
+// historyKey is a key of the index and of the archive.
+type historyKey struct {
+	storage.IndexKey
+	// time is Order, but also for UUIDv7 and ULID, which the runs of the released versions list without one.
+	time uint64
+	// origin is that of the key's postings, or noOrigin if other regions do not have the key.
+	origin int
+}
+
+const noOrigin = -1
+
+func newPaymentKey(shortIDHash uint32, origin int, name *Name) historyKey {
+	return historyKey{origin: origin, time: name.getTimeOrder(), IndexKey: storage.IndexKey{
 		Hash:  mixHash(name.computeHash(), uint64(shortIDHash)<<8|uint64(origin)) &^ anchorBit,
 		Order: name.packed.GetOrder(),
-	}
+	}}
 }
 
 // newAnchorKey returns a key that no other posting of the account has: the multiplier is odd, so the bits above
 // anchorBit differ between its anchors.
-func newAnchorKey(account AccountKey, ordinal uint64) storage.IndexKey {
+func newAnchorKey(account AccountKey, ordinal uint64) historyKey {
 	const multiplier = 0x4f1bbcdcbfa5
 	distinct := mixHash(uint64(account), 0) + ordinal/anchorInterval*multiplier
-	return storage.IndexKey{Hash: (2*distinct + 1) * anchorBit}
+	return historyKey{IndexKey: storage.IndexKey{Hash: (2*distinct + 1) * anchorBit}, origin: noOrigin}
 }
 
 // indexRecord adds the keys under which record is looked up. account is nil for a refusal.
 func (l *Ledger) indexRecord(record *Record, account row, self link) {
 	if record.Kind != KindCredit {
-		var buffer [maxKeysPerRecord]storage.IndexKey
+		var buffer [maxKeysPerRecord]historyKey
 		for _, key := range l.appendIndexKeys(buffer[:0], record, account) {
-			l.index.Insert(key, uint64(self))
+			l.index.Insert(key.IndexKey, uint64(self))
 		}
 	}
 	if record.ordinal%anchorInterval == 0 && account != nil {
-		l.index.Insert(newAnchorKey(record.Account, record.ordinal), uint64(self))
+		l.index.Insert(newAnchorKey(record.Account, record.ordinal).IndexKey, uint64(self))
 	}
 }
 
 const maxKeysPerRecord = 2
 
 // appendIndexKeys appends the keys of record other than an anchor's.
-func (l *Ledger) appendIndexKeys(keys []storage.IndexKey, record *Record, account row) []storage.IndexKey {
+func (l *Ledger) appendIndexKeys(keys []historyKey, record *Record, account row) []historyKey {
 	switch {
 	case record.IsRefused():
 		keys = append(keys, newPaymentKey(shortenIDHash(hashAccountID(record.AccountID)), record.origin, &record.PaymentName))
@@ -237,12 +243,12 @@ func (l *Ledger) appendIndexKeys(keys []storage.IndexKey, record *Record, accoun
 }
 
 // findRecord reads into record the posting that is indexed under key and satisfies matches.
-func (l *Ledger) findRecord(key storage.IndexKey, record *Record, matches func() bool) (link, error) {
+func (l *Ledger) findRecord(key historyKey, record *Record, matches func() bool) (link, error) {
 	if err := l.findCandidates(key); err != nil {
 		return 0, err
 	}
 	for _, candidate := range l.candidates {
-		if err := l.readRecord(link(candidate), record); err != nil {
+		if err := l.readCandidate(candidate, record); err != nil {
 			return 0, err
 		}
 		if err := record.unwrapRecorded(); err != nil {
@@ -294,34 +300,52 @@ func (l *Ledger) ListPostings(key AccountKey, first uint64, limit int) ([]Record
 }
 
 // visitPostings calls visit with the postings of an account from the ordinal last down to first, which is at least 1.
-func (l *Ledger) visitPostings(key AccountKey, first, last uint64, visit func(ordinal uint64, record *Record)) (err error) {
-	var record Record
-	next, ordinal := l.accounts.getRow(key).getNewest(), l.GetPostingCount(key)
-	if anchor := (last + anchorInterval - 1) / anchorInterval * anchorInterval; anchor < ordinal {
-		next, err = l.findRecord(newAnchorKey(key, anchor), &record, func() bool { return record.Account == key })
-		if err != nil {
-			return err
-		}
-		if next == 0 {
-			return fmt.Errorf("index lacks posting %d of account %d: %w", anchor, key, storage.ErrCorrupt)
-		}
-		ordinal = anchor
+func (l *Ledger) visitPostings(key AccountKey, first, last uint64, visit func(ordinal uint64, record *Record)) error {
+	if last < first {
+		return nil
 	}
-	// After a miss the walk continues, so that the other postings are fetched at the same time.
-	var missErr error
-	for ; ordinal >= first; ordinal, next = ordinal-1, record.previous {
-		if record.arrival, err = l.readArrival(next); err != nil {
-			return err
+	ordinal := last
+	next, missErr := l.findLink(key, ordinal)
+	for ; next == 0 && missErr == nil; next, missErr = l.findLink(key, ordinal) {
+		if ordinal%anchorInterval == 0 {
+			return fmt.Errorf("index lacks posting %d of account %d: %w", ordinal, key, storage.ErrCorrupt)
 		}
-		if ordinal <= last {
-			if err := l.readPosting(&record); archive.IgnoreMiss(err) != nil {
-				return err
-			} else if missErr = cmp.Or(err, missErr); missErr == nil {
-				visit(ordinal, &record)
+		ordinal = min(ordinal/subtotalInterval*subtotalInterval+subtotalInterval, l.GetPostingCount(key))
+	}
+	// After a miss the walk continues at the next subtotal, so that the other postings are fetched at the same time.
+	for record := new(Record); ordinal >= first && archive.IgnoreMiss(missErr) == nil; ordinal-- {
+		var err error
+		if next == 0 {
+			next, err = l.findLink(key, ordinal)
+		}
+		if next != 0 {
+			record.arrival, err = l.readArrival(next)
+			if next = record.previous; err == nil && ordinal <= last {
+				err = l.readPosting(record)
 			}
+		}
+		if err != nil {
+			missErr = archive.SelectError(missErr, err)
+		} else if missErr == nil && ordinal <= last {
+			visit(ordinal, record)
 		}
 	}
 	return missErr
+}
+
+// findLink returns the link of an account's posting, or 0 unless that is the newest, an anchor or has an archived subtotal.
+func (l *Ledger) findLink(key AccountKey, ordinal uint64) (link, error) {
+	if ordinal == l.GetPostingCount(key) {
+		return l.accounts.getRow(key).getNewest(), nil
+	}
+	if ordinal%subtotalInterval != 0 {
+		return 0, nil
+	}
+	if found, err := l.findArchivedSubtotal(key, ordinal); found.link != 0 || err != nil || ordinal%anchorInterval != 0 {
+		return found.link, err
+	}
+	var record Record
+	return l.findRecord(newAnchorKey(key, ordinal), &record, func() bool { return record.Account == key })
 }
 
 func (l *Ledger) countFileReads() (count int) {

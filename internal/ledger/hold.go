@@ -120,6 +120,8 @@ func (h *Hold) getPayeeID() (payeeID []byte) {
 
 // FindHold reads into hold the confirmed hold that origin made under the given name on an account.
 func (l *Ledger) FindHold(accountID []byte, origin int, holdName []byte, hold *Hold) (bool, error) {
+	l.selectRetainedHold(accountID, origin, holdName)
+	defer l.deselectRetainedHold()
 	found, err := l.FindPayment(accountID, origin, holdName, &hold.Record)
 	if !found || hold.Kind != KindHold || hold.IsRefused() {
 		return false, err
@@ -196,17 +198,11 @@ func (l *Ledger) isEnded(hold *Hold) bool {
 // readOwnHold returns the hold at offset in this region's stream. If an adjustment is there, the Record is that adjustment under
 // the hold's name, so an expiry needs no lookup of the hold, which a summary may hide.
 func (l *Ledger) readOwnHold(offset uint64) (hold Hold, err error) {
-	hold.origin, hold.offset = l.options.Region, offset
-	if l.evidence.isCollecting && offset < l.GetOwnStreamEnd(l.evidence.horizon) {
-		if err := l.collectItem(segmentEntry{}, hold.arrival); err != nil {
-			return hold, err
-		}
+	if !l.evidence.isApplying {
+		l.retainedHolds.current = decodeRetainedHold(l.retainedHolds.findByOffset(offset))
+		defer l.deselectRetainedHold()
 	}
-	found, err := l.evidence.readItem(&hold.Record, func(item evidenceItem) bool { return item.origin == l.options.Region && item.offset == offset })
-	if !found && offset < l.origins[hold.origin].length {
-		err = l.readPosting(&hold.Record)
-	}
-	if err != nil {
+	if err := l.readOwnPosting(offset, &hold.Record); err != nil {
 		return hold, err
 	}
 	if (hold.Kind != KindHold && hold.Kind != KindAdjustment) || hold.IsRefused() {

@@ -50,6 +50,8 @@ const (
 	imageBlockHeaderSize = 4
 	// imageHoldTag starts an open hold, where an account starts with its owner.
 	imageHoldTag = math.MaxUint8
+	// imageRetainedTag starts the retained postings of an open hold.
+	imageRetainedTag = imageHoldTag - 1
 	// maxUnwrittenImageBytes paces an image to the disk.
 	maxUnwrittenImageBytes = 4 << 20
 )
@@ -166,6 +168,9 @@ func (l *Ledger) appendImageHolds(block []byte) ([]byte, bool) {
 		l.images.nextHold = hold
 		if count++; count <= accountsPerStep {
 			block = hold.appendTo(append(block, imageHoldTag))
+			if retained := l.retainedHolds.findByOffset(hold.Offset); retained != nil {
+				block = codec.AppendBytes(append(block, imageRetainedTag), retained)
+			}
 		}
 		return count <= accountsPerStep
 	})
@@ -178,6 +183,10 @@ func (l *Ledger) loadImageBlock(block []byte) error {
 		owner := int(reader.ReadUint8())
 		if owner == imageHoldTag {
 			l.openHolds.ReplaceOrInsert(readOpenHold(&reader))
+			continue
+		}
+		if owner == imageRetainedTag {
+			l.retainedHolds.addHold(reader.ReadBytes())
 			continue
 		}
 		if owner >= len(l.origins) {
@@ -235,6 +244,7 @@ func (l *Ledger) openImage(image *wire.AccountImage) error {
 // startImageLoad empties the account table, for continueImageLoad to fill from the current image. It must precede restoreState.
 func (l *Ledger) startImageLoad() {
 	l.accounts, l.openHolds, l.folds = newAccountTable(len(l.origins)), newOpenHolds(), nil
+	l.retainedHolds, l.archivedNets = retainedHolds{}, nil
 	l.replayed, l.images.isLoading, l.images.loadOffset = l.images.current.Start, true, 0
 	for origin, count := range l.images.current.NetCounts {
 		l.origins[origin].queuedCount = int(count)

@@ -64,10 +64,11 @@ type Ledger struct {
 	accounts accountTable
 	index    *storage.Index
 	// openHolds lists this region's open holds. Like the account table, it is a function of the history.
-	openHolds *btree.BTreeG[OpenHold]
-	images    imageState
-	steps     fileSteps
-	folds     []fold
+	openHolds    *btree.BTreeG[OpenHold]
+	images       imageState
+	steps        fileSteps
+	folds        []fold
+	archivedNets []archivedNet
 	// foldErr is the error of a fold, which RunBackgroundWork returns.
 	foldErr error
 	// replayed is the number of arrivals that accounts and index include; below GetArrivalCount while recovering.
@@ -75,9 +76,11 @@ type Ledger struct {
 	// indexed is the number of arrivals that the index included when it was opened.
 	indexed uint64
 
-	archive  archiveState
-	filter   idFilter
-	evidence evidence
+	archive       archiveState
+	filter        idFilter
+	evidence      evidence
+	retainedHolds retainedHolds
+	peerLookups   peerLookups
 	// transfer is nil unless a snapshot needs one.
 	transfer     *baseTransfer
 	isBasePinned bool
@@ -89,8 +92,10 @@ type Ledger struct {
 	grants  []GrantResult
 
 	// Buffers that are reused between calls.
-	span          Span
-	candidates    []uint64
+	span       Span
+	candidates []uint64
+	// archivedItems has the candidates that are in deleted segments.
+	archivedItems []evidenceItem
 	covered       []stagedPosting
 	stagedChunks  [][]byte
 	recordBatch   [applyBatchSize]Record
@@ -266,7 +271,10 @@ func (l *Ledger) applyRecord(record *Record) error {
 	if l.observer != nil && !isBackfilled {
 		l.notifyObserver(record)
 	}
-	return l.deriveState(record, account)
+	if err = l.deriveState(record, account); err == nil && account != nil && record.ordinal%subtotalInterval == 0 && l.archive.countSegments() > 0 {
+		l.appendSubtotal(record, account, isBackfilled)
+	}
+	return err
 }
 
 // updateRepairState updates the replicated state that follows from the postings of restores.
@@ -310,7 +318,9 @@ func (l *Ledger) deriveState(record *Record, account row) error {
 		l.indexRecord(record, account, self)
 	}
 	if account != nil && record.Kind >= KindHold {
-		l.updateOpenHolds(record)
+		if l.updateOpenHolds(record); record.origin == l.options.Region && l.archive.countSegments() > 0 {
+			l.retainHoldPosting(record, account, self)
+		}
 	}
 	if account == nil || account.getNewest() >= self {
 		return nil

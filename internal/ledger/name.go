@@ -41,6 +41,14 @@ func (n *Name) isEqual(other *Name) bool {
 	return n.packed == other.packed && bytes.Equal(n.text, other.text)
 }
 
+// getTimeOrder is ids.GetTimeOrder of the name's text.
+func (n *Name) getTimeOrder() uint64 {
+	if n.packed.IsValid() {
+		return n.packed.GetOrder()
+	}
+	return ids.GetTimeOrder(n.text)
+}
+
 func (n *Name) computeHash() uint64 {
 	if n.packed.IsValid() {
 		return mixHash(n.packed.High, n.packed.Low) + n.packed.High

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -59,7 +61,10 @@ func (l *Ledger) restoreOrigin(log *originLog, state *wire.OriginState) error {
 		if log.ranges[index].getBackfillEnd() <= log.backfill.length {
 			log.filledCount++
 		}
-		if index >= log.queuedCount {
+		if index >= log.queuedCount && stored.NetOffset < log.nets.file.GetStart() {
+			l.archivedNets = append(l.archivedNets, archivedNet{new(Net), &log.nets, stored.NetOffset, stored.NetSize})
+			l.queueFold(log, l.archivedNets[len(l.archivedNets)-1].net)
+		} else if index >= log.queuedCount {
 			net := new(Net)
 			if err := log.loadNet(net, stored.NetOffset, stored.NetSize); err != nil {
 				return err
@@ -84,4 +89,26 @@ func (o *originLog) loadNet(net *Net, offset, size uint64) error {
 		return err
 	}
 	return net.Extend(records)
+}
+
+// archivedNet is a queued net change that is still being read from the archive. Only a replica without an image has one.
+type archivedNet struct {
+	net          *Net
+	log          *netLog
+	offset, size uint64
+}
+
+// loadArchivedNet does one step of reading the first archivedNet. The error may be an archive.Miss.
+func (l *Ledger) loadArchivedNet() error {
+	next := l.archivedNets[0]
+	loadedSize := uint64(len(next.net.Records))
+	records, err := stream.ReadRecords(next.log, next.offset+loadedSize, int(min(imageBytesPerLoadStep, next.size-loadedSize)))
+	if err == nil {
+		err = next.net.Extend(records)
+	}
+	if err == nil && uint64(len(next.net.Records)) >= next.size {
+		l.folds[slices.IndexFunc(l.folds, func(queued fold) bool { return queued.net == next.net })].isFolded = make([]bool, len(next.net.blocks))
+		l.archivedNets = l.archivedNets[1:]
+	}
+	return err
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/storage"
 )
 
 // RepairRole marks the postings that result from a restore. The values are stored.
@@ -35,7 +34,7 @@ func (p *Posting) IsPartial() bool { return p.Role == RolePartial }
 func (p *Posting) completesOpening() bool { return p.Role == RoleCompletion && p.Kind == KindDeposit }
 
 // mergeParts replaces record, which is one of several postings that satisfy matches, with the write that they form.
-func (l *Ledger) mergeParts(key storage.IndexKey, record *Record, matches func() bool) error {
+func (l *Ledger) mergeParts(key historyKey, record *Record, matches func() bool) error {
 	var parts []Record
 	_, err := l.findRecord(key, record, func() bool {
 		if matches() {

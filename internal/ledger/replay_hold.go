@@ -6,7 +6,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
-	"woodhaven.example/escrowdb/internal/storage"
 )
 
 // GetAgreedDeadline returns the deadline that a confirmed hold or adjustment has set if its date cannot lag, and otherwise 0.
@@ -116,8 +115,10 @@ func (l *Ledger) isVoidedByRestore(hold *Hold) (bool, error) {
 
 // newExpiryKey returns the key under which a restored shard also indexes the expiry of the hold that sibling follows. Its sequence
 // number is unknown if a summary hides the hold's captures.
-func newExpiryKey(sibling *Posting, origin int) storage.IndexKey {
-	return newFollowUpKey(sibling, origin, 0)
+func newExpiryKey(sibling *Posting, origin int) historyKey {
+	key := newFollowUpKey(sibling, origin, 0)
+	key.origin = noOrigin
+	return key
 }
 
 // isRestoreVoid relies on the fact that any other void releases something. Earlier releases stored an estimate, under the name

@@ -5,18 +5,20 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
-	// An index entry of a segment is 48 hash bits and then a link, big-endian. A filter key adds the order.
+	// An index entry of a segment is 48 hash bits and then a link, or the index of a subtotal. A filter key is 48 hash bits and 48 of
+	// the time. Both are big-endian.
 	segmentEntrySize = 11
-	filterKeySize    = segmentEntrySize + 8
+	filterKeySize    = 12
 	storedHashMask   = 1<<64 - anchorBit
 
-	// maxSegmentEntries bounds a builder's memory. Further keys of a segment enter the filter.
-	maxSegmentEntries = 2 << 20
+	// A segment's index consists of sorted parts of indexPartEntries, which bounds a builder's memory.
+	indexPartEntries = 2 << 20
 	// entryBucketBits makes a bucket small enough to sort in one step.
 	entryBucketBits = 9
 
@@ -25,6 +27,14 @@ const (
 	scannedEntriesPerStep  = 16 << 10
 	segmentPostingsPerStep = 2048
 )
+
+func appendFilterKey(buffer []byte, hash, time uint64) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, hash&storedHashMask|time>>32), uint32(time))
+}
+
+func decodeFilterKey(encoded []byte) storage.IndexKey {
+	return storage.IndexKey{Hash: binary.BigEndian.Uint64(encoded) & storedHashMask, Order: binary.BigEndian.Uint64(encoded[4:]) << 16 >> 16}
+}
 
 type segmentEntry struct{ hash, link uint64 }
 
@@ -37,79 +47,114 @@ func decodeSegmentEntry(encoded []byte) segmentEntry {
 	return segmentEntry{binary.BigEndian.Uint64(encoded) & storedHashMask, binary.BigEndian.Uint64(encoded[3:]) & storage.MaxIndexValue}
 }
 
-// SegmentBuilder produces the bytes of the oldest sealed segment. It runs in steps, between which the ledger may change, but
-// must be current and must not add that segment to its catalog.
+// SegmentBuilder produces the bytes of the oldest sealed segment. It runs in steps, between which the ledger may change. At each,
+// the ledger must be current and must not have that segment in its catalog.
 type SegmentBuilder struct {
 	// Objects has its counts after the last step.
 	Objects *wire.SegmentObjects
 
-	ledger  *Ledger
-	segment *wire.Segment
+	ledger *Ledger
+	segment
+	// The keys whose time is above minOrder and at most that of the seal stay out of the filter.
+	minOrder uint64
 	// log and offset are the position of the next byte to copy.
 	log    int
 	offset uint64
-	// anchors maps a link to the hash of its anchor key. Only the index knows which postings are anchors.
-	anchors     map[uint64]uint64
-	anchorScan  *storage.IndexScan
-	nextArrival uint64
-	// buckets holds the index entries that are not written yet, by their high hash bits.
-	buckets [][]segmentEntry
-	output  []byte
+	// anchorScan finds the anchors of the first segment, which has no subtotals. It may find one twice.
+	anchorScan                *storage.IndexScan
+	anchorLinks               map[uint64]bool
+	nextArrival, nextSubtotal uint64
+	// buckets holds the entries of the current part of the index, by their high hash bits, and overflow those of the next.
+	buckets  [1 << entryBucketBits][]segmentEntry
+	overflow []segmentEntry
+	// The first writtenBucketCount buckets are written. partEntryCount includes their entries.
+	writtenBucketCount, partEntryCount int
+	output                             []byte
 }
 
 // NewSegmentBuilder returns a builder of the oldest sealed segment, which must exist.
 func (l *Ledger) NewSegmentBuilder(uploadID uint64) *SegmentBuilder {
-	number := len(l.archive.segments)
-	return &SegmentBuilder{
+	table := &l.archive.segmentTable
+	number := table.countUploaded()
+	b := &SegmentBuilder{
 		Objects: &wire.SegmentObjects{Shard: uint32(l.options.Shard), Number: uint64(number), UploadId: uploadID},
-		ledger:  l, segment: l.archive.sealed[0],
-		anchors:     map[uint64]uint64{},
-		anchorScan:  &storage.IndexScan{MinValue: l.countArchivedArrivals(number) + 1, MaxValue: l.archive.sealed[0].LogEnds[len(l.origins)] / arrivalSize},
-		nextArrival: l.countArchivedArrivals(number), buckets: make([][]segmentEntry, 1<<entryBucketBits),
+		ledger:  l, segment: segment{table, table.getEnd(number), l.archive.sealed[0]},
+		minOrder:    max(l.archive.firstOrder, getTimeOrder(table.getEnd(number-1).GetClock())),
+		nextArrival: l.countArchivedArrivals(number), nextSubtotal: getLogEnd(table.getEnd(number), l.countLogs()-1) / subtotalSize,
 	}
+	if number == 0 {
+		b.anchorScan, b.anchorLinks = &storage.IndexScan{MinValue: 1, MaxValue: b.end.LogEnds[len(l.origins)] / arrivalSize}, map[uint64]bool{}
+	}
+	return b
 }
 
 // IsFinished reports whether RunStep has returned all bytes.
-func (b *SegmentBuilder) IsFinished() bool { return len(b.buckets) == 0 }
+func (b *SegmentBuilder) IsFinished() bool { return b.writtenBucketCount == len(b.buckets) }
 
-// RunStep returns the next bytes of the segment, if any. They are valid until the next call.
-func (b *SegmentBuilder) RunStep() (data []byte, err error) {
-	b.output = b.output[:0]
-	switch remainingCount := b.segment.LogEnds[len(b.ledger.origins)]/arrivalSize - b.nextArrival; {
-	case b.log < len(b.segment.LogEnds):
-		err = b.copyLogs()
+// RunStep returns the next bytes of a section, if any. They are valid until the next call.
+func (b *SegmentBuilder) RunStep() (section archive.Section, data []byte, err error) {
+	b.output, section = b.output[:0], archive.SectionFilterKeys
+	arrivalCount := b.end.LogEnds[len(b.ledger.origins)]/arrivalSize - b.nextArrival
+	subtotalCount := b.end.LogEnds[len(b.end.LogEnds)-1]/subtotalSize - b.nextSubtotal
+	for b.log < len(b.end.LogEnds) && max(b.offset, getLogEnd(b.start, b.log)) == b.end.LogEnds[b.log] {
+		b.log, b.offset = b.log+1, 0
+	}
+	switch isScanned := b.anchorScan == nil && arrivalCount+subtotalCount == 0; {
+	case b.log < len(b.end.LogEnds):
+		b.offset = max(b.offset, getLogEnd(b.start, b.log))
+		data, err = b.ledger.getLog(b.log).Read(b.offset, int(min(segmentBytesPerStep, b.end.LogEnds[b.log]-b.offset)))
+		b.offset += uint64(len(data))
+		return b.table.getSection(b.log), data, err
+	case isScanned || b.partEntryCount == indexPartEntries:
+		section = archive.SectionLocal
+		b.writeBuckets(isScanned)
 	case b.anchorScan != nil:
-		err = b.collectAnchors()
-	case remainingCount > 0:
-		err = b.ledger.scanArrivals(b.nextArrival, min(remainingCount, segmentPostingsPerStep), b.addKeys)
+		err = b.addAnchors()
+	case arrivalCount > 0:
+		err = b.ledger.scanArrivals(b.nextArrival, min(arrivalCount, segmentPostingsPerStep), b.addKeys)
 	default:
-		b.writeBuckets()
+		err = b.addSubtotals(min(subtotalCount, segmentPostingsPerStep))
 	}
-	return b.output, err
+	return section, b.output, err
 }
 
-func (b *SegmentBuilder) copyLogs() error {
-	for b.log < len(b.segment.LogEnds) && len(b.output) < segmentBytesPerStep {
-		b.offset = max(b.offset, b.ledger.archive.getLogEnd(int(b.Objects.Number), b.log))
-		data, err := b.ledger.getLog(b.log).Read(b.offset, int(min(segmentBytesPerStep, b.segment.LogEnds[b.log]-b.offset)))
-		if err != nil {
-			return err
-		}
-		if b.output, b.offset = append(b.output, data...), b.offset+uint64(len(data)); b.offset == b.segment.LogEnds[b.log] {
-			b.log, b.offset = b.log+1, 0
-		}
+func (b *SegmentBuilder) addEntry(entry segmentEntry) {
+	if b.partEntryCount == indexPartEntries {
+		b.overflow = append(b.overflow, entry)
+		return
 	}
-	return nil
+	bucket := &b.buckets[entry.hash>>(64-entryBucketBits)]
+	*bucket, b.partEntryCount = append(*bucket, entry), b.partEntryCount+1
+	b.Objects.IndexEntryCount++
 }
 
-func (b *SegmentBuilder) collectAnchors() error {
+func (b *SegmentBuilder) addFilterKey(hash, time uint64) {
+	b.output = appendFilterKey(b.output, hash, time)
+	b.Objects.FilterKeyCount++
+}
+
+func (b *SegmentBuilder) addAnchors() error {
 	isFinished, err := b.anchorScan.RunStep(b.ledger.index, scannedEntriesPerStep, func(hash, value uint64) {
-		if hash&anchorBit != 0 {
-			b.anchors[value] = hash
+		if hash&anchorBit != 0 && !b.anchorLinks[value] {
+			b.anchorLinks[value] = true
+			b.addEntry(segmentEntry{hash, value})
+			b.addFilterKey(hash, 0)
 		}
 	})
 	if isFinished {
-		b.anchorScan = nil
+		b.anchorScan, b.anchorLinks = nil, nil
+	}
+	return err
+}
+
+func (b *SegmentBuilder) addSubtotals(count uint64) error {
+	data, err := b.ledger.archive.subtotals.Read(b.nextSubtotal*subtotalSize, int(count)*subtotalSize)
+	for encoded := range slices.Chunk(data, subtotalSize) {
+		decoded := decodeSubtotal(encoded)
+		hash := newSubtotalKey(decoded.account, decoded.ordinal).Hash
+		b.addEntry(segmentEntry{hash, b.nextSubtotal})
+		b.addFilterKey(hash, 0)
+		b.nextSubtotal++
 	}
 	return err
 }
@@ -121,38 +166,38 @@ func (r *Record) isFoundByOwnerOnly() bool {
 
 func (b *SegmentBuilder) addKeys(record *Record) error {
 	l := b.ledger
-	b.nextArrival++
-	var buffer [maxKeysPerRecord + 1]storage.IndexKey
-	keys := buffer[:0]
-	if record.origin == l.options.Region || !record.isFoundByOwnerOnly() {
-		var account row
-		if !record.IsRefused() {
-			account = l.accounts.getRow(record.Account)
-		}
-		keys = l.appendIndexKeys(keys, record, account)
+	if b.nextArrival++; record.Kind == KindCredit {
+		return nil
 	}
-	if hash, isAnchor := b.anchors[b.nextArrival]; isAnchor {
-		keys = append(keys, storage.IndexKey{Hash: hash})
+	var account row
+	if !record.IsRefused() {
+		account = l.accounts.getRow(record.Account)
 	}
-	for _, key := range keys {
-		entry := segmentEntry{key.Hash, b.nextArrival}
-		if key.Order > l.archive.getOrder(int(b.Objects.Number)-1) && key.Order <= b.segment.Order && b.Objects.IndexEntryCount < maxSegmentEntries {
-			bucket := &b.buckets[key.Hash>>(64-entryBucketBits)]
-			*bucket = append(*bucket, entry)
-			b.Objects.IndexEntryCount++
-		} else {
-			b.output = binary.BigEndian.AppendUint64(entry.appendTo(b.output), key.Order)
-			b.Objects.FilterKeyCount++
+	var buffer [maxKeysPerRecord]historyKey
+	for _, key := range l.appendIndexKeys(buffer[:0], record, account) {
+		b.addEntry(segmentEntry{key.Hash, b.nextArrival})
+		isFoundByTime := key.time > b.minOrder && key.time <= getTimeOrder(b.end.Clock)
+		if !isFoundByTime && (record.origin == l.options.Region || !record.isFoundByOwnerOnly()) {
+			b.addFilterKey(key.Hash, key.time)
 		}
 	}
 	return nil
 }
 
-func (b *SegmentBuilder) writeBuckets() {
-	for ; len(b.buckets) > 0 && len(b.output) < segmentPostingsPerStep*segmentEntrySize; b.buckets = b.buckets[1:] {
-		slices.SortFunc(b.buckets[0], func(x, y segmentEntry) int { return cmp.Compare(x.hash, y.hash) })
-		for _, entry := range b.buckets[0] {
+// writeBuckets writes the next entries of the current part. After its last, it starts another unless all keys are written.
+func (b *SegmentBuilder) writeBuckets(isScanned bool) {
+	for ; !b.IsFinished() && len(b.output) < segmentPostingsPerStep*segmentEntrySize; b.writtenBucketCount++ {
+		bucket := b.buckets[b.writtenBucketCount]
+		slices.SortFunc(bucket, func(x, y segmentEntry) int { return cmp.Compare(x.hash, y.hash) })
+		for _, entry := range bucket {
 			b.output = entry.appendTo(b.output)
+		}
+		b.buckets[b.writtenBucketCount] = nil
+	}
+	if overflow := b.overflow; b.IsFinished() && (!isScanned || len(overflow) > 0) {
+		b.writtenBucketCount, b.partEntryCount, b.overflow = 0, 0, nil
+		for _, entry := range overflow {
+			b.addEntry(entry)
 		}
 	}
 }

@@ -59,7 +59,8 @@ func (l *Ledger) decodeState(encoded []byte) (*wire.LedgerState, []uint64, error
 		lengths[index] = getStreamLogLength(origin)
 		lengths[len(l.origins)+1+2*index], lengths[len(l.origins)+2+2*index] = origin.BackfillLength, origin.NetLogLength
 	}
-	lengths[len(l.origins)], lengths[len(lengths)-1] = state.ArrivalCount*arrivalSize, state.Archive.GetCatalogLength()
+	lengths[len(l.origins)] = state.ArrivalCount * arrivalSize
+	lengths[len(lengths)-2], lengths[len(lengths)-1] = state.Archive.GetCatalogLength(), state.Archive.GetSubtotalsLength()
 	return state, lengths, nil
 }
 
@@ -111,18 +112,22 @@ func (l *Ledger) restoreState(state *wire.LedgerState, lengths []uint64) error {
 	return l.archive.restoreState(state.Archive)
 }
 
-func (l *Ledger) countLogs() int { return 3*len(l.origins) + 2 }
+func (l *Ledger) countLogs() int { return countLogs(len(l.origins)) }
+
+func countLogs(regionCount int) int { return 3*regionCount + 3 }
 
 // getLog returns a history log. The order is one stream log per origin, the arrival log, a backfill log and a net log
-// per origin, and the catalog.
+// per origin, the catalog and the subtotals.
 func (l *Ledger) getLog(index int) *historyLog {
 	switch extra := index - len(l.origins) - 1; {
 	case index < len(l.origins):
 		return &l.origins[index].historyLog
 	case extra < 0:
 		return &l.arrivals
-	case index == l.countLogs()-1:
+	case index == l.countLogs()-2:
 		return &l.archive.catalog
+	case index == l.countLogs()-1:
+		return &l.archive.subtotals
 	case extra%2 == 0:
 		return &l.origins[extra/2].backfill
 	default:
@@ -136,8 +141,10 @@ func (l *Ledger) getLogName(index int) string {
 		return fmt.Sprintf("stream-%d", index)
 	case extra < 0:
 		return "arrivals"
-	case index == l.countLogs()-1:
+	case index == l.countLogs()-2:
 		return "catalog"
+	case index == l.countLogs()-1:
+		return "subtotals"
 	default:
 		return fmt.Sprintf("%s-%d", [...]string{"backfill", "nets"}[extra%2], extra/2)
 	}

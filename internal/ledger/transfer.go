@@ -176,6 +176,7 @@ func (l *Ledger) restoreFromTransfer(state *wire.LedgerState, lengths []uint64) 
 		l.images.replaceImage(transfer.base.Image, transfer.image)
 		l.startImageLoad()
 	}
+	l.archive.dropRecords(int(transfer.base.DeletedSegmentCount))
 	if err := l.restoreState(state, lengths); err != nil {
 		return err
 	}

@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/archive"
-	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/turn"
 )
 
@@ -26,13 +23,13 @@ func newArchiveCache(context *turn.Context, store archive.Store) *archive.Cache 
 	if store == nil {
 		return nil
 	}
-	context.Counters["archive_failures"], context.Counters["archive_damages"] = 0, 0
+	context.Counters["archive_failures"], context.Counters["archive_damages"], context.Counters["archive_repairs"] = 0, 0, 0
 	return archive.NewCache(&observedStore{store: store, turn: context}, func(objectName string, err error) {
-		if context.Counters["archive_reads"]++; errors.Is(err, storage.ErrCorrupt) || errors.Is(err, os.ErrNotExist) {
+		if context.Counters["archive_reads"]++; archive.IsDamage(err) {
 			context.Counters["archive_damages"]++
 			context.RaiseAlarm(fmt.Sprintf("object %s of the archive is damaged or missing", objectName))
 		} else if err != nil {
-			context.RaiseAlarm("reads from the archive are failing")
+			context.RaiseAlarm("the archive's store is down: reads are failing")
 		}
 	})
 }
@@ -43,6 +40,10 @@ func (s *observedStore) PutObject(name string, data []byte, done func(err error)
 
 func (s *observedStore) GetRange(name string, offset, length int, done func(data []byte, err error)) {
 	s.store.GetRange(name, offset, length, func(data []byte, err error) { done(data, s.observeResult(name, err)) })
+}
+
+func (s *observedStore) DeleteObject(name string, done func(err error)) {
+	s.store.DeleteObject(name, func(err error) { done(s.observeResult(name, err)) })
 }
 
 func (s *observedStore) observeResult(name string, err error) error {

@@ -78,6 +78,7 @@ func (s *Replica) EndTerm() {
 		s.leader.reader.Close()
 		s.leader.hasEnded, s.leader = true, nil
 		s.SetObserver(nil)
+		s.SetPeerFinder(nil)
 	}
 }
 

@@ -145,3 +145,11 @@ func (c storeClient) GetRange(name string, offset, length int, done func(data []
 		done(data, err)
 	})
 }
+
+// DeleteObject implements archive.Store.
+func (c storeClient) DeleteObject(name string, done func(err error)) {
+	c.runRequest(func(storeFault) error {
+		delete(c.store.objects, name)
+		return nil
+	}, done)
+}

@@ -757,8 +757,6 @@ type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of LedgerFiles.logs. It is 0 for a log that is not archived.
 	LogEnds []uint64 `protobuf:"varint,1,rep,packed,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"`
-	// The order of a time-ordered ID that was minted at the shard's clock.
-	Order uint64 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
 	// Absent until the segment is in the catalog.
 	Objects *SegmentObjects `protobuf:"bytes,3,opt,name=objects,proto3" json:"objects,omitempty"`
 	// The shard's clock at the seal.
@@ -804,13 +802,6 @@ func (x *Segment) GetLogEnds() []uint64 {
 		return x.LogEnds
 	}
 	return nil
-}
-
-func (x *Segment) GetOrder() uint64 {
-	if x != nil {
-		return x.Order
-	}
-	return 0
 }
 
 func (x *Segment) GetObjects() *SegmentObjects {
@@ -2630,13 +2621,12 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0efreeze_changes\x18\x04 \x03(\v2\x1b.escrowdb.wire.FreezeChangeR\rfreezeChanges\x12)\n" +
 	"\x10subtotals_length\x18\x05 \x01(\x04R\x0fsubtotalsLength\x12\x1f\n" +
 	"\vfirst_order\x18\x06 \x01(\x04R\n" +
-	"firstOrder\"\xa1\x01\n" +
+	"firstOrder\"\x91\x01\n" +
 	"\aSegment\x12\x19\n" +
-	"\blog_ends\x18\x01 \x03(\x04R\alogEnds\x12\x14\n" +
-	"\x05order\x18\x02 \x01(\x04R\x05order\x127\n" +
+	"\blog_ends\x18\x01 \x03(\x04R\alogEnds\x127\n" +
 	"\aobjects\x18\x03 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x16\n" +
-	"\x06floors\x18\x05 \x03(\x06R\x06floors\"\xb1\x01\n" +
+	"\x06floors\x18\x05 \x03(\x06R\x06floorsJ\x04\b\x02\x10\x03\"\xb1\x01\n" +
 	"\x0eSegmentObjects\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1b\n" +

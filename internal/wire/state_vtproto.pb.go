@@ -779,11 +779,6 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.Order != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Order))
-		i--
-		dAtA[i] = 0x10
-	}
 	if len(m.LogEnds) > 0 {
 		var pksize2 int
 		for _, num := range m.LogEnds {
@@ -2640,9 +2635,6 @@ func (m *Segment) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.Order != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Order))
 	}
 	if m.Objects != nil {
 		l = m.Objects.SizeVT()
@@ -5230,25 +5222,6 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogEnds", wireType)
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Order", wireType)
-			}
-			m.Order = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Order |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 3:
 			if wireType != 2 {
@@ -11021,25 +10994,6 @@ func (m *Segment) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogEnds", wireType)
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Order", wireType)
-			}
-			m.Order = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Order |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 3:
 			if wireType != 2 {

@@ -5,8 +5,10 @@ package archiving
 import (
 	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/shard/proposal"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -22,16 +24,18 @@ const (
 	maxWaitingSegments = 256
 
 	requestInterval = 200 * time.Millisecond
-	// replyTimeout is the silence after which the leader asks another follower, and after twice which a follower gives up.
+	// replyTimeout is the silence after which the leader asks another follower, and after twice which a follower pauses.
 	replyTimeout = time.Second
 )
 
-// Planner proposes the commands of the archive during one term of a shard's leader.
+// Planner proposes the commands of the archive, and repairs its objects, during one term of a shard's leader.
 type Planner struct {
 	turn     *turn.Context
 	outbox   *outbox.Outbox
 	ledger   *ledger.Ledger
 	proposer *proposal.Proposer
+	peers    *Peers
+	repairer repairer
 
 	// proposed includes the commands that are not applied yet.
 	proposed ledger.ArchiveProgress
@@ -41,23 +45,38 @@ type Planner struct {
 }
 
 // NewPlanner returns the Planner of a leader that has applied all entries of earlier terms.
-func NewPlanner(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger, proposer *proposal.Proposer) *Planner {
-	return &Planner{turn: context, outbox: messages, ledger: state, proposer: proposer, proposed: state.GetArchiveProgress()}
+func NewPlanner(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger, proposer *proposal.Proposer, links *link.Table) *Planner {
+	peers := &Peers{turn: context, links: links}
+	if context.RegionCount > 1 {
+		state.SetPeerFinder(peers.FindPostings)
+	}
+	return &Planner{
+		turn: context, outbox: messages, ledger: state, proposer: proposer, proposed: state.GetArchiveProgress(),
+		peers: peers, repairer: repairer{turn: context, ledger: state, peers: peers},
+	}
 }
+
+// ReceivePeerReply takes any reply of another region.
+func (p *Planner) ReceivePeerReply(reply *wire.Reply) { p.peers.ReceiveReply(reply) }
 
 // GetHorizon returns the horizon at which the next proposed command applies.
 func (p *Planner) GetHorizon() int { return p.proposed.Horizon }
 
 // Tick proposes what is due. replicatedOffset is the offset before which another region has all of this region's records.
 func (p *Planner) Tick(replicatedOffset uint64) {
-	if p.turn.Tuning.LocalHistory == 0 || p.turn.ClusterVersion < version.V4 || p.ledger.GetArchive() == nil {
+	if p.turn.ClusterVersion < version.V4 || p.ledger.GetArchive() == nil {
+		return
+	}
+	p.peers.Tick()
+	if p.repairer.handleTick(); p.turn.Tuning.LocalHistory == 0 {
 		return
 	}
 	localSize := p.turn.Tuning.LocalHistory / uint64(max(p.turn.HostedShardCount, 1))
 	segmentSize := min(localSize/segmentsPerLocalHistory+1, maxSegmentSize)
 	applied, proposed := p.ledger.GetArchiveProgress(), &p.proposed
+	// The first seal starts the subtotals and the retention of open holds.
 	if proposed.SealedCount == applied.SealedCount && applied.SealedCount-applied.UploadedCount < maxWaitingSegments &&
-		p.ledger.GetSizeAfter(applied.SealedCount) >= segmentSize {
+		(applied.SealedCount == 0 || p.ledger.GetSizeAfter(applied.SealedCount) >= segmentSize) {
 		open := p.proposer.OpenCommand()
 		open.Entry, proposed.SealedCount = ledger.AppendSeal(open.Entry, proposed.SealedCount), proposed.SealedCount+1
 	}
@@ -83,8 +102,12 @@ func (p *Planner) requestUpload() {
 		&wire.SegmentUpload{Shard: uint32(p.ledger.GetShard()), Number: uint64(p.proposed.UploadedCount)})
 }
 
-// ReceiveReply takes a follower's reply, and proposes its upload once that is verified.
+// ReceiveReply takes a follower's reply, and proposes its upload once that is verified. The reply may instead report damage.
 func (p *Planner) ReceiveReply(reply *wire.SegmentUpload) {
+	if damaged := reply.Damaged; damaged != nil {
+		p.repairer.addDamage(archive.ObjectID{Location: archive.Location{Number: reply.Number, Section: archive.Section(damaged.Section)}, Index: damaged.Index})
+		return
+	}
 	if reply.Number != uint64(p.proposed.UploadedCount) {
 		return
 	}

@@ -2,6 +2,7 @@ package archiving
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/archive"
@@ -32,12 +33,14 @@ type Worker struct {
 	requestedNumber uint64
 	requestDeadline time.Duration
 	running         *runningUpload
-	pinnedUntil     time.Duration
+	// abandoned has the uploads of segments that the catalog has from another replica, until their objects are deleted.
+	abandoned   []*archive.SegmentUpload
+	pinnedUntil time.Duration
 }
 
 type runningUpload struct {
 	builder *ledger.SegmentBuilder
-	upload  *archive.Upload
+	upload  *archive.SegmentUpload
 	// isReported means that the leader has been told of the verification.
 	isReported bool
 }
@@ -56,7 +59,7 @@ func (w *Worker) PinBase() {
 // ReceiveRequest starts or continues an upload. A replica that cannot do so yet does not reply.
 func (w *Worker) ReceiveRequest(leader config.NodeID, request *wire.SegmentUpload) {
 	w.leader, w.requestedNumber, w.requestDeadline = leader, request.Number, w.turn.Now+2*replyTimeout
-	if w.updateUpload(); w.running != nil {
+	if w.updateUpload() {
 		w.sendReply()
 	}
 }
@@ -69,16 +72,39 @@ func (w *Worker) sendReply() {
 	sendMessage(w.outbox, w.leader, reply)
 }
 
-// updateUpload makes w.running the upload of the requested segment, or nil if that cannot be built.
-func (w *Worker) updateUpload() {
+// updateUpload reports whether w.running is the requested upload, and may continue. It is kept until its segment is in the catalog.
+func (w *Worker) updateUpload() bool {
 	progress, cache := w.ledger.GetArchiveProgress(), w.ledger.GetArchive()
-	switch {
-	case cache == nil || w.turn.Now >= w.requestDeadline || !w.ledger.IsCurrent() ||
-		w.requestedNumber != uint64(progress.UploadedCount) || progress.UploadedCount == progress.SealedCount:
+	if w.running != nil && w.running.builder.Objects.Number < uint64(progress.UploadedCount) {
+		objects := w.running.builder.Objects
+		committed, err := w.ledger.DescribeSegment(int(objects.Number))
+		if w.turn.RecordFailure(err); err == nil && committed.UploadID != objects.UploadId {
+			w.turn.Counters["archive_uploads_abandoned"]++
+			w.abandoned = append(w.abandoned, w.running.upload)
+		}
 		w.running = nil
-	case w.running == nil || w.running.builder.Objects.Number != w.requestedNumber:
+	}
+	if cache == nil || w.turn.Now >= w.requestDeadline || !w.ledger.IsCurrent() ||
+		w.requestedNumber != uint64(progress.UploadedCount) || progress.UploadedCount == progress.SealedCount {
+		return false
+	}
+	if w.running == nil {
 		location := archive.Location{Shard: w.ledger.GetShard(), Number: w.requestedNumber, UploadID: w.turn.Random.Uint64()}
-		w.running = &runningUpload{builder: w.ledger.NewSegmentBuilder(location.UploadID), upload: archive.NewUpload(cache.GetStore(), location)}
+		w.running = &runningUpload{builder: w.ledger.NewSegmentBuilder(location.UploadID), upload: archive.NewSegmentUpload(cache.GetStore(), location)}
+	}
+	return true
+}
+
+// reportDamage asks the leader, which may be this replica, to repair the objects that this node has failed to read.
+func (w *Worker) reportDamage() {
+	shard := w.ledger.GetShard()
+	if !w.turn.HasLeader(shard) {
+		return
+	}
+	for _, id := range w.ledger.GetArchive().TakeDamage(shard) {
+		sendMessage(w.outbox, w.turn.Leaders[shard].Node, &wire.SegmentUpload{
+			Shard: uint32(shard), Number: id.Number, IsReply: true, Damaged: &wire.DamagedObject{Section: uint32(id.Section), Index: id.Index},
+		})
 	}
 }
 
@@ -91,9 +117,11 @@ func (w *Worker) Tick() {
 		}
 		return
 	}
-	if w.updateUpload(); w.running != nil {
+	if w.updateUpload() {
 		w.continueUpload()
 	}
+	w.abandoned = slices.DeleteFunc(w.abandoned, func(upload *archive.SegmentUpload) bool { return upload.DeleteObjects(w.turn.Now) })
+	w.reportDamage()
 	if w.ledger.HasFilterStep() {
 		w.turn.Background.OfferStep(w.runFilterStep)
 	}
@@ -122,12 +150,12 @@ func (w *Worker) runUploadStep() (hasMore bool) {
 	if !upload.HasRoom() {
 		return false
 	}
-	data, err := builder.RunStep()
+	section, data, err := builder.RunStep()
 	if w.turn.RecordFailure(err); err != nil {
 		return false
 	}
 	w.turn.Counters["archive_bytes_uploaded"] += uint64(len(data))
-	if upload.Append(data); builder.IsFinished() {
+	if upload.Append(section, data); builder.IsFinished() {
 		upload.Close()
 	}
 	return upload.HasRoom()

@@ -35,3 +35,16 @@ func (r *Reader) ReplyWithStream(operation *call.Operation, endOffset uint64) er
 	}
 	return err
 }
+
+// ReplyWithPostings answers FIND_POSTINGS. With an error it does not answer.
+func (r *Reader) ReplyWithPostings(operation *call.Operation) error {
+	if !r.ledger.CanFindPostings(operation.KeyQuery) {
+		r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d lacks some postings of the period", r.shard)
+		return nil
+	}
+	postings, err := r.ledger.FindPostings(operation.KeyQuery)
+	if err == nil {
+		r.reply(operation, &wire.Response{FoundPostings: postings})
+	}
+	return err
+}

@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"errors"
+
+	"woodhaven.example/escrowdb/internal/archive"
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// PeerFinder passes another region's answer to FindPostings, or an error, to done in a later turn.
+type PeerFinder func(query *wire.KeyQuery, done func(postings []*wire.FoundPosting, err error))
+
+// peerLookups replaces the reads of a segment that fail with another region's copy of this region's postings. A segment has
+// exactly the keyed postings of this region between the clocks of two seals, so the answer does not depend on the order of arrival.
+type peerLookups struct {
+	// findAtPeer is nil unless the replica leads, and there is another region.
+	findAtPeer PeerFinder
+	pending    map[peerLookupID]*archive.Miss
+	// The answers are kept for two generations of maxPeerAnswers.
+	answers, olderAnswers map[peerLookupID][]evidenceItem
+	// itemCount numbers the answers' items, whose links are unknown, above all real links.
+	itemCount uint64
+}
+
+type peerLookupID struct {
+	hash          uint64
+	segmentNumber int
+}
+
+const maxPeerAnswers = 8192
+
+// SetPeerFinder is called with nil when a leader's term ends.
+func (l *Ledger) SetPeerFinder(finder PeerFinder) {
+	l.peerLookups = peerLookups{findAtPeer: finder, pending: map[peerLookupID]*archive.Miss{}}
+}
+
+// loadItemsOrAskPeer is loadSegmentItems, but asks another region if the store fails.
+func (l *Ledger) loadItemsOrAskPeer(number int, key historyKey) ([]evidenceItem, error) {
+	lookups, id := &l.peerLookups, peerLookupID{key.Hash, number}
+	for _, answers := range [...]map[peerLookupID][]evidenceItem{lookups.answers, lookups.olderAnswers} {
+		if items, found := answers[id]; found {
+			return items, nil
+		}
+	}
+	items, err := l.loadSegmentItems(number, key.Hash)
+	miss := archive.FindMiss(err)
+	if miss == nil || lookups.findAtPeer == nil || key.origin != l.options.Region {
+		return items, err
+	}
+	searched, err := l.archive.readSegment(number)
+	switch {
+	case err != nil:
+		return nil, err
+	case l.GetSummaryTimestamp(key.origin) > searched.start.GetClock():
+		return nil, miss // Regions may differ in what a restore has summarized.
+	case !miss.IsFailing:
+		return nil, miss.IgnoreFailure()
+	}
+	if lookups.pending[id] == nil {
+		l.askPeer(id, &wire.KeyQuery{
+			Origin: uint32(key.origin), Hash: key.Hash, Order: key.Order, Start: searched.start.GetClock(), End: searched.end.Clock,
+		})
+	}
+	return nil, lookups.pending[id]
+}
+
+func (l *Ledger) askPeer(id peerLookupID, query *wire.KeyQuery) {
+	lookups := &l.peerLookups
+	miss, finishMiss := archive.NewPendingMiss(l.options.Shard)
+	lookups.pending[id] = miss
+	lookups.findAtPeer(query, func(postings []*wire.FoundPosting, err error) {
+		var items []evidenceItem
+		for _, posting := range postings {
+			var record Record
+			if err = errors.Join(err, record.decodeWholeRecord(posting.Record)); err == nil && record.Kind == KindHold && !record.IsRefused() {
+				posting.Offset = record.GetProgress().Hold.Offset // The peer may have it from a net change.
+			}
+			lookups.itemCount++
+			entry := segmentEntry{id.hash, storage.MaxIndexValue + lookups.itemCount}
+			items = append(items, evidenceItem{entry, arrival{origin: l.options.Region, offset: posting.Offset}, posting.Record})
+		}
+		if lookups.answers == nil || len(lookups.answers) >= maxPeerAnswers {
+			lookups.answers, lookups.olderAnswers = map[peerLookupID][]evidenceItem{}, lookups.answers
+		}
+		if delete(lookups.pending, id); err == nil {
+			lookups.answers[id] = items
+		}
+		finishMiss(err)
+	})
+}
+
+func (r *Record) decodeWholeRecord(encoded []byte) error {
+	if _, size := stream.SplitRecord(encoded); size == 0 || size != len(encoded) {
+		return errors.New("a stream record of another region is incomplete")
+	}
+	return r.decodeStreamRecord(encoded)
+}
+
+// getHistoryFloor returns a timestamp below those of all postings of origin that the history lacks.
+func (l *Ledger) getHistoryFloor(origin int) cut.Timestamp {
+	if missing := l.GetMissingHistory(origin); missing.Size > 0 {
+		return min(l.cut.Vector[origin], missing.Timestamp)
+	}
+	return l.cut.Vector[origin]
+}
+
+// CanFindPostings reports whether the history has all postings that query selects.
+func (l *Ledger) CanFindPostings(query *wire.KeyQuery) bool {
+	origin := int(query.GetOrigin())
+	return query != nil && origin < len(l.origins) && l.getHistoryFloor(origin) >= query.End && l.GetSummaryTimestamp(origin) <= query.Start
+}
+
+// FindPostings answers another region's query, which CanFindPostings must accept. The error may be an archive.Miss.
+func (l *Ledger) FindPostings(query *wire.KeyQuery) (postings []*wire.FoundPosting, err error) {
+	first, firstErr := l.archive.findSegmentNumber(func(record *wire.Segment) bool { return record.Clock > query.Start })
+	last, lastErr := l.archive.findSegmentNumber(func(record *wire.Segment) bool { return record.Floors[query.Origin] >= query.End })
+	if l.candidates, err = l.index.Find(storage.IndexKey{Hash: query.Hash, Order: query.Order}, l.candidates[:0]); err != nil {
+		return nil, err
+	}
+	l.dropCandidates(l.archive.deletedCount)
+	items, err := l.loadItems(query.Hash, l.candidates)
+	errs := []error{firstErr, lastErr, err}
+	for number := first; number < min(last+1, l.archive.deletedCount); number++ {
+		found, err := l.loadSegmentItems(number, query.Hash)
+		items, errs = append(items, found...), append(errs, err)
+	}
+	for _, item := range items {
+		payload, _ := stream.SplitRecord(item.record)
+		if timestamp := GetTimestamp(payload); item.origin == int(query.Origin) && timestamp > query.Start && timestamp <= query.End {
+			postings = append(postings, &wire.FoundPosting{Offset: item.offset, Record: item.record})
+		}
+	}
+	return postings, archive.SelectError(errs...)
+}

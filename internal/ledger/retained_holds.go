@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/stream"
+)
+
+// retainedHolds keeps the postings of this region's open holds in memory and in the image, so that settling one needs no
+// archive. It starts with the first seal. A hold that it lacks is read like any other payment, so replicas may differ in it.
+type retainedHolds struct {
+	// byHash maps the hash of a hold's key to evidence items: the hold, and then all its follow-ups.
+	byHash       map[uint64][]byte
+	hashByOffset map[uint64]uint64
+	// current replaces the deleted segments during the lookup of one hold.
+	current []evidenceItem
+}
+
+// maxRetainedHoldSize admits about 500 partial captures.
+const maxRetainedHoldSize = 64 << 10
+
+func decodeRetainedHold(encoded []byte) (items []evidenceItem) {
+	for reader := codec.NewReader(encoded); reader.HasMore(); {
+		items = append(items, readEvidenceItem(&reader))
+	}
+	return items
+}
+
+func (r *retainedHolds) addHold(encoded []byte) {
+	if r.byHash == nil {
+		r.byHash, r.hashByOffset = map[uint64][]byte{}, map[uint64]uint64{}
+	}
+	if items := decodeRetainedHold(encoded); len(items) > 0 && r.byHash[items[0].hash] == nil {
+		r.byHash[items[0].hash] = bytes.Clone(encoded)
+		for _, item := range items {
+			r.hashByOffset[item.offset] = items[0].hash
+		}
+	}
+}
+
+// findByOffset returns nil unless a retained hold has a posting at offset in this region's stream.
+func (r *retainedHolds) findByOffset(offset uint64) []byte {
+	if hash, found := r.hashByOffset[offset]; found {
+		return r.byHash[hash]
+	}
+	return nil
+}
+
+// retainHoldPosting is called with each confirmed posting of this region from KindHold on. Like updateOpenHolds, it is idempotent.
+func (l *Ledger) retainHoldPosting(record *Record, account row, self link) {
+	encodeItem := func(key historyKey) []byte {
+		item := evidenceItem{segmentEntry{key.Hash, uint64(self)}, record.arrival, new(stream.Cursor).AppendRecord(nil, record.AppendTo(nil))}
+		return item.appendTo(nil)
+	}
+	retained := &l.retainedHolds
+	if record.Kind == KindHold && record.Role == 0 {
+		retained.addHold(encodeItem(newPaymentKey(account.getIDHash(), record.origin, &record.PaymentName)))
+	}
+	if !record.Kind.followsHold() {
+		return
+	}
+	hash, progress := newPaymentKey(account.getIDHash(), record.origin, new(NewName(record.GetRelatedName()))).Hash, record.GetProgress()
+	switch encoded := retained.byHash[hash]; {
+	case encoded == nil || progress.Sequence == 0:
+	case progress.Remaining == 0 || len(encoded) > maxRetainedHoldSize:
+		for _, item := range decodeRetainedHold(encoded) {
+			delete(retained.hashByOffset, item.offset)
+		}
+		delete(retained.byHash, hash)
+	case !slices.ContainsFunc(decodeRetainedHold(encoded), func(item evidenceItem) bool { return link(item.link) == self }):
+		retained.byHash[hash] = append(encoded, encodeItem(newFollowUpKey(&record.Posting, record.origin, progress.Sequence))...)
+		retained.hashByOffset[record.offset] = hash
+	}
+}
+
+// selectRetainedHold makes the lookups until deselectRetainedHold use the retained postings of a hold, if there are any.
+func (l *Ledger) selectRetainedHold(accountID []byte, origin int, holdName []byte) {
+	if l.evidence.isApplying || l.archive.deletedCount == 0 {
+		return
+	}
+	name := NewName(holdName)
+	items := decodeRetainedHold(l.retainedHolds.byHash[newPaymentKey(shortenIDHash(hashAccountID(accountID)), origin, &name).Hash])
+	var hold Record
+	if len(items) > 0 && origin == l.options.Region && hold.decodeStreamRecord(items[0].record) == nil &&
+		hold.PaymentName.isEqual(&name) && bytes.Equal(l.GetAccountID(hold.Account), accountID) {
+		l.retainedHolds.current = items
+	}
+}
+
+func (l *Ledger) deselectRetainedHold() { l.retainedHolds.current = nil }

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+// subtotal describes the first postings of an account. From the first seal on, a shard appends one to a history log after every
+// subtotalInterval postings of an account, so that a reader of the archive can enter a chain anywhere and skip the rest.
+type subtotal struct {
+	account AccountKey
+	// ordinal and link are those of the last posting.
+	ordinal uint64
+	link    link
+	// balance is the sum of the postings, or -1 if that is unknown.
+	balance int64
+	// No posting is later than clock, and all further ones are later than floor.
+	clock, floor cut.Timestamp
+}
+
+const (
+	// subtotalInterval bounds the dependent reads of a page. It divides anchorInterval.
+	subtotalInterval = 16
+	subtotalSize     = 38
+)
+
+func decodeSubtotal(encoded []byte) subtotal {
+	loadWord := func(offset int) uint64 { return binary.LittleEndian.Uint64(encoded[offset:]) }
+	return subtotal{
+		account: AccountKey(loadWord(0)), ordinal: loadWord(4) & storage.MaxIndexValue, link: link(loadWord(9) & storage.MaxIndexValue),
+		balance: int64(loadWord(14)), clock: loadWord(22), floor: loadWord(30),
+	}
+}
+
+// appendSubtotal is called after record has been applied to account. The balance includes net changes, so it is the sum of the
+// chain only while the history is complete.
+func (l *Ledger) appendSubtotal(record *Record, account row, isBackfilled bool) {
+	balance := int64(-1)
+	if _, isIncomplete := l.FindIncompleteOrigin(); !isIncomplete && !isBackfilled {
+		if sum := l.getBalance(record.Account, account); sum.FitsInt64() {
+			balance = sum.Clamp()
+		}
+	}
+	var encoded [subtotalSize]byte
+	binary.LittleEndian.PutUint32(encoded[0:], uint32(record.Account))
+	binary.LittleEndian.PutUint64(encoded[4:], record.ordinal)
+	binary.LittleEndian.PutUint64(encoded[9:], l.GetArrivalCount())
+	binary.LittleEndian.PutUint64(encoded[14:], uint64(balance))
+	binary.LittleEndian.PutUint64(encoded[22:], max(l.clock, record.Timestamp))
+	binary.LittleEndian.PutUint64(encoded[30:], slices.Min(l.cut.Vector[:len(l.origins)]))
+	l.archive.subtotals.append(encoded[:])
+}
+
+func newSubtotalKey(account AccountKey, ordinal uint64) storage.IndexKey {
+	return storage.IndexKey{Hash: mixHash(uint64(account), ordinal)&storedHashMask | anchorBit}
+}
+
+func (l *Ledger) readSubtotal(index uint64) (subtotal, error) {
+	encoded, err := l.archive.subtotals.Read(index*subtotalSize, subtotalSize)
+	if err != nil {
+		return subtotal{}, err
+	}
+	return decodeSubtotal(encoded), nil
+}
+
+// findArchivedSubtotal returns the zero value unless a deleted segment has the subtotal.
+func (l *Ledger) findArchivedSubtotal(account AccountKey, ordinal uint64) (subtotal, error) {
+	if l.archive.subtotals.deletedLength == 0 {
+		return subtotal{}, nil
+	}
+	key := newSubtotalKey(account, ordinal)
+	segments, err := l.listFilterHits(key)
+	if err != nil {
+		return subtotal{}, err
+	}
+	for _, number := range segments {
+		indexes, err := l.searchSegment(int(number), key.Hash)
+		if err != nil {
+			return subtotal{}, err
+		}
+		for _, index := range indexes {
+			if index >= l.archive.subtotals.deletedLength/subtotalSize {
+				continue // It is the link of an anchor with the same hash.
+			}
+			if found, err := l.readSubtotal(index); err != nil || (found.account == account && found.ordinal == ordinal) {
+				return found, err
+			}
+		}
+	}
+	return subtotal{}, nil
+}
+
+// findSubtotal is findArchivedSubtotal, but also finds the local subtotal of an anchor.
+func (l *Ledger) findSubtotal(account AccountKey, ordinal uint64) (found subtotal, err error) {
+	log := &l.archive.subtotals
+	var links []uint64
+	if ordinal%anchorInterval == 0 && log.length > 0 {
+		links, err = l.index.Find(newAnchorKey(account, ordinal).IndexKey, nil)
+	}
+	first, end := log.deletedLength/subtotalSize, log.length/subtotalSize
+	for _, target := range links {
+		// The last probe that is not below target is the result of the search.
+		sort.Search(int(end-first), func(distance int) bool {
+			probed, readErr := l.readSubtotal(first + uint64(distance))
+			if err = cmp.Or(err, readErr); probed.account == account && probed.ordinal == ordinal {
+				found = probed
+			}
+			return uint64(probed.link) >= target
+		})
+	}
+	if err != nil || found.link != 0 {
+		return found, err
+	}
+	return l.findArchivedSubtotal(account, ordinal)
+}
