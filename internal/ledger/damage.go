@@ -23,6 +23,8 @@ const (
 	FileFilter
 	// FileArchive stands for the archive, in the damage that NewArchiveDamage returns.
 	FileArchive
+	// FileSums is a SumFile, which is never repaired.
+	FileSums
 )
 
 // DamagedFiles selects the derived files to rebuild from the history.
@@ -46,6 +48,8 @@ func ParseFileName(name string) (shard int, kind FileKind, isShardFile bool) {
 		kind = FileImage
 	case strings.HasPrefix(suffix, "filter"):
 		kind = FileFilter
+	case strings.HasPrefix(suffix, sumFilePrefix):
+		kind = FileSums
 	case suffix == "archive":
 		kind = FileArchive
 	}

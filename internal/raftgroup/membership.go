@@ -32,8 +32,6 @@ type membershipState struct {
 	currentFollowers []config.NodeID
 	// slowFor is how long this replica has not been caught up, and preferredFor how long the preferred leader has been.
 	slowFor, preferredFor time.Duration
-	// preferredUpFor is how long its node has been able to lead, caught up or not. It must exceed extraHandbackDelay too.
-	preferredUpFor, extraHandbackDelay time.Duration
 }
 
 func (g *Group) isVoter(id uint64) bool { return slices.Contains(g.log.members.Voters, id) }
@@ -133,24 +131,25 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 		id := g.getCurrentID(node)
 		return id == g.id || !g.isVoter(id) || !slices.Contains(caughtUp, id) || !g.Node.CanLead(node)
 	})
-	successors := slices.Clone(state.currentFollowers)
+	isWarmingUp := func(node config.NodeID) bool { return g.speed.getReport(node, g.now).isWarmingUp }
+	successors := slices.DeleteFunc(slices.Clone(state.currentFollowers), isWarmingUp)
 	if g.isHandbackDeclined() && len(successors) > 1 && successors[0] == g.Placement[0] {
 		successors = append(successors[1:], successors[0])
 	}
 	if state.preferredFor += heartbeatInterval; !slices.Contains(successors, g.Placement[0]) || g.isHandbackDeclined() {
 		state.preferredFor = 0
 	}
-	if state.preferredUpFor += heartbeatInterval; !g.Node.CanLead(g.Placement[0]) {
-		state.preferredUpFor = 0
-	}
-	isHandbackDue := min(state.preferredFor, state.preferredUpFor-state.extraHandbackDelay) > preferredLeaderDelay
+	isHandbackDue := state.preferredFor > preferredLeaderDelay
 	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
+	if mustYield && len(successors) == 0 {
+		successors = state.currentFollowers
+	}
 	switch {
 	case len(successors) == 0:
 	case mustYield || isHandbackDue:
 		g.Logger.Info("handing over leadership", "to_preferred_leader", !mustYield, "disk_lag", state.slowFor.String())
 		g.startHandover(successors[0])
-	case state.extraHandbackDelay == 0 && !g.IsHandingOver():
+	case !g.IsHandingOver():
 		if index := slices.IndexFunc(successors, g.isSpareNode); index >= 0 && state.preferredFor == 0 {
 			g.Logger.Info("handing over leadership to a node that leads no group")
 			g.startHandover(successors[index])
@@ -184,6 +183,9 @@ func (g *Group) PostponeHandback() {
 	g.speed.discardCommits()
 }
 
-// SetExtraHandbackDelay lengthens the first of those by delay, after an election and whenever the preferred leader was unable
-// to lead. While delay is not 0, the leader does not move for speed.
-func (g *Group) SetExtraHandbackDelay(delay time.Duration) { g.membership.extraHandbackDelay = delay }
+// SetWarmingUp tells the leader whether this replica is still filling a cache that a leader needs. It is then the successor only of a
+// leader that must yield and has no other.
+func (g *Group) SetWarmingUp(isWarmingUp bool) {
+	g.speed.isReportDue = g.speed.isReportDue || isWarmingUp != g.speed.isWarmingUp
+	g.speed.isWarmingUp = isWarmingUp
+}

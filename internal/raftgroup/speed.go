@@ -46,6 +46,7 @@ type speedTracker struct {
 	reports   []followerReport
 	// isReportDue means that the next message to the leader carries a report.
 	isReportDue bool
+	isWarmingUp bool
 
 	declinesHandback    bool
 	backoff, backoffEnd time.Duration
@@ -66,6 +67,7 @@ type followerReport struct {
 	node             config.NodeID
 	cost             uint32
 	declinesHandback bool
+	isWarmingUp      bool
 	expiryTime       time.Duration
 }
 
@@ -123,14 +125,14 @@ func (s *speedTracker) takeReport() *wire.SpeedReport {
 		return nil
 	}
 	s.isReportDue = false
-	return &wire.SpeedReport{ApplyCost: s.cost, DeclinesHandback: s.declinesHandback}
+	return &wire.SpeedReport{ApplyCost: s.cost, DeclinesHandback: s.declinesHandback, IsWarmingUp: s.isWarmingUp}
 }
 
 func (s *speedTracker) receiveReport(from config.NodeID, report *wire.SpeedReport, now time.Duration) {
 	s.reports = slices.DeleteFunc(s.reports, func(old followerReport) bool { return old.node == from || now >= old.expiryTime })
 	// The lifetime of a declined handback does not shrink with the period.
 	lifetime := max(reportPeriodCount*s.period, preferredLeaderDelay)
-	s.reports = append(s.reports, followerReport{from, report.ApplyCost, report.DeclinesHandback, now + lifetime})
+	s.reports = append(s.reports, followerReport{from, report.ApplyCost, report.DeclinesHandback, report.IsWarmingUp, now + lifetime})
 }
 
 // getReport returns the zero value for a node without a valid report, such as one of an earlier release.

@@ -73,7 +73,10 @@ func TestLeaderStays(t *testing.T) {
 		"difference is within margin": func(_ *testCluster, load *testLoad) { load.costs = [3]time.Duration{56, 40, 40} },
 		"followers lead other groups": func(c *testCluster, _ *testLoad) { c.nodes[1].otherLedCount, c.nodes[2].otherLedCount = 1, 1 },
 		"followers cannot lead":       func(c *testCluster, _ *testLoad) { c.nodes[1].isStopping, c.nodes[2].isStopping = true, true },
-		"sums are being kept":         func(c *testCluster, _ *testLoad) { c.nodes[0].group.SetExtraHandbackDelay(time.Second) },
+		"followers are warming up": func(c *testCluster, _ *testLoad) {
+			c.nodes[1].group.SetWarmingUp(true)
+			c.nodes[2].group.SetWarmingUp(true)
+		},
 		"followers report no speed": func(c *testCluster, _ *testLoad) {
 			c.observeMessage = func(_ *testNode, message *wire.RaftMessage) { message.Speed = nil }
 		},
@@ -84,6 +87,20 @@ func TestLeaderStays(t *testing.T) {
 			require.Empty(t, c.runLoad(load, time.Minute))
 		})
 	}
+}
+
+func TestPreferredLeaderGetsLeadershipBackOnceItIsWarm(t *testing.T) {
+	c := startCluster(t)
+	c.nodes[0].isStopping = true
+	c.nodes[1].group.SetWarmingUp(true)
+	c.nodes[2].group.SetWarmingUp(true)
+	require.Len(t, c.runLoad(testLoad{}, time.Second), 1, "a stopping leader yields to a cold replica")
+	c.nodes[0].isStopping = false
+	c.nodes[0].group.SetWarmingUp(true)
+	require.Empty(t, c.runLoad(testLoad{}, time.Minute))
+	c.nodes[0].group.SetWarmingUp(false)
+	require.Len(t, c.runLoad(testLoad{}, 2*preferredLeaderDelay), 1)
+	require.True(t, c.nodes[0].isLeading)
 }
 
 func TestShortSlowdownsCauseNoMove(t *testing.T) {

@@ -18,10 +18,8 @@ const (
 	// A late tick makes up for at most maxReadyStepCount of them.
 	readyStepFactor   = 2
 	maxReadyStepCount = 4
-	// rebuildSlowdown is how much slower than that a restarted replica may sum, since its node's replicas share a core.
-	rebuildSlowdown = 4
-	// maxRebuildTime caps the estimate of the rebuild, which could otherwise grow faster than time passes.
-	maxRebuildTime = 2 * time.Minute
+	// storedLagFactor times Tuning.NetThreshold is the lag from which the sums are stored too.
+	storedLagFactor = 8
 )
 
 // netStallPeriod is how long after the first batch of a net change the replicas expect their leader to be slow.
@@ -36,7 +34,9 @@ type ReadySums struct {
 	readyTime time.Duration
 	// netFreeTime is when the ledger was last absorbing no net change.
 	netFreeTime time.Duration
-	rebuildTime time.Duration
+	// files is indexed like readyNets, and filled on demand.
+	files        [config.MaxRegions][config.MaxRegions]*ledger.SumFile
+	isRebuilding bool
 }
 
 // NewReadySums returns the empty sums of a replica.
@@ -47,8 +47,8 @@ func NewReadySums(context *turn.Context, state *ledger.Ledger) *ReadySums {
 // Reset drops the sums, which a snapshot makes invalid.
 func (s *ReadySums) Reset() { clear(s.readyNets[:]) }
 
-// GetRebuildTime returns how long a replica that has restarted needs to have the same sums.
-func (s *ReadySums) GetRebuildTime() time.Duration { return s.rebuildTime }
+// IsRebuilding reports whether some sums have not yet reached the end of their stream, as after a restart.
+func (s *ReadySums) IsRebuilding() bool { return s.isRebuilding }
 
 // IsBusyWithNets reports whether the shard has recently begun to absorb a net change.
 func (s *ReadySums) IsBusyWithNets() bool {
@@ -61,6 +61,8 @@ type summedRange struct {
 	// isAbandoned means that the range holds too many postings that are no sums, as it does during an import. Its net
 	// change would be no smaller than the records, and would have to fit in memory.
 	isAbandoned bool
+	// hasCaughtUp means that a ready range has once been summed to its end.
+	hasCaughtUp bool
 }
 
 // isReusable reports whether moving the range to the offsets from start to limit costs less than summing those.
@@ -86,7 +88,7 @@ func (s *ReadySums) Tick() error {
 		clear(s.readyNets[:])
 		return nil
 	}
-	var summedSize uint64
+	s.isRebuilding = false
 	for distance := range s.turn.RegionCount {
 		origin := (s.turn.Region + distance) % s.turn.RegionCount
 		for peer := range s.turn.RegionCount {
@@ -96,33 +98,51 @@ func (s *ReadySums) Tick() error {
 			if err := s.keepRangeReady(peer, origin, &budget); err != nil {
 				return err
 			}
-			if builder := s.readyNets[peer][origin].builder; builder != nil && s.isCutOff(peer) {
-				start, end := builder.GetRange()
-				summedSize += end - start
-			}
+			ready := &s.readyNets[peer][origin]
+			s.isRebuilding = s.isRebuilding || ready.builder != nil && !ready.hasCaughtUp
 		}
 	}
-	s.rebuildTime = min(time.Duration(summedSize/uint64(stepSize))*rebuildSlowdown*turn.TickInterval, maxRebuildTime)
 	return nil
 }
 
 // keepRangeReady does one step of summing what peer lacks of the stream of origin, or drops the sums if that is little.
 func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
 	ready, start := &s.readyNets[peer][origin], s.ledger.GetPeerOffset(peer, origin)
+	if s.files[peer][origin] == nil {
+		s.files[peer][origin] = s.ledger.NewSumFile(peer, origin)
+	}
+	file := s.files[peer][origin]
 	switch {
 	case s.ledger.GetNetLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetThreshold || !s.isOld(origin, start):
 		*ready = summedRange{}
+		file.Remove()
 	case origin != s.turn.Region && start == 0:
 		// No bound is known, and the sums of the whole history would not be reusable.
 	case origin != s.turn.Region && (s.IsBusyWithNets() || !s.isCutOff(peer)):
 		// At a heal, every peer seems to lack the net changes that have just arrived. Summing those would delay the others.
 	case !ready.isAbandoned:
+		stored := summedRange{builder: file.TakeBuilder(s.getNetBufferLength())}
+		if !ready.hasCaughtUp && stored.isReusable(start, s.ledger.GetNetLimit(origin)) {
+			s.turn.Counters["sums_loaded"]++
+			*ready = stored
+		}
 		if err := s.moveRange(ready, origin, start, budget); err != nil || ready.builder == nil {
 			return err
 		}
+		ready.hasCaughtUp = ready.hasCaughtUp || *budget > 0
 		ready.builder.MergeRuns(budget)
+		s.offerFileStep(file, ready.builder)
 	}
 	return nil
+}
+
+func (s *ReadySums) offerFileStep(file *ledger.SumFile, builder *ledger.NetBuilder) {
+	if file.HasStep(builder, storedLagFactor*s.turn.Tuning.NetThreshold) {
+		s.turn.Background.OfferStep(func() bool {
+			file.RunStep(builder)
+			return false
+		})
+	}
 }
 
 func (s *ReadySums) isCutOff(peer int) bool {

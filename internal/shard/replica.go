@@ -145,7 +145,7 @@ func (s *Replica) Tick() {
 	s.turn.RecordFailure(archive.IgnoreMiss(s.sums.Tick()))
 	s.group.ObserveTickWait(s.turn.TickWait)
 	s.group.SetStallExpected(s.sums.IsBusyWithNets())
-	s.group.SetExtraHandbackDelay(s.sums.GetRebuildTime())
+	s.group.SetWarmingUp(s.sums.IsRebuilding() || s.services.Directory.IsFilling())
 	if s.leader != nil {
 		s.leader.handleTick()
 	}

@@ -9,6 +9,8 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/checker"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/wire"
 	"woodhaven.example/escrowdb/internal/workload"
 )
@@ -293,26 +295,54 @@ func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
 }
 
 // NetBatchSize is so small that summing the backlog again takes several seconds.
-func TestRestartedPreferredLeaderHasTimeToSumBeforeItLeads(t *testing.T) {
-	t.Parallel()
-	spec, err := workload.Load("retail")
-	require.NoError(t, err)
-	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 100, Rate: 500}, func(s *scenario) {
-		useOneShard(s)
-		s.tuning.NetThreshold, s.tuning.NetBatchSize = 2<<10, 256
-	})
-	r.runLoad(2 * time.Second)
-	r.isolateRegion(regionAP)
-	r.runLoad(2 * testPartitionDuration)
-	countHandovers := func() uint64 { return r.sumCounter("leadership_handovers") }
-	preferredLeader := r.regions[regionEU].servers[0]
-	preferredLeader.cutPower()
-	r.runFor(time.Second)
-	preferredLeader.startProcess()
-	r.runFor(6 * time.Second)
-	earlyCount := countHandovers()
-	r.runFor(30 * time.Second)
-	require.Equal(t, earlyCount+1, countHandovers())
+func TestRestartedPreferredLeaderLeadsOnceItHasItsSums(t *testing.T) {
+	for name, test := range map[string]struct {
+		damageFile func(disk *memfs.FS, name string)
+		isLoaded   bool
+	}{
+		"stored sums":  {func(*memfs.FS, string) {}, true},
+		"damaged sums": {func(disk *memfs.FS, name string) { disk.GetContent(name)[len(disk.GetContent(name))/2] ^= 1 }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			spec, err := workload.Load("retail")
+			require.NoError(t, err)
+			r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 100, Rate: 500}, func(s *scenario) {
+				useOneShard(s)
+				s.tuning.NetThreshold, s.tuning.NetBatchSize = 2<<10, 256
+			})
+			r.runLoad(2 * time.Second)
+			r.isolateRegion(regionAP)
+			r.runLoad(4 * testPartitionDuration)
+			preferredLeader := r.regions[regionEU].servers[0]
+			preferredLeader.cutPower()
+			names, err := preferredLeader.disk.List()
+			require.NoError(t, err)
+			for _, name := range names {
+				if _, kind, _ := ledger.ParseFileName(name); kind == ledger.FileSums && len(preferredLeader.disk.GetContent(name)) > 0 {
+					test.damageFile(preferredLeader.disk, name)
+				}
+			}
+			r.runFor(time.Second)
+			initialCount := r.sumCounter("leadership_handovers")
+			preferredLeader.startProcess()
+			r.runFor(6 * time.Second)
+			require.Equal(t, test.isLoaded, preferredLeader.process.host.GetCounter("sums_loaded") == defaultRegionCount-1)
+			require.Equal(t, test.isLoaded, r.sumCounter("leadership_handovers") > initialCount)
+			r.runFor(30 * time.Second)
+			require.Equal(t, initialCount+1, r.sumCounter("leadership_handovers"))
+
+			r.unblockLinks()
+			r.blockLinks(regionAP, regionUS, regionSA, regionAF)
+			r.client.waitForCalls()
+			r.waitForConvergence()
+			require.Empty(t, r.checker.Check().Violations)
+			r.runFor(testPartitionDuration)
+			names, err = preferredLeader.disk.List()
+			require.NoError(t, err)
+			require.NotRegexp(t, "sums-", names)
+		})
+	}
 }
 
 // One receiver commits slowly, so the sender's next leader or a relay hears of no staged net change, and sends another.

@@ -27,14 +27,15 @@ func WriteFile(fs FS, name string, data []byte) error {
 // ReadFile returns the data that WriteFile stored. The error wraps os.ErrNotExist if name is missing, and ErrCorrupt if
 // verification fails.
 func ReadFile(fs FS, name string) ([]byte, error) {
-	content, err := readContent(fs, name)
+	content, err := ReadContent(fs, name)
 	if err != nil {
 		return nil, err
 	}
 	return removeTrailer(content, "file "+name)
 }
 
-func readContent(fs FS, name string) ([]byte, error) {
+// ReadContent returns all bytes of a file, unverified.
+func ReadContent(fs FS, name string) ([]byte, error) {
 	file, err := fs.Open(name)
 	if err != nil {
 		return nil, err

@@ -24,7 +24,7 @@ func SalvageWAL(fs FS) (map[uint32][][]byte, error) {
 		if !strings.HasPrefix(name, walPrefix) || strings.HasPrefix(name, walManifestName) {
 			continue
 		}
-		content, _ := readContent(fs, name) // What cannot be read has no valid checksum.
+		content, _ := ReadContent(fs, name) // What cannot be read has no valid checksum.
 		correctFrames(content, getNameSeed(name))
 		found, _, err := scanFrames(content, getNameSeed(name))
 		if err != nil {

@@ -108,7 +108,7 @@ func isLeftByFormat(fs FS, name string) bool {
 	if name != (manifestEntry{id: 1}).getName() {
 		return name == walManifestName+".tmp"
 	}
-	content, err := readContent(fs, name)
+	content, err := ReadContent(fs, name)
 	return err == nil && !slices.ContainsFunc(content, func(value byte) bool { return value != 0 })
 }
 

@@ -98,7 +98,7 @@ func (s *segment) storeCorrections(content []byte) error {
 // readCorrectedManifest is ReadFile for the manifest, but tolerates one flipped bit. The file is small and never torn, so
 // its checksum suffices. The scrub then finds and rewrites it.
 func readCorrectedManifest(fs FS) ([]byte, error) {
-	content, err := readContent(fs, walManifestName)
+	content, err := ReadContent(fs, walManifestName)
 	if err != nil {
 		return nil, err
 	}

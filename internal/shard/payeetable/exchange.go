@@ -63,6 +63,16 @@ func NewExchange(context *turn.Context, messages *outbox.Outbox, findLedger Find
 // GetTable returns the Table, which is valid until the next Tick.
 func (e *Exchange) GetTable() *Table { return e.fetcher.table }
 
+// IsFilling reports whether the Table has room for a shard that it has not yet copied once.
+func (e *Exchange) IsFilling() bool {
+	for shard, progress := range e.fetcher.cursors {
+		if !progress.hasCaughtUp && e.source.findLedger(shard) == nil {
+			return e.turn.ClusterVersion >= version.V4 && !e.fetcher.isFull()
+		}
+	}
+	return false
+}
+
 // ReceiveMessages takes the requests and pages in an envelope from a node of this region.
 func (e *Exchange) ReceiveMessages(from config.NodeID, envelope *wire.Envelope) {
 	for _, request := range envelope.PayeeRequests {

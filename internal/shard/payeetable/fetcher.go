@@ -52,6 +52,8 @@ type cursor struct {
 	// deadline and insertedCount belong to the request in flight.
 	deadline      time.Duration
 	insertedCount int
+	// hasCaughtUp means that an answer has once reached the end of the shard's accounts.
+	hasCaughtUp bool
 }
 
 // replaceTable starts again with an empty table.
@@ -162,6 +164,8 @@ func (f *fetcher) insertPage(page *wire.PayeePage) {
 	if index := slices.Index(f.requestedShards, shard); index >= 0 && page.IsLast {
 		if f.requestedShards = slices.Delete(f.requestedShards, index, index+1); progress.insertedCount >= backlogAccountCount {
 			f.dueShards = append(f.dueShards, shard)
+		} else {
+			progress.hasCaughtUp = true
 		}
 	}
 }
