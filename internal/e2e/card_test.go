@@ -58,6 +58,8 @@ func TestEveryWriteRouteIsIdempotentAndExact(t *testing.T) {
 		{path: payerPath + "/withdrawals", body: jsonObject{"id": "us.withdrawal", "amount": exactAmount}},
 		{path: payerPath + "/transfers", body: jsonObject{"id": "us.transfer", "to": payee, "amount": exactAmount}},
 		{path: payerPath + "/holds", body: jsonObject{"id": "us.hold", "to": payee, "amount": 2 * exactAmount, "timeout": "600s"}},
+		{path: payerPath + "/holds/us.hold/adjustments", body: jsonObject{"id": "us.adjustment", "amount": 2 * exactAmount, "timeout": "900s"}},
+		{path: payerPath + "/holds/us.absent/voids", body: jsonObject{"id": "us.early-void", "allow_missing": true}},
 		{path: payerPath + "/holds/us.hold/captures", body: jsonObject{"id": "us.capture", "amount": exactAmount, "keep_open": true}},
 		{path: payerPath + "/holds/us.hold/voids", body: jsonObject{"id": "us.void"}},
 		{path: "/v1/accounts/" + payee + "/refunds", body: jsonObject{
@@ -147,6 +149,7 @@ func TestDuplicatesWithinOneBatch(t *testing.T) {
 		`"withdraw": {"account_id": "PAYER", "id": "us.withdrawal", "amount": 2`,
 		`"transfer": {"account_id": "PAYER", "id": "us.transfer", "to": "PAYEE", "amount": 4`,
 		`"create_hold": {"account_id": "PAYER", "id": "us.hold", "to": "PAYEE", "amount": 40`,
+		`"adjust_hold": {"account_id": "PAYER", "id": "us.adjustment", "hold_id": "us.hold", "amount": 50`,
 		`"capture_hold": {"account_id": "PAYER", "id": "us.capture", "hold_id": "us.hold", "amount": 16, "keep_open": true`,
 		`"void_hold": {"account_id": "PAYER", "id": "us.void", "hold_id": "us.hold"`,
 		`"refund": {"account_id": "PAYEE", "id": "us.refund", "payer": "PAYER", "payment_id": "us.capture", "amount": 8`,

@@ -107,6 +107,8 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 		{"Transfer", `{"id": "us.invalid", "payees": [{"to": "OTHER"}]}`, 400},
 		{"Transfer", `{"id": "us.invalid", "to": "OTHER", "amount": "1", "memo": ""}`, 400},
 		{"CreateHold", `{"id": "us.hold", "to": "OTHER", "amount": "5"}`, 200},
+		{"AdjustHold", `{"id": "us.adjustment", "amount": "6", "timeout": "600s"}`, 200},
+		{"CaptureHold", `{"id": "us.split-capture", "payees": [{"to": "OTHER", "amount": "1"}], "keep_open": true}`, 200},
 		{"CaptureHold", `{"id": "us.capture", "amount": "1"}`, 200},
 		{"VoidHold", `{"id": "us.void"}`, 402},
 		{"Refund", `{"id": "us.refund", "payer": "OTHER", "payment_id": "us.absent", "amount": "1"}`, 402},

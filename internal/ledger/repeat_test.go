@@ -98,6 +98,7 @@ func newSplitTransfer(nearAmount, farAmount int64) Write {
 func listRepeatedWrites() map[string][]Write {
 	localTransfer := newTransfer(payer, "local", farPayee, 3)
 	localTransfer.LocalOnly = true
+	hold := newHold(payer, "hold", farPayee, 50)
 	return map[string][]Write{
 		"transfer":        {newTransfer(payer, "a", farPayee, 30)},
 		"local_only":      {localTransfer},
@@ -108,6 +109,14 @@ func listRepeatedWrites() map[string][]Write {
 		"final capture":   {newHold(payer, "h2", farPayee, 50), newCapture(payer, "c2", "h2", 5, true), newCapture(payer, "c3", "h2", 20, false)},
 		"open capture":    {newHold(payer, "h3", farPayee, 50), newCapture(payer, "c4", "h3", 20, true)},
 		"void":            {newHold(payer, "h4", farPayee, 50), newCapture(payer, "c5", "h4", 20, true), newVoid(payer, "v", "h4")},
+		"raised hold":     {hold, newAdjustment("raise", 80, testHoldTimeout), newCapture(payer, "c6", "hold", 70, true), newAdjustment("lower", 75, 0)},
+		"excess":          {hold, newCapture(payer, "c7", "hold", 20, true), newExcessCapture("c8", 300, 0)},
+		"fee": {
+			hold, newSplitCapture("c9", farPayee, nearPayee, 10, KeepOpen), newCapture(payer, "c10", "hold", 5, true),
+			newSplitCapture("c11", farPayee, nearPayee, 20, 0),
+		},
+		"fee with excess": {hold, newSplitCapture("c12", farPayee, nearPayee, 300, AllowExcess)},
+		"far fee":         {newHold(payer, "hold", nearPayee, 50), newSplitCapture("c13", nearPayee, farPayee, 20, KeepOpen)},
 		"refund":          {newTransfer(farPayee, "sale", payer, 40), newRefund(payer, "r1", farPayee, "sale", 40, 15)},
 	}
 }

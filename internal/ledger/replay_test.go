@@ -27,7 +27,7 @@ func (c *testCluster) executeWrites(writes ...Write) (answered []Write) {
 func (c *testCluster) replayWrite(write Write) pb.ReplayOutcome {
 	source := c.getReplica(us, string(write.AccountID))
 	var hold Hold
-	if found, _ := source.FindHold(write.AccountID, us, write.GetRelatedName(), &hold); found && write.Kind == KindCapture {
+	if found, _ := source.FindHold(write.AccountID, us, write.GetRelatedName(), &hold); found && write.Kind == KindCapture && !write.isSplitCapture() {
 		target := c.getReplica(us, hold.GetPayees()[0].To)
 		key := c.getKey(us, hold.GetPayees()[0].To)
 		write.Payees = []Payee{{Shard: target.options.Shard, Key: key, Currency: target.GetCurrency(key)}}
@@ -74,7 +74,11 @@ func newOpenedCluster(t *testing.T) *testCluster {
 }
 
 func TestReplayReproducesTheLostState(t *testing.T) {
-	for name, payments := range listRepeatedWrites() {
+	// The hold of a capture that takes the whole balance needs an advance, which only a replay gets.
+	cases, hold := listRepeatedWrites(), newHold(payer, "hold", farPayee, 50)
+	cases["whole balance"] = []Write{hold, newCapture(payer, "first", "hold", 20, true), newExcessCapture("rest", 980, 0)}
+	cases["whole balance with a fee"] = []Write{hold, newSplitCapture("all", farPayee, nearPayee, 997, AllowExcess)}
+	for name, payments := range cases {
 		writes := append(listOpenings(), payments...)
 		for index := range 2 * len(writes) {
 			survivingCount, losesBothShards := index/2, index%2 == 1

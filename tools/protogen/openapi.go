@@ -43,7 +43,8 @@ func convertToOpenAPI3(swagger []byte, source *descriptorpb.FileDescriptorProto)
 			}
 		}
 	}
-	requireOnePayeeForm(document.Components.Schemas["LedgerTransferBody"].Value)
+	transfer, capture := document.Components.Schemas["LedgerTransferBody"].Value, document.Components.Schemas["LedgerCaptureHoldBody"].Value
+	transfer.OneOf, capture.AnyOf = listPayeeForms(transfer, "to", "amount"), listPayeeForms(capture, "amount")
 	addStatementCSV(document)
 	if err := document.Validate(context.Background()); err != nil {
 		return nil, fmt.Errorf("validate the OpenAPI document: %w", err)
@@ -72,16 +73,15 @@ func describeResponse(schema *openapi3.Schema, messages map[*openapi3.Schema]*de
 	}
 }
 
-// requireOnePayeeForm requires either to and amount, or payees. The alternatives repeat the properties' types, since
-// generators ignore a bare list of required names.
-func requireOnePayeeForm(transfer *openapi3.Schema) {
-	payees := openapi3.NewArraySchema().WithMinItems(1)
-	payees.Items = transfer.Properties["payees"].Value.Items
-	transfer.OneOf = openapi3.SchemaRefs{
-		openapi3.NewObjectSchema().WithRequired([]string{"to", "amount"}).
-			WithPropertyRef("to", transfer.Properties["to"]).WithPropertyRef("amount", transfer.Properties["amount"]).NewRef(),
-		openapi3.NewObjectSchema().WithRequired([]string{"payees"}).WithProperty("payees", payees).NewRef(),
+// listPayeeForms returns the alternatives of a body: with the properties plainNames, or with payees. They repeat the properties'
+// types, since generators ignore a bare list of required names.
+func listPayeeForms(body *openapi3.Schema, plainNames ...string) openapi3.SchemaRefs {
+	plain, payees := openapi3.NewObjectSchema().WithRequired(plainNames), openapi3.NewArraySchema().WithMinItems(1)
+	for _, name := range plainNames {
+		plain.WithPropertyRef(name, body.Properties[name])
 	}
+	payees.Items = body.Properties["payees"].Value.Items
+	return openapi3.SchemaRefs{plain.NewRef(), openapi3.NewObjectSchema().WithRequired([]string{"payees"}).WithProperty("payees", payees).NewRef()}
 }
 
 func addStatementCSV(document *openapi3.T) {

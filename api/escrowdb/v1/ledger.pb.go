@@ -2181,7 +2181,8 @@ type Payment struct {
 	// What an adjustment or a summary adds to the held amount. It may be negative.
 	HeldChange *int64 `protobuf:"varint,45,opt,name=held_change,json=heldChange,proto3,oneof" json:"held_change,omitempty"`
 	// What a refused amount exceeded: with insufficient_funds the available balance, with rights_unavailable the rights that the
-	// deciding region could spend, and with amount_exceeds_hold or amount_exceeds_payment the rest. From cluster version 4.
+	// deciding region could spend, and with amount_exceeds_hold or amount_exceeds_payment the rest. That of an adjustment or capture
+	// includes what its hold covers. From cluster version 4.
 	AmountLimit *int64 `protobuf:"varint,60,opt,name=amount_limit,json=amountLimit,proto3,oneof" json:"amount_limit,omitempty"`
 	// The name of the API token that made an opening, deposit, freeze, unfreeze or rights change.
 	TokenName *string `protobuf:"bytes,50,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
@@ -4425,8 +4426,8 @@ type AnsweredWrite struct {
 	Request *Operation `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// Needs status, and reason or timestamp. An answer of a release without timestamp needs consistency_token.
 	Answer *WriteResponse `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
-	// For a last replay of each hold that no write has closed, after all other writes: what its adjustments and captures have left. The hold
-	// then expires if it is overdue, or reserves this amount again if only the restore has closed it.
+	// For a last replay of each hold that no write has closed, after all other writes: what its adjustments and captures have
+	// left. The hold then expires if it is overdue, or reserves this amount again if only the restore has closed it.
 	HoldRemaining *int64 `protobuf:"varint,3,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
 	// With hold_remaining, if the hold has a confirmed adjustment.
 	AdjustedHold  *AdjustedHold `protobuf:"bytes,4,opt,name=adjusted_hold,json=adjustedHold,proto3,oneof" json:"adjusted_hold,omitempty"`
