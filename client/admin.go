@@ -38,6 +38,13 @@ func (e plainStatusError) Error() string { return e.status.Message() }
 
 func (e plainStatusError) GRPCStatus() *status.Status { return e.status }
 
+// ListConfigurationChanges returns the newest changes of the configuration, oldest first. A read token suffices.
+func (c *Client) ListConfigurationChanges(ctx context.Context, options ...CallOption) ([]*pb.ConfigurationChange, error) {
+	request := new(pb.ListConfigurationChangesRequest)
+	response, err := callUnary(ctx, c, pb.LedgerClient.ListConfigurationChanges, request, c.options.AttemptTimeout, options)
+	return response.GetChanges(), err
+}
+
 // MaxReplayBatchSize is the limit on the writes in one call of [Client.ReplayWrites].
 const MaxReplayBatchSize = 1000
 

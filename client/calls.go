@@ -34,6 +34,7 @@ type callOptions struct {
 	holdTimeout                         *durationpb.Duration
 
 	allowPendingCredits bool
+	rightsRegions       []string
 }
 
 func collectOptions(options []CallOption) callOptions {
@@ -82,7 +83,7 @@ func (c *Client) CreateAccount(
 ) (*pb.WriteResponse, error) {
 	collected := collectOptions(options)
 	request := &pb.CreateAccountRequest{Id: id, Currency: currency, OpeningBalance: openingBalance, Frozen: collected.frozen}
-	request.Reference, request.Metadata = collected.reference, collected.metadata
+	request.Reference, request.Metadata, request.RightsRegions = collected.reference, collected.metadata, collected.rightsRegions
 	return c.executeWrite(ctx, collected, &pb.Operation{
 		Request: &pb.Operation_CreateAccount{CreateAccount: request},
 	})

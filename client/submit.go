@@ -158,6 +158,8 @@ func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writ
 		accountID, paymentID = request.GetFreezeAccount().GetAccountId(), &request.GetFreezeAccount().Id
 	case request.GetUnfreezeAccount() != nil:
 		accountID, paymentID = request.GetUnfreezeAccount().GetAccountId(), &request.GetUnfreezeAccount().Id
+	case request.GetSetRightsRegions() != nil:
+		accountID, paymentID = request.GetSetRightsRegions().GetAccountId(), &request.GetSetRightsRegions().Id
 	case request.GetCreateAccount() != nil:
 		return request.GetCreateAccount().GetId(), request.GetCreateAccount().GetId()
 	case request.GetGetPayment() != nil:

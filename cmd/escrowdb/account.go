@@ -20,7 +20,7 @@ func newAccountCommand() *cobra.Command {
 	command.AddCommand(newAccountCreateCommand(), newAccountGetCommand(), newAccountEntriesCommand(), newAccountHintCommand())
 	command.AddCommand(
 		newStatementCommand(), newBalanceCommand(),
-		newFreezeCommand(), newUnfreezeCommand(),
+		newFreezeCommand(), newUnfreezeCommand(), newRightsRegionsCommand(),
 	)
 	return command
 }
@@ -30,6 +30,7 @@ func newAccountCreateCommand() *cobra.Command {
 	var annotation annotationFlags
 	var currency, openingBalance string
 	var frozen bool
+	var rightsRegions []string
 	command := &cobra.Command{
 		Use:     "create ACCOUNT --currency CODE",
 		Short:   "Open an account; repeating the command is safe",
@@ -44,7 +45,7 @@ func newAccountCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if frozen {
+			if options = append(options, client.WithRightsRegions(rightsRegions...)); frozen {
 				options = append(options, client.WithFrozen())
 			}
 			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
@@ -58,6 +59,7 @@ func newAccountCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&currency, "currency", "", "currency `code` of three upper-case letters (required)")
 	command.Flags().StringVar(&openingBalance, "opening-balance", "0", "opening balance in minor `units`")
 	command.Flags().BoolVar(&frozen, "frozen", false, "freeze the account atomically with its opening")
+	command.Flags().StringSliceVar(&rightsRegions, "rights-regions", nil, "keep the rights only in these `regions`, separated by commas, the home first")
 	cobra.CheckErr(command.MarkFlagRequired("currency"))
 	return command
 }
@@ -84,14 +86,14 @@ func newAccountGetCommand() *cobra.Command {
 					if err != nil {
 						return err
 					}
-					return flags.printOutput(command.OutOrStdout(), apiJSON{account}, buildAccountTable(account), buildFreezeTable(account))
+					return flags.printOutput(command.OutOrStdout(), apiJSON{account}, buildAccountTables(account)...)
 				}
 				accounts, err := ledger.BatchGetAccounts(command.Context(), arguments)
 				if err != nil {
 					return err
 				}
 				document := apiJSON{&pb.BatchGetAccountsResponse{Accounts: accounts}}
-				return flags.printOutput(command.OutOrStdout(), document, buildAccountTable(accounts...), buildFreezeTable(accounts...))
+				return flags.printOutput(command.OutOrStdout(), document, buildAccountTables(accounts...)...)
 			})
 		},
 	}
@@ -99,6 +101,10 @@ func newAccountGetCommand() *cobra.Command {
 	command.Flags().BoolVar(&allowPendingCredits, "allow-pending-credits", false,
 		"with one account: answer sooner, possibly without the credits that other shards confirmed moments ago")
 	return command
+}
+
+func buildAccountTables(accounts ...*pb.Account) []outputTable {
+	return append([]outputTable{buildAccountTable(accounts...), buildFreezeTable(accounts...)}, buildPlacementTables(accounts...)...)
 }
 
 func buildAccountTable(accounts ...*pb.Account) outputTable {
@@ -167,10 +173,10 @@ func fetchEntries(
 }
 
 func buildEntryTable(entries []*pb.Entry) outputTable {
-	table := outputTable{{"TIME", "PAYMENT", "KIND", "AMOUNT", "COUNTERPARTY"}}
+	table := outputTable{{"TIME", "PAYMENT", "KIND", "AMOUNT", "COUNTERPARTY", "TOKEN"}}
 	for _, entry := range entries {
 		table.addRow(formatTimestamp(entry.GetTime()), entry.GetPaymentId(), entry.GetKind(), fmt.Sprintf("%+d", entry.GetAmount()),
-			cmp.Or(entry.GetCounterparty(), formatPayees(entry.GetPayees())))
+			cmp.Or(entry.GetCounterparty(), formatPayees(entry.GetPayees())), formatTokenNames(entry))
 	}
 	return table
 }

@@ -85,6 +85,18 @@ func formatTimestamp(timestamp *timestamppb.Timestamp) string {
 	return timestamp.AsTime().Format("2006-01-02T15:04:05.000Z")
 }
 
+// formatTokenNames takes a payment or an entry.
+func formatTokenNames(write interface {
+	GetTokenName() string
+	GetReplayTokenName() string
+},
+) string {
+	if replayer := write.GetReplayTokenName(); replayer != "" {
+		return fmt.Sprintf("%q, replayed by %s", write.GetTokenName(), replayer)
+	}
+	return write.GetTokenName()
+}
+
 func formatPayees(payees []*pb.Payee) string {
 	parts := make([]string, len(payees))
 	for index, payee := range payees {

@@ -78,14 +78,15 @@ func (f *apiFlags) printChanges(command *cobra.Command, page *pb.ListChangesResp
 	if f.asJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(apiJSON{page})
 	}
-	table := outputTable{{"TIME", "ACCOUNT", "ID", "KIND", "AMOUNT", "PAYEES", "RELATED", "RELEASED", "EXPIRES", "HELD_CHANGE"}}
+	table := outputTable{{"TIME", "ACCOUNT", "ID", "KIND", "AMOUNT", "PAYEES", "RELATED", "RELEASED", "EXPIRES", "HELD_CHANGE", "TOKEN"}}
 	for _, change := range page.GetChanges() {
 		var heldChange any = ""
 		if change.HeldChange != nil {
 			heldChange = change.GetHeldChange()
 		}
 		table.addRow(formatTimestamp(change.GetTime()), change.GetAccountId(), change.GetId(), change.GetKind(), change.GetAmount(),
-			formatPayees(change.GetPayees()), change.GetRelatedId(), change.GetReleased(), formatTimestamp(change.GetExpireTime()), heldChange)
+			formatPayees(change.GetPayees()), change.GetRelatedId(), change.GetReleased(), formatTimestamp(change.GetExpireTime()), heldChange,
+			formatTokenNames(change))
 	}
 	return f.printOutput(command.OutOrStdout(), nil, table)
 }

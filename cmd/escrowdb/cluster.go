@@ -106,7 +106,7 @@ func newClusterCommand() *cobra.Command {
 			return s.forEachRegion(func(region int) error { return s.reportHealthy(region, s.Rebalance(ctx, region, s.moveLimit)) })
 		}),
 		newAddCommand(), newReplaceCommand(), newDrainCommand(), newRemoveCommand(), newRestartCommand(), newUpgradeCommand(),
-		newArchiveCommand(),
+		newArchiveCommand(), newClusterHistoryCommand(),
 	)
 	return command
 }

@@ -49,10 +49,10 @@ func newUnfreezeCommand() *cobra.Command {
 }
 
 func buildFreezeTable(accounts ...*pb.Account) outputTable {
-	table := outputTable{{"ACCOUNT", "FREEZE", "TIME", "REFERENCE"}}
+	table := outputTable{{"ACCOUNT", "FREEZE", "TIME", "TOKEN", "REFERENCE"}}
 	for _, account := range accounts {
 		for _, freeze := range account.GetFreezes() {
-			table.addRow(account.GetId(), freeze.GetId(), formatTimestamp(freeze.GetTime()), strconv.Quote(freeze.GetReference()))
+			table.addRow(account.GetId(), freeze.GetId(), formatTimestamp(freeze.GetTime()), freeze.GetTokenName(), strconv.Quote(freeze.GetReference()))
 		}
 	}
 	return table

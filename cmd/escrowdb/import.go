@@ -19,7 +19,7 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Open the accounts of a CSV file; repeating the command is safe",
 		Long: "Open the accounts of a CSV file with the columns id, currency and opening_balance, in minor units.\n" +
-			"The columns frozen, reference, metadata (a JSON object) and metadata.KEY are optional. Any other needs --ignore-column.\n" +
+			"The columns frozen, rights_regions, reference, metadata (a JSON object) and metadata.KEY are optional. Any other needs --ignore-column.\n" +
 			"No account is opened unless every row is valid and the control totals match. Repeating the command is safe, and opens the missing accounts.",
 		Example: "  escrowdb import --endpoints endpoints.json accounts.csv --expect-count 2 --expect-total USD=10000 --expect-total EUR=0",
 		Args:    requireArgumentCount(1),

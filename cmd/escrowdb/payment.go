@@ -28,13 +28,13 @@ func newPaymentCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				table := outputTable{{"ID", "STATUS", "REASON", "KIND", "AMOUNT", "PAYEES", "TIME", "LIMIT"}}
+				table := outputTable{{"ID", "STATUS", "REASON", "KIND", "AMOUNT", "PAYEES", "TIME", "TOKEN", "LIMIT"}}
 				var limit any = ""
 				if payment.AmountLimit != nil {
 					limit = payment.GetAmountLimit()
 				}
 				table.addRow(payment.GetId(), payment.GetStatus(), formatReason(payment.GetReason()), payment.GetKind(),
-					payment.GetAmount(), formatPayees(payment.GetPayees()), formatTimestamp(payment.GetTime()), limit)
+					payment.GetAmount(), formatPayees(payment.GetPayees()), formatTimestamp(payment.GetTime()), formatTokenNames(payment), limit)
 				return flags.printOutput(command.OutOrStdout(), apiJSON{payment}, table)
 			})
 		},

@@ -48,6 +48,16 @@ func TestGeneratedNodeClientReadsTheBooks(t *testing.T) {
 	runProgram(t, externalDirectory, []string{"TOKEN=" + c.endpoints.Token}, "node", arguments...)
 }
 
+func TestGeneratedNodeClientPlacesRightsAndLiftsFreezesWithinItsScopes(t *testing.T) {
+	c := getSharedCluster(t)
+	var environment []string
+	for _, scope := range []string{"funding", "payments", "freezes"} {
+		environment = append(environment, strings.ToUpper(scope)+"="+c.runCommandLine(t, "token create "+scope+" --expires 1h --scope "+scope))
+	}
+	url := c.endpoints.Regions["us"].Nodes[0].HTTP
+	runProgram(t, externalDirectory, environment, "node", "access_flow.js", generateNodeClient(t, url), url, newID("us"))
+}
+
 func TestGeneratedNodeClientRunsTheCardFlow(t *testing.T) {
 	c := getSharedCluster(t)
 	url, payer, payee := c.endpoints.Regions["us"].Nodes[0].HTTP, newID("us"), newID("eu")

@@ -115,6 +115,8 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 		{"FreezeAccount", `{"id": "us.freeze"}`, 200},
 		{"UnfreezeAccount", `{"id": "us.unfreeze"}`, 200},
 		{"SetPlacementHint", `{}`, 200},
+		{"SetRightsRegions", `{"id": "us.regions", "rights_regions": ["us"]}`, 200},
+		{"ListConfigurationChanges", `{}`, 200},
 		{"BatchGetAccounts", `{"ids": ["ACCOUNT"]}`, 200},
 		{"GetBalance", `{"time": "2027-01-01T00:00:00Z"}`, 200},
 		{"GetStatement", `{"start_time": "2020-01-01T00:00:00Z", "page_size": 5}`, 200},

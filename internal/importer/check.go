@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"io"
 	"slices"
+	"strings"
 
 	"woodhaven.example/escrowdb/internal/annotation"
 )
@@ -53,11 +54,13 @@ type fingerprint struct {
 
 func newFingerprint(seed maphash.Seed, row *Row) fingerprint {
 	type body struct {
-		currency, annotation string
-		openingBalance       int64
-		frozen               bool
+		currency, annotation, rightsRegions string
+		openingBalance                      int64
+		frozen                              bool
 	}
-	bodyHash := maphash.Comparable(seed, body{row.Currency, string(annotation.Encode(row.Reference, row.Metadata)), row.OpeningBalance, row.Frozen})
+	bodyHash := maphash.Comparable(seed, body{
+		row.Currency, string(annotation.Encode(row.Reference, row.Metadata)), strings.Join(row.RightsRegions, " "), row.OpeningBalance, row.Frozen,
+	})
 	return fingerprint{maphash.String(seed, row.ID), uint32(bodyHash), uint32(row.Line)}
 }
 

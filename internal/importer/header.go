@@ -15,6 +15,7 @@ const (
 	frozenColumn
 	referenceColumn
 	metadataColumn
+	rightsRegionsColumn
 
 	requiredColumnCount = frozenColumn
 )
@@ -22,7 +23,7 @@ const (
 // metadataPrefix starts the name of a column that holds one entry of the metadata.
 const metadataPrefix = "metadata."
 
-var columnNames = [...]string{"id", "currency", "opening_balance", "frozen", "reference", "metadata"}
+var columnNames = [...]string{"id", "currency", "opening_balance", "frozen", "reference", "metadata", "rights_regions"}
 
 // header maps columns to the indexes of a row's cells.
 type header struct {
@@ -114,7 +115,7 @@ func (h *header) addColumn(cell string, ignoredColumns []string) error {
 // mayBeTruncated reports whether value, in the cell at index, may be a prefix of another valid value with the same control totals.
 func (h *header) mayBeTruncated(index int, value string) bool {
 	switch index {
-	case h.cellIndexes[idColumn], h.cellIndexes[referenceColumn]:
+	case h.cellIndexes[idColumn], h.cellIndexes[referenceColumn], h.cellIndexes[rightsRegionsColumn]:
 		return true
 	case h.cellIndexes[frozenColumn], h.cellIndexes[metadataColumn]:
 		return isBlank(value)

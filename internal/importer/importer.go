@@ -196,7 +196,7 @@ func (i *importer) submitBatch() (*batch, error) {
 			operations[position] = &pb.Operation{Request: &pb.Operation_CreateAccount{
 				CreateAccount: &pb.CreateAccountRequest{
 					Id: row.ID, Currency: row.Currency, OpeningBalance: row.OpeningBalance,
-					Frozen: row.Frozen, Reference: row.Reference, Metadata: row.Metadata,
+					Frozen: row.Frozen, Reference: row.Reference, Metadata: row.Metadata, RightsRegions: row.RightsRegions,
 				},
 			}}
 		}

@@ -85,6 +85,12 @@ func TestOptionalColumns(t *testing.T) {
 	}, rows)
 }
 
+func TestRightsRegionsColumn(t *testing.T) {
+	rows, err := readAll(strings.NewReader(addColumn("Rights Regions") + "us.a,USD,1,EU us\nus.b,USD,1,\"us, eu\"\nus.c,USD,1,\n"))
+	require.NoError(t, err)
+	require.Equal(t, [][]string{{"eu", "us"}, {"us", "eu"}, nil}, [][]string{rows[0].RightsRegions, rows[1].RightsRegions, rows[2].RightsRegions})
+}
+
 func TestErrorsNameLineAndColumn(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                 "found no header",
@@ -113,10 +119,13 @@ func TestErrorsNameLineAndColumn(t *testing.T) {
 		plainHeader + "us.a,USD,12\uFEFF50\n":                                  `line 2 has a byte order mark (U+FEFF) before "50"`,
 		plainHeader + "us.a,USD,1\uFEFF" + plainHeader + "us.b,USD,x\n":        `line 3, column 3: opening_balance is "x"`,
 
-		addColumn("frozen") + "us.a,USD,1,maybe\n":   `line 2, column 4: frozen is "maybe"`,
-		addColumn("frozen") + "us.a,USD,1,":          `line 2, column 4: frozen is "" and has no line break`,
-		addColumn("Is Frozen") + "us.a,USD,1,true\n": `line 1: the columns ["Is Frozen"] are unknown`,
-		plainHeader + addColumn("blocked"):           `line 2: the columns ["blocked"] are unknown`,
+		addColumn("rights_regions") + "us.a,USD,1,us us\n": `line 2, column 4: rights_regions is "us us"`,
+		addColumn("rights_regions") + "us.a,USD,1,mars\n":  `line 2, column 4: rights_regions is "mars"`,
+		addColumn("rights_regions") + "us.a,USD,1,us":      `line 2, column 4: rights_regions is "us" and has no line break`,
+		addColumn("frozen") + "us.a,USD,1,maybe\n":         `line 2, column 4: frozen is "maybe"`,
+		addColumn("frozen") + "us.a,USD,1,":                `line 2, column 4: frozen is "" and has no line break`,
+		addColumn("Is Frozen") + "us.a,USD,1,true\n":       `line 1: the columns ["Is Frozen"] are unknown`,
+		plainHeader + addColumn("blocked"):                 `line 2: the columns ["blocked"] are unknown`,
 
 		addColumn("reference") + "us.a,USD,1,M\xfcller\n":                   "save the file as CSV UTF-8",
 		addColumn("reference") + "us.a,USD,1," + strings.Repeat("x", 257):   "at most 256 bytes",

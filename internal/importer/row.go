@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"google.golang.org/grpc/status"
@@ -25,6 +26,7 @@ type Row struct {
 	Frozen         bool
 	Reference      string
 	Metadata       map[string]string
+	RightsRegions  []string
 }
 
 // RowError is a defect of one row. Reading can continue after it.
@@ -98,6 +100,8 @@ func (r *Row) setColumn(column int, value string, schema *Schema) (err error) {
 		r.OpeningBalance, err = money.ParseAmount(columnNames[column], value, 0)
 	case frozenColumn:
 		r.Frozen, err = parseFrozen(value)
+	case rightsRegionsColumn:
+		r.RightsRegions, err = parseRightsRegions(value, schema.Regions)
 	case referenceColumn:
 		r.Reference, err = value, validateAnnotation(value, nil)
 	case metadataColumn:
@@ -130,6 +134,17 @@ func parseFrozen(value string) (bool, error) {
 	default:
 		return false, fmt.Errorf("frozen is %q, expected true or false, yes or no, or 1 or 0", value)
 	}
+}
+
+// parseRightsRegions accepts spaces, commas and semicolons between the names.
+func parseRightsRegions(value string, regions []string) (names []string, _ error) {
+	for name := range strings.FieldsFuncSeq(strings.ToLower(value), func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' }) {
+		if !slices.Contains(regions, name) || slices.Contains(names, name) {
+			return nil, fmt.Errorf("rights_regions is %q, expected distinct regions among %s, separated by spaces", value, strings.Join(regions, ", "))
+		}
+		names = append(names, name)
+	}
+	return names, nil
 }
 
 // parseMetadata uses protojson because it rejects a repeated key and an unpaired surrogate, which encoding/json accepts.
