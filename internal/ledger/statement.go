@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -27,40 +29,28 @@ func (k SortKey) compare(other SortKey) int {
 }
 
 const (
-	// blockSize is the number of postings per blockSummary. A block ends at an anchor.
+	// blockSize is the number of postings per cached rangeSummary. A block ends at an anchor.
 	blockSize = 2 * anchorInterval
-	// maxCachedSummaries is the size at which a SummaryCache is emptied: 16 MiB, for 134 million postings.
-	maxCachedSummaries = 1 << 19
+	// maxCachedSummaries is the size at which a SummaryCache is emptied: about 24 MiB, for 100 million postings.
+	maxCachedSummaries = 400_000
 )
 
-// blockSummary describes the entries among blockSize consecutive postings of an account.
-type blockSummary struct {
+// rangeSummary bounds the timestamps of the entries among consecutive postings of an account, and has their sum.
+type rangeSummary struct {
 	earliest, latest cut.Timestamp
 	change           money.Sum
 }
 
-func (s *blockSummary) contains(timestamp cut.Timestamp) bool {
+func (s *rangeSummary) contains(timestamp cut.Timestamp) bool {
 	return s.earliest <= timestamp && timestamp <= s.latest
 }
 
 // SummaryCache keeps the block summaries of the accounts whose statements were read. The zero value is empty.
-type SummaryCache struct {
-	byAccount    map[AccountKey]*[]blockSummary
-	summaryCount int
-}
+type SummaryCache struct{ summaries map[blockID]rangeSummary }
 
-func (c *SummaryCache) getSummaries(key AccountKey, blockCount int) *[]blockSummary {
-	summaries := c.byAccount[key]
-	if summaries != nil {
-		return summaries
-	}
-	if c.byAccount == nil || c.summaryCount > maxCachedSummaries {
-		*c = SummaryCache{byAccount: map[AccountKey]*[]blockSummary{}}
-	}
-	if summaries = new([]blockSummary); blockCount > 0 {
-		c.byAccount[key] = summaries
-	}
-	return summaries
+type blockID struct {
+	account AccountKey
+	number  uint32
 }
 
 // StatementQuery selects one page of a statement.
@@ -81,90 +71,204 @@ type StatementQuery struct {
 // Statement computes one page of an account's entries in timestamp order. It runs in steps, between which the ledger
 // may change.
 //
-// An account's chain is in order of arrival, which is timestamp order except for replication lag and late merges. So
-// most blocks of the chain lie wholly on one side of any timestamp, and their summaries stand in for them. A page
-// reads only the blocks that contain a boundary or one of its entries. The summaries are computed by the first
-// statement of an account, and cost ordinary payments nothing.
+// An account's chain is in order of arrival, which is timestamp order except for replication lag and late merges. So most
+// ranges of the chain lie wholly on one side of any timestamp, and their summaries stand in for them. A page divides and reads
+// only the ranges that contain a boundary or one of its entries. Subtotals summarize a range without a read of its postings. Where
+// there are none, the first statement of an account summarizes each block, which costs ordinary payments nothing.
 type Statement struct {
 	// Opening, BeforePage and Closing are the balances before Start, First and End.
 	Opening, BeforePage, Closing money.Sum
 	// Records holds the page's entries, in order.
 	Records []*Record
 
-	ledger    *Ledger
-	query     StatementQuery
-	cache     *SummaryCache
-	summaries *[]blockSummary
-	isPlanned bool
-	// boundaryBlocks must all be read. innerBlocks lie between First and the end of the listing, in its order.
-	boundaryBlocks, innerBlocks []int
+	ledger *Ledger
+	query  StatementQuery
+	cache  *SummaryCache
+	// All of required must be processed. inner lies between First and the end of the listing, in its order if isSorted is set.
+	required, inner []postingRange
+	isSorted        bool
 }
+
+// postingRange is the postings from the ordinal first to last.
+type postingRange struct {
+	first, last uint64
+	// The change is unknown if latest is math.MaxUint64.
+	rangeSummary
+	// openingBalance precedes first. It is set for the action splitAtSubtotals.
+	openingBalance int64
+	action         rangeAction
+	// isCounted means that the balances include the range, and that the listing has all its entries.
+	isCounted bool
+	// isLagging means that earliest is a loose bound, as during a partition. The summaries of the blocks are exact, and cached.
+	isLagging bool
+}
+
+type rangeAction uint8
+
+const (
+	splitAtSubtotals rangeAction = iota
+	splitAtBlock
+	summarizeBlock
+	readPostings
+)
 
 // StartStatement starts a page of a statement.
 func (l *Ledger) StartStatement(query StatementQuery, cache *SummaryCache) *Statement {
-	return &Statement{ledger: l, query: query, cache: cache, summaries: cache.getSummaries(query.Account, int(query.PostingCount/blockSize))}
+	whole := postingRange{first: 1, last: query.PostingCount, rangeSummary: rangeSummary{latest: math.MaxUint64}}
+	return &Statement{ledger: l, query: query, cache: cache, required: []postingRange{whole}}
 }
 
-// fileReadCost is the cost of a read from the page cache, in units of decoding one posting.
-const fileReadCost = 32
+const (
+	// fileReadCost is the cost of a read from the page cache, in units of decoding one posting.
+	fileReadCost = 32
+	// maxSplitCount is the most parts of one split at subtotals, which are fetched at the same time.
+	maxSplitCount = 16
+	// A range is lagging if its floor was maxFloorLag behind the clock. Up to maxLaggingRangeSize, it is split at blocks.
+	maxFloorLag         = uint64(10 * time.Second)
+	maxLaggingRangeSize = 4 * blockSize
+)
 
-// RunStep decodes about budget postings, or fewer if they take file reads, and reports whether the page is complete.
-// It may be called again after an archive.Miss.
+// RunStep decodes about budget postings, or fewer if they take file reads, and reports whether the page is complete. It may be
+// called again after an archive.Miss. It continues with other ranges after one, so that they are fetched at the same time.
 func (s *Statement) RunStep(budget int) (done bool, err error) {
 	firstReadCount := s.ledger.countFileReads()
-	for ; budget > fileReadCost*(s.ledger.countFileReads()-firstReadCount) && err == nil; budget -= blockSize {
-		switch {
-		case len(*s.summaries) < int(s.query.PostingCount/blockSize):
-			err = s.summarizeNextBlock()
-		case !s.isPlanned:
-			s.planReads()
-		case len(s.boundaryBlocks) > 0:
-			if err = s.readBlock(s.boundaryBlocks[0], true); err == nil {
-				s.boundaryBlocks = s.boundaryBlocks[1:]
-			}
-		case len(s.innerBlocks) > 0 && s.canPageInclude(s.getLeadingKey(s.innerBlocks[0])):
-			if err = s.readBlock(s.innerBlocks[0], false); err == nil {
-				s.innerBlocks = s.innerBlocks[1:]
-			}
-		default:
-			return true, nil
+	var missed []postingRange
+	var missedEntryCount uint64
+	for budget > fileReadCost*(s.ledger.countFileReads()-firstReadCount) && archive.IgnoreMiss(err) == nil {
+		next, found := s.takeRange(missedEntryCount)
+		if !found {
+			done = err == nil
+			break
+		}
+		cost, rangeErr := s.processRange(next)
+		if budget -= cost; rangeErr != nil {
+			missed, err = append(missed, next), archive.SelectError(err, rangeErr)
+		}
+		if rangeErr != nil && next.isCounted {
+			missedEntryCount += next.last - next.first + 1
 		}
 	}
-	return false, err
+	for _, unfinished := range slices.Backward(missed) {
+		s.addRange(unfinished)
+	}
+	return done, err
 }
 
-func (s *Statement) summarizeNextBlock() error {
-	summary, skipped := blockSummary{earliest: math.MaxUint64}, uint64(len(*s.summaries))*blockSize
-	err := s.ledger.visitPostings(s.query.Account, skipped+1, skipped+blockSize, func(_ uint64, record *Record) {
-		if record.IsEntry() {
-			summary.earliest, summary.latest = min(summary.earliest, record.Timestamp), max(summary.latest, record.Timestamp)
-			summary.change = summary.change.AddAmount(record.GetBalanceChange())
+// takeRange removes the next range to process. missedEntryCount entries of the listing are being fetched.
+func (s *Statement) takeRange(missedEntryCount uint64) (next postingRange, found bool) {
+	if count := len(s.required); count > 0 {
+		next, s.required = s.required[count-1], s.required[:count-1]
+		return next, true
+	}
+	if !s.isSorted {
+		s.isSorted = true
+		slices.SortStableFunc(s.inner, func(a, b postingRange) int {
+			return cmp.Or(s.compareKeys(s.getLeadingKey(&a), s.getLeadingKey(&b)), s.compareKeys(SortKey{Offset: a.first}, SortKey{Offset: b.first}))
+		})
+	}
+	if len(s.inner) == 0 || missedEntryCount > uint64(s.query.Limit) || !s.canPageInclude(s.getLeadingKey(&s.inner[0])) {
+		return next, false
+	}
+	next, s.inner = s.inner[0], s.inner[1:]
+	return next, true
+}
+
+func (s *Statement) addRange(added postingRange) {
+	if added.isCounted && (added.action == splitAtSubtotals || added.action == readPostings) {
+		s.inner, s.isSorted = append(s.inner, added), false
+	} else {
+		s.required = append(s.required, added)
+	}
+}
+
+// addSummarizedRange counts a range that contains no boundary, and keeps it if it may have an entry of the listing.
+func (s *Statement) addSummarizedRange(added postingRange) {
+	if !added.isCounted && !added.contains(s.query.Start) && !added.contains(s.query.First.Timestamp) && !added.contains(s.query.End) {
+		if added.isCounted = s.addChange(SortKey{Timestamp: added.earliest}, added.change); !added.isCounted {
+			return
 		}
-	})
+	}
+	s.addRange(added)
+}
+
+// processRange changes nothing if it fails.
+func (s *Statement) processRange(next postingRange) (cost int, _ error) {
+	size := next.last + 1 - next.first
+	switch {
+	case next.action == splitAtSubtotals && size > subtotalInterval && (!next.isLagging || size > maxLaggingRangeSize):
+		return maxSplitCount, s.splitAtSubtotals(next)
+	case next.action == splitAtSubtotals && size > subtotalInterval, next.action == splitAtBlock:
+		next.action = splitAtBlock
+		block := next
+		if block.last, block.action = min(next.last, (next.first+blockSize-1)/blockSize*blockSize), summarizeBlock; block.last < next.last {
+			next.first = block.last + 1
+			s.addRange(next)
+		}
+		if block.last+1-block.first < blockSize {
+			block.action = readPostings
+		}
+		s.addRange(block)
+		return 0, nil
+	case next.action == summarizeBlock:
+		return s.summarizeBlock(next)
+	default:
+		return int(size), s.readRange(next)
+	}
+}
+
+func (s *Statement) splitAtSubtotals(whole postingRange) (err error) {
+	interval := uint64(subtotalInterval)
+	for whole.last-whole.first >= maxSplitCount*interval {
+		interval *= anchorInterval / subtotalInterval
+	}
+	var ends []subtotal
+	for ordinal := (whole.first + interval - 1) / interval * interval; ordinal < whole.last; ordinal += interval {
+		end, findErr := s.ledger.findSubtotal(s.query.Account, ordinal)
+		if err = archive.SelectError(err, findErr); end.link != 0 && end.balance >= 0 {
+			ends = append(ends, end)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	*s.summaries = append(*s.summaries, summary)
-	s.cache.summaryCount++
+	if len(ends) == 0 {
+		whole.action = splitAtBlock
+		s.addRange(whole)
+		return nil
+	}
+	for _, end := range ends {
+		part, change := whole, end.balance-whole.openingBalance
+		part.last, part.latest, part.change = end.ordinal, min(whole.latest, end.clock), money.NewSum(change)
+		s.addSummarizedRange(part)
+		whole.first, whole.earliest = end.ordinal+1, max(whole.earliest, end.floor+1)
+		whole.openingBalance, whole.change = end.balance, whole.change.AddAmount(-change)
+		whole.isLagging = end.clock > end.floor+maxFloorLag
+	}
+	s.addSummarizedRange(whole)
 	return nil
 }
 
-func (s *Statement) planReads() {
-	s.isPlanned = true
-	query := &s.query
-	summaries := (*s.summaries)[:query.PostingCount/blockSize]
-	for block := range summaries {
-		summary := &summaries[block]
-		if summary.contains(query.Start) || summary.contains(query.First.Timestamp) || summary.contains(query.End) {
-			s.boundaryBlocks = append(s.boundaryBlocks, block)
-		} else if s.addChange(SortKey{Timestamp: summary.earliest}, summary.change) {
-			s.innerBlocks = append(s.innerBlocks, block)
-		}
+func (s *Statement) summarizeBlock(block postingRange) (cost int, err error) {
+	id := blockID{s.query.Account, uint32(block.last / blockSize)}
+	summary, isCached := s.cache.summaries[id]
+	if cost = 1; !isCached {
+		cost, summary = blockSize, rangeSummary{earliest: math.MaxUint64}
+		err = s.ledger.visitPostings(s.query.Account, block.first, block.last, func(_ uint64, record *Record) {
+			if record.IsEntry() {
+				summary.earliest, summary.latest = min(summary.earliest, record.Timestamp), max(summary.latest, record.Timestamp)
+				summary.change = summary.change.AddAmount(record.GetBalanceChange())
+			}
+		})
 	}
-	if query.PostingCount%blockSize != 0 {
-		s.boundaryBlocks = append(s.boundaryBlocks, len(summaries))
+	if err != nil {
+		return cost, err
 	}
-	slices.SortFunc(s.innerBlocks, func(a, b int) int { return s.compareKeys(s.getLeadingKey(a), s.getLeadingKey(b)) })
+	if s.cache.summaries == nil || len(s.cache.summaries) > maxCachedSummaries {
+		s.cache.summaries = map[blockID]rangeSummary{}
+	}
+	s.cache.summaries[id], block.rangeSummary, block.action = summary, summary, readPostings
+	s.addSummarizedRange(block)
+	return cost, nil
 }
 
 // compareKeys compares in the order of the listing.
@@ -175,12 +279,12 @@ func (s *Statement) compareKeys(a, b SortKey) int {
 	return a.compare(b)
 }
 
-// getLeadingKey returns a key that precedes all entries of a block in the order of the listing.
-func (s *Statement) getLeadingKey(block int) SortKey {
+// getLeadingKey returns a key that precedes all entries of a range in the order of the listing.
+func (s *Statement) getLeadingKey(postings *postingRange) SortKey {
 	if s.query.NewestFirst {
-		return SortKey{Timestamp: (*s.summaries)[block].latest + 1}
+		return SortKey{Timestamp: postings.latest + 1}
 	}
-	return SortKey{Timestamp: (*s.summaries)[block].earliest}
+	return SortKey{Timestamp: postings.earliest}
 }
 
 // addChange adds a change at key to the balances that include it, and reports whether the listing has key from First on.
@@ -203,13 +307,12 @@ func (s *Statement) canPageInclude(key SortKey) bool {
 	return len(s.Records) < s.query.Limit || (len(s.Records) > 0 && s.compareKeys(key, s.Records[len(s.Records)-1].GetSortKey()) <= 0)
 }
 
-// readBlock merges a block's entries into the page. Those of a boundary block are not in the balances yet.
-func (s *Statement) readBlock(block int, isBoundary bool) error {
-	skipped := uint64(block) * blockSize
-	records, err := s.ledger.ListPostings(s.query.Account, skipped+1, int(min(blockSize, s.query.PostingCount-skipped)))
+// readRange merges the entries of a range into the page.
+func (s *Statement) readRange(postings postingRange) error {
+	records, err := s.ledger.ListPostings(s.query.Account, postings.first, int(postings.last+1-postings.first))
 	for index := range records {
 		record := &records[index]
-		if record.IsEntry() && (!isBoundary || s.addChange(record.GetSortKey(), money.NewSum(record.GetBalanceChange()))) {
+		if record.IsEntry() && (postings.isCounted || s.addChange(record.GetSortKey(), money.NewSum(record.GetBalanceChange()))) {
 			s.Records = append(s.Records, record)
 		}
 	}
