@@ -96,7 +96,7 @@ func (r *Repair) listOtherMembers() []ObjectID {
 	if section.isParity() {
 		section, group = section-dataSectionCount, r.id.Index
 	}
-	members := []ObjectID{{r.id.SelectSection(section + dataSectionCount), group}}
+	members := []ObjectID{{r.id.SelectSection(section.GetParity()), group}}
 	for index := range uint64(objectsPerGroup) {
 		members = append(members, ObjectID{r.id.SelectSection(section), group*objectsPerGroup + index})
 	}

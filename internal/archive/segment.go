@@ -25,6 +25,9 @@ const (
 	objectPayloadSize = pagesPerObject * pagePayloadSize
 )
 
+// GetParity returns the section with the parity of s.
+func (s Section) GetParity() Section { return s + dataSectionCount }
+
 func (s Section) isParity() bool { return s > dataSectionCount }
 
 // Segment describes the objects of a verified upload. Its Location has no Section.

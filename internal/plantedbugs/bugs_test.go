@@ -59,6 +59,12 @@ var plantedBugs = []plantedBug{
 	{"delete_before_verification", "archive", []substitution{
 		{"archive/upload.go", "err == nil && bytes.Equal(data, o.data)", "true || bytes.Equal(data, o.data)"},
 	}},
+	{"ignore_peer_postings", "archive", []substitution{
+		{"ledger/peer_lookup.go", "lookups.answers[id] = items", "lookups.answers[id] = items[:0]"},
+	}},
+	{"subtotal_of_incomplete_history", "archive,catch_up", []substitution{
+		{"ledger/subtotal.go", "!isIncomplete && !isBackfilled", "!isIncomplete || isBackfilled"},
+	}},
 	{"propose_without_evidence", "archive", []substitution{
 		{"ledger/command.go", "append(entry, write.evidence...)", "append(entry, write.evidence[:0]...)"},
 	}},

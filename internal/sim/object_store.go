@@ -10,7 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/archive"
 )
 
-// archiveFault makes odd seeds archive tiny segments, in stores that fail. It draws from a generator of its own.
+// archiveFault makes odd seeds archive tiny segments, in stores that fail and lose objects. It draws from a generator of its own.
 const archiveFault = "archive"
 
 // storeTimeout ends a request that hangs.
@@ -37,6 +37,7 @@ type objectStore struct {
 	objects  map[string][]byte
 	maxDelay time.Duration
 	fault    storeFault
+	damage   objectDamage
 }
 
 // enableArchive gives every region an object store. It must precede the start of the nodes' processes.
@@ -44,6 +45,7 @@ func (s *simulation) enableArchive(localHistory uint64, random source) {
 	s.scenario.tuning.LocalHistory = localHistory
 	for _, home := range s.regions {
 		home.store = &objectStore{random: random, objects: map[string][]byte{}, maxDelay: drawLogUniform(random, 200*time.Microsecond, 20*time.Millisecond)}
+		home.store.damage = objectDamage{spared: map[string]bool{}, originals: map[string][]byte{}}
 	}
 	s.logger.Info("archive", "local_history", localHistory)
 }
@@ -62,6 +64,10 @@ func (s *simulation) drawArchive() {
 				home.store.fault = storeFault(1 + random.IntN(int(storeFaultCount)-1))
 				s.logger.Info("fault", "kind", archiveFault, "region", index, "store_fault", home.store.fault)
 				s.counters["sim_fault_"+archiveFault]++
+			}
+			if s.client.isLoading {
+				// Only one region depends on the others, so that no two lose the same bytes.
+				home.store.damageUpload(index == 0 && len(s.regions) > 1 && random.drawChance(0.5))
 			}
 			s.scheduleAfter(max(drawLogUniform(random, 50*time.Millisecond, 2*time.Second), s.client.suspendedUntil-s.now), changeFault)
 		}
@@ -117,7 +123,7 @@ func (o *objectStore) damageCopy(data []byte) []byte {
 // PutObject implements archive.Store.
 func (c storeClient) PutObject(name string, data []byte, done func(err error)) {
 	c.runRequest(func(fault storeFault) error {
-		if fault != storeLosingWrites {
+		if c.store.observePut(name); fault != storeLosingWrites {
 			c.store.objects[name] = slices.Clone(data)
 		} else if c.store.random.drawChance(0.5) {
 			c.store.objects[name] = c.store.damageCopy(data)

@@ -188,6 +188,7 @@ func (s *simulation) runPhases() {
 	s.verifyCluster()
 	injector.verifyRepairs()
 	if injector.losesRegion && !s.options.ChangeMembership && s.recreationDelay == 0 {
+		s.undoObjectDamage()
 		s.loseAndRestoreRegion()
 	}
 	for _, node := range s.nodes {
