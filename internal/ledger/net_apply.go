@@ -230,11 +230,17 @@ func (l *Ledger) foldBlock(pending *fold, block int) {
 	pending.isFolded[block] = true
 	table, regionCount := &l.accounts, len(l.origins)
 	reader := runReader{rest: pending.net.getBlockRecords(blockRange{block, block + 1})}
+	keys, additions := make([]AccountKey, 0, additionsPerBlock), make([]cellAddition, 0, additionsPerBlock)
 	for reader.readAddition() {
-		key, column := splitCell(reader.target, l.countColumns())
-		if addition := reader.addition; !table.contains(key) {
+		if key, column := splitCell(reader.target, l.countColumns()); table.contains(key) {
+			keys, additions = append(keys, key), append(additions, cellAddition{cell(column), reader.addition})
+		} else {
 			l.foldErr = fmt.Errorf("%w: a net change is for unknown account %d", ErrInvariant, key)
-		} else if account := table.getRow(key); column < regionCount {
+		}
+	}
+	l.PrefetchRows(keys)
+	for index, key := range keys {
+		if account, column, addition := table.getRow(key), int(additions[index].target), additions[index].addition; column < regionCount {
 			table.setShare(key, account, column, table.getShare(key, account, column).Add(addition))
 		} else {
 			table.setHeld(key, account, column-regionCount, table.getHeld(key, account, column-regionCount).Add(addition))

@@ -232,6 +232,9 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	p.urgentReviews.visitDue(now, p.reviewOwnAccount)
 	p.busyReviews.visitDue(now, p.reviewOwnAccount)
 	p.lazyReviews.visitDue(now, p.reviewOwnAccount)
+	if p.Shard.IsFolding() {
+		return // Ordinary accounts are many, and each of them can wait.
+	}
 	p.ordinaryReviews.visitDue(now, p.reviewOwnAccount)
 	p.prefetches.visitDue(now, func(account ledger.AccountKey, home int) { p.returns.add(account, home) })
 	p.returns.visitDue(now, func(account ledger.AccountKey, home int) {

@@ -45,6 +45,7 @@ func (m *model) GetView(account ledger.AccountKey) View {
 	return View{Shares: *m.shares[account], Reachable: [config.MaxRegions]bool{true, true, true, true, true}}
 }
 
+func (m *model) IsFolding() bool                              { return false }
 func (m *model) PreloadViews([]ledger.AccountKey)             {}
 func (m *model) GetCurrency(ledger.AccountKey) money.Currency { return 0 }
 func (m *model) GetProgress(int) cut.Timestamp                { return cut.Timestamp(m.now) }

@@ -28,6 +28,8 @@ type View struct {
 // Shard is what a Policy may read and do. It is the leader of one shard in one region.
 type Shard interface {
 	GetView(account ledger.AccountKey) View
+	// IsFolding reports whether GetView must first fold a net change into the account, which takes a hundred times as long.
+	IsFolding() bool
 	// PreloadViews overlaps the cache misses of the GetView calls that follow.
 	PreloadViews(accounts []ledger.AccountKey)
 	GetCurrency(account ledger.AccountKey) money.Currency

@@ -34,6 +34,9 @@ func newPlacer(borrower *Borrower, lender *Lender) *Placer {
 // GetView implements rights.Shard.
 func (p *Placer) GetView(key ledger.AccountKey) rights.View { return p.borrower.getView(key) }
 
+// IsFolding implements rights.Shard.
+func (p *Placer) IsFolding() bool { return p.ledger.IsFolding() }
+
 // PreloadViews implements rights.Shard.
 func (p *Placer) PreloadViews(keys []ledger.AccountKey) { p.ledger.PrefetchRows(keys) }
 
