@@ -12,6 +12,8 @@ import (
 const (
 	// accrualLimit is the longest time whose share can be spent at once.
 	accrualLimit = 10 * time.Millisecond
+	// urgentAccrualLimit is the same for a Budget with IsUrgent. The ticks of a saturated leader are about 35 ms apart.
+	urgentAccrualLimit = 5 * accrualLimit
 	// minStepCost bounds the number of steps in a slice when the clock does not advance, as in the simulator.
 	minStepCost = 100 * time.Microsecond
 	// maxStepCost keeps a pause of the machine or the disk during a step from stopping all background work afterwards.
@@ -35,6 +37,8 @@ type Step func() (hasMore bool)
 type Budget struct {
 	// ReadClock returns the monotonic time. It is called on the lanes too.
 	ReadClock func() time.Duration
+	// IsUrgent keeps the share when ticks are late. Otherwise it falls as the node saturates.
+	IsUrgent bool
 
 	offers []Step
 	// stepCount selects the next offer.
@@ -50,7 +54,11 @@ func (b *Budget) OfferStep(step Step) { b.offers = append(b.offers, step) }
 // RunSlice accrues share of the time since its last call, spends it on the offered steps, and drops the offers. It
 // reports whether any of them had work left.
 func (b *Budget) RunSlice(now time.Duration, share float64) (isLimited bool) {
-	b.balance = min(b.balance+time.Duration(share*float64(now-b.accrualTime)), time.Duration(share*float64(accrualLimit)))
+	elapsed, limit := now-b.accrualTime, accrualLimit
+	if b.IsUrgent {
+		limit = min(max(elapsed, limit), urgentAccrualLimit)
+	}
+	b.balance = min(b.balance+time.Duration(share*float64(elapsed)), time.Duration(share*float64(limit)))
 	b.accrualTime = now
 	for ; b.balance > 0 && len(b.offers) > 0; b.stepCount++ {
 		if index := b.stepCount % len(b.offers); !b.runStep(b.offers[index]) {
@@ -62,8 +70,11 @@ func (b *Budget) RunSlice(now time.Duration, share float64) (isLimited bool) {
 	return isLimited
 }
 
+// HasTime reports whether TryStep would run a step.
+func (b *Budget) HasTime() bool { return b.balance > 0 }
+
 // TryStep runs step between two slices, if the last one left time over. It reports whether the task still has work.
-func (b *Budget) TryStep(step Step) (hasMore bool) { return b.balance <= 0 || b.runStep(step) }
+func (b *Budget) TryStep(step Step) (hasMore bool) { return !b.HasTime() || b.runStep(step) }
 
 func (b *Budget) runStep(step Step) (hasMore bool) {
 	startTime := b.readClock()

@@ -36,6 +36,22 @@ func (n *testNode) runTick(steps ...Step) (sliceDuration time.Duration) {
 	return n.now - startTime
 }
 
+func TestOnlyAnUrgentBudgetKeepsItsShareWhenTicksAreLate(t *testing.T) {
+	for isUrgent, expectedCounts := range map[bool][]int{false: {50, 50, 50}, true: {50, 175, 250}} {
+		budget, now := Budget{IsUrgent: isUrgent}, time.Duration(0)
+		for index, elapsed := range []time.Duration{accrualLimit, 35 * time.Millisecond, time.Minute} {
+			stepCount := 0
+			budget.OfferStep(func() bool {
+				stepCount++
+				return true
+			})
+			now += elapsed
+			require.True(t, budget.RunSlice(now, 0.5))
+			require.Equal(t, expectedCounts[index], stepCount)
+		}
+	}
+}
+
 func TestTasksAndTheirDiskWorkShareOneBudget(t *testing.T) {
 	n, lanes := newTestNode(), new(storage.InlineScheduler)
 	scheduler := n.WrapScheduler(lanes)

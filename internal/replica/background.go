@@ -9,6 +9,8 @@ const (
 	idleBackgroundShare = 0.4
 	// History reads get the same share again, but at least minHistoryReadShare, since the feed must keep up with the payments.
 	minHistoryReadShare = 0.15
+	// recoveryShare stages about 28 MB of net changes per second. The 5 s convergence depends on it.
+	recoveryShare = 0.5
 )
 
 // postingActivity is the sum of the history digests of the node's shards, and when it last changed.
@@ -23,8 +25,11 @@ func (h *Host) runBackgroundSlice() {
 		h.Background.DropOffers()
 		h.HistoryReads.DropOffers()
 		h.Backfill.DropOffers()
+		h.Recovery.DropOffers()
 		return
 	}
+	h.router.OfferResends()
+	h.Recovery.RunSlice(h.Now, recoveryShare)
 	h.directory.Tick()
 	var historyDigest uint64
 	for _, hosted := range h.shards {

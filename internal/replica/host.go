@@ -84,6 +84,7 @@ func NewHost(options Options) (*Host, error) {
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
 	}
 	h.Now, h.outbox, h.directory = options.Clock.Elapsed(), outbox.New(h.Context, options.Network), shard.NewDirectory(h.Context, h.shards)
+	h.Recovery = background.Budget{ReadClock: options.Clock.Elapsed, IsUrgent: true}
 	h.HistoryReads.ReadClock, h.Backfill.ReadClock = options.Clock.Elapsed, options.Clock.Elapsed
 	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
 	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed}

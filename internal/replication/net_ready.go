@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
@@ -14,10 +15,6 @@ const (
 	// readyLagFactor times Tuning.NetThreshold is the lag from which a net change is kept ready. The stored offset of a
 	// connected peer lags by up to one threshold, and a few more are quickly summed on demand.
 	readyLagFactor = 3
-	// readyStepFactor times Tuning.NetBatchSize is the volume of postings that a replica sums for that per turn.TickInterval.
-	// A late tick makes up for at most maxReadyStepCount of them.
-	readyStepFactor   = 2
-	maxReadyStepCount = 4
 	// storedLagFactor times Tuning.NetThreshold is the lag from which the sums are stored too.
 	storedLagFactor = 8
 )
@@ -29,9 +26,8 @@ const netStallPeriod = 6 * time.Second
 type ReadySums struct {
 	turn   *turn.Context
 	ledger *ledger.Ledger
-	// readyNets is indexed by peer and origin, and readyTime is when they were last worked on.
+	// readyNets is indexed by peer and origin.
 	readyNets [config.MaxRegions][config.MaxRegions]summedRange
-	readyTime time.Duration
 	// netFreeTime is when the ledger was last absorbing no net change.
 	netFreeTime time.Duration
 	// files is indexed like readyNets, and filled on demand.
@@ -74,21 +70,31 @@ func (r *summedRange) isReusable(start, limit uint64) bool {
 	return oldStart <= start && start <= oldEnd && start-oldStart <= limit-start
 }
 
-// Tick does one tick's work of summing for the peers that lag: first this region's stream, and then the others, in
-// case this region must relay them. Followers do it too: a heal can cause an election, and summing a long backlog takes
-// longer than the convergence may.
-func (s *ReadySums) Tick() error {
+// Tick sums for the peers that lag: first this region's stream, and then the others, in case this region must relay them.
+// Followers do it too: a heal can cause an election, and summing a long backlog takes longer than the convergence may.
+//
+// One step per tick keeps up with the payments and merges the runs. A backlog gets further steps from the recovery budget.
+func (s *ReadySums) Tick() {
 	if !s.ledger.IsAbsorbingNets() {
 		s.netFreeTime = s.turn.Now
 	}
-	stepSize := readyStepFactor * s.turn.Tuning.NetBatchSize
-	budget := stepSize * int(min(max((s.turn.Now-s.readyTime)/turn.TickInterval, 1), maxReadyStepCount))
-	s.readyTime = s.turn.Now
-	if !s.ledger.IsCurrent() {
-		clear(s.readyNets[:])
-		return nil
+	if s.runStep() {
+		s.turn.Recovery.OfferStep(s.runStep)
 	}
-	s.isRebuilding = false
+	for peer := range s.turn.RegionCount {
+		for origin := range s.turn.RegionCount {
+			s.offerFileStep(peer, origin)
+		}
+	}
+}
+
+// runStep is a background.Step.
+func (s *ReadySums) runStep() (hasMore bool) {
+	if s.isRebuilding = false; !s.ledger.IsCurrent() {
+		s.Reset()
+		return false
+	}
+	budget := s.turn.Tuning.NetBatchSize
 	for distance := range s.turn.RegionCount {
 		origin := (s.turn.Region + distance) % s.turn.RegionCount
 		for peer := range s.turn.RegionCount {
@@ -96,13 +102,21 @@ func (s *ReadySums) Tick() error {
 				continue
 			}
 			if err := s.keepRangeReady(peer, origin, &budget); err != nil {
-				return err
+				s.turn.RecordFailure(archive.IgnoreMiss(err))
+				return false
 			}
-			ready := &s.readyNets[peer][origin]
-			s.isRebuilding = s.isRebuilding || ready.builder != nil && !ready.hasCaughtUp
+			if ready := &s.readyNets[peer][origin]; ready.builder != nil {
+				s.isRebuilding = s.isRebuilding || !ready.hasCaughtUp
+			}
 		}
 	}
-	return nil
+	hasMore = budget <= 0
+	for index := 0; index < s.turn.RegionCount*s.turn.RegionCount && !s.IsBusyWithNets(); index++ {
+		if builder := s.readyNets[index/s.turn.RegionCount][index%s.turn.RegionCount].builder; builder != nil {
+			builder.MergeRuns(&budget)
+		}
+	}
+	return hasMore
 }
 
 // keepRangeReady does one step of summing what peer lacks of the stream of origin, or drops the sums if that is little.
@@ -130,16 +144,20 @@ func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
 			return err
 		}
 		ready.hasCaughtUp = ready.hasCaughtUp || *budget > 0
-		ready.builder.MergeRuns(budget)
-		s.offerFileStep(file, ready.builder)
 	}
 	return nil
 }
 
-func (s *ReadySums) offerFileStep(file *ledger.SumFile, builder *ledger.NetBuilder) {
-	if file.HasStep(builder, storedLagFactor*s.turn.Tuning.NetThreshold) {
+func (s *ReadySums) offerFileStep(peer, origin int) {
+	file, ready := s.files[peer][origin], &s.readyNets[peer][origin]
+	hasStep := func() bool {
+		return ready.builder != nil && file.HasStep(ready.builder, storedLagFactor*s.turn.Tuning.NetThreshold)
+	}
+	if hasStep() {
 		s.turn.Background.OfferStep(func() bool {
-			file.RunStep(builder)
+			if hasStep() { // The recovery budget has run meanwhile.
+				file.RunStep(ready.builder)
+			}
 			return false
 		})
 	}

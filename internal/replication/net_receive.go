@@ -20,12 +20,8 @@ const (
 	restageTimeout = time.Second
 	// transferTimeout ends a transfer that its source does not continue, as after a restore of the source's region.
 	transferTimeout = 5 * time.Second
-	// A shard stages Tuning.NetBatchSize per stageInterval, by default 32 MiB/s. Up to maxStageCredit of unused time
-	// counts, so that a saturated leader, whose ticks are late, keeps that rate. The 5 s convergence depends on it.
-	stageInterval  = 2 * time.Millisecond
-	maxStageCredit = 50 * time.Millisecond
-	// overlapStepFactor times Tuning.NetBatchSize is the volume of postings that a leader subtracts per tick.
-	overlapStepFactor = 8
+	// netBatchCost is the estimated CPU time in which a leader receives, logs and replicates Tuning.NetBatchSize.
+	netBatchCost = time.Millisecond
 )
 
 // incomingNet is a net change between its first batch and its commit. It is a leader's volatile state.
@@ -121,26 +117,16 @@ func (r *Replicator) hasGapBeforeHeldTail(origin int) bool {
 	return isStaged && r.incoming[origin].proposed.Offset < r.incoming[origin].net.received.RangeEnd.Offset
 }
 
-// getStageAllowance returns the volume of net changes that the shard may propose now.
-func (r *Replicator) getStageAllowance() int {
-	r.stageTime = max(r.stageTime, r.turn.Now-maxStageCredit)
-	return int((r.turn.Now-r.stageTime)/stageInterval) * r.turn.Tuning.NetBatchSize
-}
-
-// stageNets does one tick's work on the incoming net changes. The origins take turns.
-func (r *Replicator) stageNets() {
-	for idleCount := 0; idleCount < len(r.incoming) && r.getStageAllowance() > 0; idleCount++ {
+// stageNets is a background.Step that works on one incoming net change. The origins take turns.
+func (r *Replicator) stageNets() (hasMore bool) {
+	for range r.incoming {
 		r.lastOrigin = (r.lastOrigin + 1) % len(r.incoming)
-		net := r.incoming[r.lastOrigin].net
 		worked, err := r.stageNet(r.lastOrigin)
-		if r.handleStreamError(r.incoming[r.lastOrigin].source, r.lastOrigin, err); err != nil || !worked {
-			continue
+		if r.handleStreamError(r.incoming[r.lastOrigin].source, r.lastOrigin, err); err == nil && worked {
+			return true
 		}
-		if net.builder != nil && net.proposed.Offset == 0 {
-			return // A step of subtracting an overlap is a whole tick's work.
-		}
-		idleCount = -1
 	}
+	return false
 }
 
 // stageNet does one step toward committing the incoming net change of origin, and reports whether it did any work.
@@ -179,8 +165,7 @@ func (r *Replicator) stageNet(origin int) (bool, error) {
 	}
 	switch {
 	case exact.RangeStart == end && net.encoder != nil && !exact.IsComplete:
-		budget := overlapStepFactor * r.turn.Tuning.NetBatchSize
-		net.encoder.RunStep(&budget)
+		net.encoder.RunStep(new(r.turn.Tuning.NetBatchSize))
 		return true, nil
 	case exact.RangeStart == end:
 		return r.proposeNetBatch(origin, net, exact)
@@ -207,8 +192,7 @@ func (r *Replicator) subtractOverlap(origin int, net *incomingNet, offset uint64
 	if err := net.builder.MoveStart(offset); err != nil {
 		return err
 	}
-	budget := overlapStepFactor * r.turn.Tuning.NetBatchSize
-	err := net.builder.RunStep(&budget)
+	err := net.builder.RunStep(new(r.turn.Tuning.NetBatchSize))
 	if err == nil && net.builder.IsIdle() {
 		net.encoder = net.builder.NewEncoder(0)
 	}
@@ -223,14 +207,14 @@ func (r *Replicator) proposeNetBatch(origin int, net *incomingNet, exact *ledger
 		}
 		return false, nil
 	}
-	records, err := stream.ReadRecords(exact, net.proposed.Offset, r.getStageAllowance())
+	records, err := stream.ReadRecords(exact, net.proposed.Offset, r.turn.Tuning.NetBatchSize)
 	if err != nil {
 		return false, err
 	}
 	open := r.proposer.OpenCommand()
 	open.Entry = ledger.AppendNet(open.Entry, origin, net.source, stream.Batch{Start: net.proposed, Records: records})
 	net.proposed, net.proposeTime = net.proposed.Advance(records), r.turn.Now
-	r.stageTime += time.Duration(len(records)) * stageInterval / time.Duration(r.turn.Tuning.NetBatchSize)
+	r.turn.Recovery.ChargeDeferredWork(time.Duration(len(records)) * netBatchCost / time.Duration(r.turn.Tuning.NetBatchSize))
 	return true, nil
 }
 

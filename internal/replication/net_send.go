@@ -9,10 +9,7 @@ import (
 )
 
 const (
-	// subscriberStepFactor times Tuning.NetBatchSize is the volume of postings that a leader sums per tick while a peer
-	// waits for the result.
-	subscriberStepFactor = 32
-	// subscriberBufferFactor enlarges the sort buffer for that, which makes summing over twice as fast (journal/catch-up.md).
+	// subscriberBufferFactor enlarges the sort buffer while a peer waits, which makes summing over twice as fast (journal/catch-up.md).
 	subscriberBufferFactor = 8
 	// The window of a net change is at least minNetWindowSize, and lets it arrive within netRoundTripCount round trips.
 	// A larger one floods a small receiver, whose Raft messages then wait long enough for an election.
@@ -70,9 +67,9 @@ func (r *Replicator) isIdleBacklog(origin int, start, end uint64) bool {
 // isShortTail reports whether the records from start to end should follow a staged net change, and not replace it.
 func isShortTail(start, end uint64) bool { return end <= start+uint64(replicationLimits.WindowSize) }
 
-// continueNets does one tick's work on the net changes that peers wait for, and reports whether there are any.
-func (r *Replicator) continueNets() (isSending bool) {
-	budget := subscriberStepFactor * r.turn.Tuning.NetBatchSize
+// continueNets does one step of summing or encoding the net changes that peers wait for, and sends what their windows allow.
+func (r *Replicator) continueNets() (isSending, hasMore bool) {
+	budget := r.turn.Tuning.NetBatchSize
 	for peer := range r.outgoing {
 		for origin := range r.incoming {
 			if r.isSubscribed(peer, origin) && r.needsNet(peer, origin) {
@@ -84,7 +81,7 @@ func (r *Replicator) continueNets() (isSending bool) {
 			*net = outgoingNet{}
 		}
 	}
-	return isSending
+	return isSending, budget <= 0
 }
 
 // isWorthResuming is false once the tail of this region's interrupted net change would take longer than a new one.

@@ -41,8 +41,6 @@ type Replicator struct {
 	// lastOrigin is the origin whose net change or backfill was last proposed.
 	lastOrigin      int
 	appliedNetCount int
-	// stageTime is the earliest time for the next batch of a net change.
-	stageTime time.Duration
 	// hasApplied means that an entry has been applied since the last tick.
 	hasApplied bool
 	// markerTimestamp is the clock at the end of this region's last net change. The receiver can adopt that only with a
@@ -427,11 +425,18 @@ func (r *Replicator) Tick() TickResult {
 		}
 	}
 	result := TickResult{IsTransferring: r.IsCatchingUp()}
-	result.IsTransferring = r.continueNets() || result.IsTransferring
+	isSending, hasMore := r.continueNets()
+	if result.IsTransferring = isSending || result.IsTransferring; hasMore {
+		r.turn.Recovery.OfferStep(func() bool {
+			_, hasMore := r.continueNets()
+			return hasMore
+		})
+	}
 	result.NeedsReport, r.needsReport = r.needsReport, false
-	if r.proposer.HasRoom() || (r.hasApplied && !r.proposer.HasLongQueue()) {
+	hasNet := slices.ContainsFunc(r.incoming, func(incoming incomingStream) bool { return incoming.net != nil })
+	if hasNet && (r.proposer.HasRoom() || (r.hasApplied && !r.proposer.HasLongQueue())) {
 		r.hasApplied = false
-		r.stageNets()
+		r.turn.Recovery.OfferStep(r.stageNets)
 	}
 	if r.canProposeBackfill() {
 		r.turn.Backfill.OfferStep(r.proposeBackfillStep)

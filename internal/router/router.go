@@ -17,11 +17,10 @@ const (
 	SweepInterval = 20 * time.Millisecond
 	// ResendInterval repeats a call in case it or its reply was lost. Every call is idempotent.
 	ResendInterval = 700 * time.Millisecond
-	// A new leader is sent the calls that waited for it over at most maxResendTicks ticks, and at least
-	// minResendsPerTick in each. All at once, they would delay the other shards of its node (journal/failover.md).
-	minResendsPerTick = 128
-	maxResendTicks    = 24
-	slotBits          = 24
+	// resendsPerStep of the calls that waited for a new leader take it as long as a step is charged. All at once, they would
+	// delay the other shards of its node (journal/failover.md).
+	resendsPerStep = 8
+	slotBits       = 24
 )
 
 // responseHandler receives the response to the request with the given index.
@@ -53,9 +52,8 @@ type Router struct {
 	sequence  uint64
 	sweepTime time.Duration
 	admission admission
-	// resendIDs lists the calls that are still to be sent to a new leader, resendsPerTick at a time.
-	resendIDs      []uint64
-	resendsPerTick int
+	// resendIDs lists the calls that are still to be sent to a new leader.
+	resendIDs []uint64
 }
 
 // New returns a Router without calls.
@@ -147,7 +145,6 @@ func (r *Router) finishCall(slot int, response *wire.Response) {
 func (r *Router) Tick() {
 	now := r.turn.Now
 	r.admission.updateLimit(now)
-	r.resendCalls()
 	if now < r.sweepTime || r.countPending() == 0 {
 		return
 	}
@@ -183,18 +180,28 @@ func (r *Router) ObserveNewLeader(group int) {
 			r.resendIDs = append(r.resendIDs, call.id)
 		}
 	}
-	r.resendsPerTick = max(minResendsPerTick, len(r.resendIDs)/maxResendTicks)
-	r.resendCalls()
+	// One step needs no budget, since a node that is starting, or whose disk is stalled, has none.
+	for hasMore := r.resendCalls(); hasMore && r.turn.Recovery.HasTime(); {
+		hasMore = r.turn.Recovery.TryStep(r.resendCalls)
+	}
 }
 
-func (r *Router) resendCalls() {
-	count := min(len(r.resendIDs), r.resendsPerTick)
+// OfferResends offers the rest of that work to the current tick.
+func (r *Router) OfferResends() {
+	if len(r.resendIDs) > 0 {
+		r.turn.Recovery.OfferStep(r.resendCalls)
+	}
+}
+
+func (r *Router) resendCalls() (hasMore bool) {
+	count := min(len(r.resendIDs), resendsPerStep)
 	for _, id := range r.resendIDs[:count] {
 		if call := &r.slots[getCallSlot(id)]; call.id == id {
 			r.sendCall(call)
 		}
 	}
 	r.resendIDs = r.resendIDs[count:]
+	return len(r.resendIDs) > 0
 }
 
 // prefetchCalls loads the calls that the first replies answer, so that their cache misses overlap.

@@ -142,7 +142,7 @@ func (s *Replica) Tick() {
 	if s.archiving.Tick(); s.NeedsCheckpoint() {
 		s.group.StartCheckpoint()
 	}
-	s.turn.RecordFailure(archive.IgnoreMiss(s.sums.Tick()))
+	s.sums.Tick()
 	s.group.ObserveTickWait(s.turn.TickWait)
 	s.group.SetStallExpected(s.sums.IsBusyWithNets())
 	s.group.SetWarmingUp(s.sums.IsRebuilding() || s.services.Directory.IsFilling())

@@ -309,7 +309,7 @@ func TestRestartedPreferredLeaderLeadsOnceItHasItsSums(t *testing.T) {
 			require.NoError(t, err)
 			r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 100, Rate: 500}, func(s *scenario) {
 				useOneShard(s)
-				s.tuning.NetThreshold, s.tuning.NetBatchSize = 2<<10, 256
+				s.tuning.NetThreshold, s.tuning.NetBatchSize = 2<<10, 32
 			})
 			r.runLoad(2 * time.Second)
 			r.isolateRegion(regionAP)

@@ -42,9 +42,10 @@ type Context struct {
 	// ObservedClock is the highest clock of another shard that this node's proposals must be past.
 	ObservedClock cut.Timestamp
 
-	// Background, HistoryReads and Backfill take offers during a tick. They are separate, so that none starves another.
-	Background, HistoryReads, Backfill background.Budget
-	ApplyTimer                         ApplyTimer
+	// The budgets take offers during a tick. They are separate, so that none starves another. Recovery is for the work that
+	// ends a partition or an election.
+	Background, HistoryReads, Backfill, Recovery background.Budget
+	ApplyTimer                                   ApplyTimer
 	// TickWait is how long the current tick was due while the event loop was between turns, and so waiting for the CPU.
 	TickWait time.Duration
 
