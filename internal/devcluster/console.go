@@ -22,6 +22,9 @@ import (
 
 const consoleFileName = "console.html"
 
+// statusNotSent tells the console that no node got its request. A 503 would leave the outcome of a write unknown.
+const statusNotSent = http.StatusFailedDependency
+
 //go:embed static
 var controlFiles embed.FS
 
@@ -57,7 +60,7 @@ func (c *Cluster) registerConsole(mux *http.ServeMux) {
 func (c *Cluster) proxyToNode(writer http.ResponseWriter, request *http.Request) {
 	endpoints, err := client.LoadEndpoints(GetEndpointsPath(c.directory))
 	if err != nil {
-		http.Error(writer, "the cluster is starting", http.StatusServiceUnavailable)
+		http.Error(writer, "the cluster is starting", statusNotSent)
 		return
 	}
 	region := request.PathValue("region")
@@ -70,7 +73,7 @@ func (c *Cluster) proxyToNode(writer http.ResponseWriter, request *http.Request)
 	httpClient := &http.Client{Transport: c.consoleTransport, Timeout: probeTimeout}
 	index := slices.IndexFunc(nodes, func(node client.NodeEndpoint) bool { return probeReadiness(request.Context(), httpClient, node.HTTP) })
 	if index < 0 {
-		http.Error(writer, cmp.Or(region, "the cluster")+" has no ready node", http.StatusServiceUnavailable)
+		http.Error(writer, cmp.Or(region, "the cluster")+" has no ready node", statusNotSent)
 		return
 	}
 	proxy := httputil.ReverseProxy{

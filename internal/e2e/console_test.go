@@ -62,9 +62,12 @@ func runInBrowser[T any](b *browser, action chromedp.Action[T]) T {
 	return result
 }
 
+// enabledSuffix restricts a selector to the buttons that the console has not disabled.
+const enabledSuffix = ":not([aria-disabled=true])"
+
 func (b *browser) click(selector string) {
 	b.t.Helper()
-	runInBrowser(b, chromedp.Steps(chromedp.WaitEnabled(chromedp.CSS(selector)), chromedp.Click(chromedp.CSS(selector))))
+	runInBrowser(b, chromedp.Steps(chromedp.WaitVisible(chromedp.CSS(selector+enabledSuffix)), chromedp.Click(chromedp.CSS(selector))))
 }
 
 func (b *browser) setValue(selector, value string) {
@@ -217,6 +220,8 @@ func TestConsoleScreenshot(t *testing.T) {
 		b.click("#dev-send")
 		runInBrowser(b, chromedp.Sleep(5*time.Second))
 	}
+	b.click("#entries [data-payment]")
+	b.waitForText("#payment-outcome", "confirmed")
 	b.click(`[data-link="us sa"] text`)
 	defer cluster.applyFault(t, "heal")
 	runInBrowser(b, chromedp.Steps(chromedp.MouseEvent("mouseMoved", 0, 0), chromedp.Sleep(8*time.Second)))

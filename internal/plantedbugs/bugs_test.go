@@ -17,6 +17,9 @@ var ignoreStaleDisk = substitution{
 
 // scenarioBugs need orders of events that the simulator rarely draws. Scenario files and scripted runs catch them.
 var scenarioBugs = []plantedBug{
+	{"hold_pages_mix_states", "", []substitution{
+		{"ledger/listing.go", "hold.Last.previous >= newest", "false"},
+	}},
 	{"answer_peer_without_credit_round", "", []substitution{
 		{"shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, ", "l.group.Read("},
 	}},
@@ -233,9 +236,6 @@ var plantedBugs = []plantedBug{
 	}},
 	{"time_mark_lags", "partition", []substitution{
 		{"ledger/receive.go", "timeMark{l.GetArrivalCount(), l.clock}", "timeMark{l.GetArrivalCount(), next.Vector[0]}"},
-	}},
-	{"hold_pages_mix_states", "partition", []substitution{
-		{"ledger/listing.go", "hold.Last.previous >= newest", "false"},
 	}},
 	{"keep_net_overlap", "catch_up", []substitution{
 		{"ledger/net_builder.go", "b.planScans(cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.planScans(cursor.Offset, offset, sign)\n}\n"},

@@ -114,7 +114,7 @@ func TestScenarioCatchesBug(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			output, _ := exec.Command("go", "test", "-overlay", writeOverlay(t, applySubstitutions(t, bug)), "-vet=off",
-				"-run", "^(TestScenarios|TestRequestsThatOvertakeACredit)$", "../shard/...", "../sim").CombinedOutput()
+				"-run", "^(TestScenarios|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit)$", "../shard/...", "../sim").CombinedOutput()
 			require.Contains(t, string(output), "--- FAIL: ")
 		})
 	}

@@ -34,12 +34,14 @@ type nodeReport struct {
 	Requests      []requestSeries `json:"requests,omitempty"`
 }
 
-// clusterReport lists every node that serves the API.
+// clusterReport lists every node that serves the API, and the witnesses.
 type clusterReport struct {
 	ShardCount int `json:"shard_count"`
 	// Region is that of the node that answers.
 	Region string              `json:"region"`
 	Nodes  []*clusterReportRow `json:"nodes"`
+	// Witnesses have neither a report nor an error. The nodes' reports list those that they are connected to.
+	Witnesses []clusterReportRow `json:"witnesses,omitempty"`
 }
 
 // clusterReportRow has either Report, which is a nodeReport, or Error.
@@ -77,10 +79,13 @@ func (s *service) serveClusterReport(writer http.ResponseWriter, request *http.R
 	report := clusterReport{ShardCount: cluster.ShardCount, Region: cluster.Regions[s.node.Region()].Name}
 	var calls sync.WaitGroup
 	for id, node := range cluster.IterateNodes() {
+		row := &clusterReportRow{Name: node.Name, Region: cluster.Regions[id.Region()].Name}
+		if node.Witness && node.State != config.NodeRemoved {
+			report.Witnesses = append(report.Witnesses, *row)
+		}
 		if !node.IsServing() {
 			continue
 		}
-		row := &clusterReportRow{Name: node.Name, Region: cluster.Regions[id.Region()].Name}
 		report.Nodes = append(report.Nodes, row)
 		calls.Go(func() {
 			var err error

@@ -1,18 +1,19 @@
 // @ts-check
-import {callApi, describeError} from './api.js';
-import {createBar, createElement, getElement, getInput, getRegionColor, updateChildren} from './dom.js';
-import {describeStaleness, formatMoney} from './format.js';
+import {callApi, describeError, getAccountPath, hasStatus} from './api.js';
+import {createBar, createElement, getElement, getInput, getRegionColor, renderDetails, setDisabled, updateChildren, updateRows} from './dom.js';
+import {describeStaleness, formatMoney, formatTime} from './format.js';
+import {getSelection, updateSelection} from './location.js';
 import {describeLag} from './regions.js';
+import {createEntryRow, createHoldRow} from './rows.js';
 import {listRegions} from './samples.js';
 
-/** @typedef {Record<string, string>} Metadata */
 /** @typedef {{id: string, time: string, reference?: string}} Freeze */
-/** @typedef {{id: string, currency: string, balance: string, held: string, frozen: boolean, freezes?: Freeze[], rights: Record<string, string>, reference?: string, metadata?: Metadata}} Account */
-/** @typedef {{payment_id: string, counterparty: string, amount: string, time: string, kind: string, reference?: string, metadata?: Metadata}} Entry */
+/** @typedef {import('./rows.js').Annotated & {id: string, currency: string, balance: string, held: string, available: string, frozen: boolean, freezes?: Freeze[], rights: Record<string, string>, rights_regions?: string[]}} Account */
+/** @typedef {{entries?: import('./rows.js').Entry[], holds?: import('./rows.js').Hold[], next_page_token?: string, failure?: string}} Page */
 
 const pageSize = 100;
 
-/** Shows one account's rights and one page of its entries, newest first. */
+/** Shows one account's rights, its open holds, and one page of its entries, newest first. */
 export class AccountView {
   /** @type {import('./samples.js').ClusterReport | undefined} */
   report;
@@ -21,7 +22,7 @@ export class AccountView {
    * @type {{region: string, apiPrefix: string} | undefined}
    */
   source;
-  #accountId = '';
+  #selection = {account: '', order: ''};
   /** The tokens of the pages up to the one shown. */
   #pageTokens = [''];
   #nextPageToken = '';
@@ -38,15 +39,28 @@ export class AccountView {
       event.preventDefault();
       this.showAccount(getInput('account-id').value.trim());
     });
+    getElement('entry-order').addEventListener('change', () => {
+      updateSelection({order: getInput('entry-order').value});
+      this.#selection = getSelection();
+      this.#showPage(['']);
+    });
     getElement('older-entries').addEventListener('click', () => this.#showPage([...this.#pageTokens, this.#nextPageToken]));
     getElement('newer-entries').addEventListener('click', () => this.#showPage(this.#pageTokens.slice(0, -1)));
     this.#renderStatus();
   }
 
-  /** @param {string} accountId */
-  showAccount(accountId) {
-    [this.#accountId, this.#updateTime, this.#failure] = [accountId, 0, ''];
-    getInput('account-id').value = accountId;
+  /** @param {string} account */
+  showAccount(account) {
+    updateSelection({account});
+    this.showSelection();
+  }
+
+  /** Shows the first page of the account that the URL names. */
+  showSelection() {
+    [this.#selection, this.#updateTime, this.#failure] = [getSelection(), 0, ''];
+    getInput('account-id').value = this.#selection.account;
+    getInput('entry-order').value = this.#selection.order === 'time' ? 'time' : '';
+    getElement('holds').replaceChildren();
     this.#renderStatus();
     this.#showPage(['']);
   }
@@ -60,24 +74,31 @@ export class AccountView {
   #showPage(pageTokens) {
     this.#pageTokens = pageTokens;
     getElement('entries').replaceChildren();
-    getElement('older-entries').hidden = getElement('newer-entries').hidden = true;
+    getElement('entries-message').textContent = 'Loading…';
+    for (const id of ['older-entries', 'newer-entries']) setDisabled(getElement(id), true);
     this.#refreshAccount();
   }
 
   async #refreshAccount() {
-    const number = ++this.#refreshNumber;
-    if (this.#accountId === '') return;
-    const path = `${this.source?.apiPrefix ?? ''}/v1/accounts/${encodeURIComponent(this.#accountId)}`;
+    const [number, {account: accountId, order}] = [++this.#refreshNumber, this.#selection];
+    if (accountId === '') return;
     const query = new URLSearchParams({newest_first: 'true', page_size: String(pageSize), page_token: this.#pageTokens.at(-1) ?? ''});
     this.#isPending = true;
     try {
-      const [account, page] = await Promise.all([callApi(path), callApi(`${path}/entries?${query}`)]);
+      const path = getAccountPath(this.source?.apiPrefix ?? '', accountId);
+      const accountCall = callApi(path);
+      const [account, entryPage, holdPage] = await Promise.all([
+        accountCall, loadPage(`${path}/${order === 'time' ? 'statement' : 'entries'}?${query}`),
+        accountCall.then(({held}) => (held === '0' ? {holds: []} : loadPage(`${path}/holds`))),
+      ]);
       if (number !== this.#refreshNumber) return;
-      this.#renderAccount(account, page.entries, page.next_page_token);
+      this.#renderAccount(account);
+      this.#renderEntries(account, entryPage);
+      renderHolds(holdPage);
       [this.#updateTime, this.#failure] = [Date.now(), ''];
     } catch (error) {
       if (number !== this.#refreshNumber) return;
-      this.#failure = describeError(error);
+      this.#failure = hasStatus(error, 404) ? `Account ${accountId} does not exist.` : describeError(error);
     }
     this.#isPending = false;
     this.#renderStatus();
@@ -86,7 +107,7 @@ export class AccountView {
   #renderStatus() {
     const isShown = this.#updateTime !== 0;
     const staleness = isShown ? describeStaleness(this.#updateTime, this.#failure) : '';
-    const placeholder = this.#accountId ? `Loading ${this.#accountId}…` : "Enter an account's ID, or select one of the hottest accounts.";
+    const placeholder = this.#selection.account ? `Loading ${this.#selection.account}…` : "Enter an account's ID, or select one of the hottest accounts.";
     getElement('account').hidden = !isShown;
     getElement('account').classList.toggle('stale', staleness !== '');
     getElement('account-message').className = isShown || this.#failure ? 'warning' : 'muted';
@@ -101,44 +122,50 @@ export class AccountView {
     return lag && `Stale: ${region} is ${lag}, so payments made there may be missing.`;
   }
 
-  /**
-   * @param {Account} account
-   * @param {Entry[]} entries
-   * @param {string} nextPageToken
-   */
-  #renderAccount(account, entries, nextPageToken) {
+  /** @param {Account} account */
+  #renderAccount(account) {
     const {currency, balance, rights} = account;
     getElement('account-name').textContent = account.id;
     getElement('account-frozen').hidden = !account.frozen;
     updateChildren(getElement('account-freezes'), (account.freezes ?? []).map(createFreezeItem));
     getElement('account-balance').textContent = formatMoney(balance, currency);
-    const details = [['held', formatMoney(account.held, currency)], ...Object.entries(account.metadata ?? {})];
-    if (account.reference) details.splice(1, 0, ['reference', account.reference]);
-    updateChildren(getElement('account-details'), details.flatMap(([name, value]) => [createElement('dt', {}, name), createElement('dd', {}, value)]));
+    renderDetails(getElement('account-details'), [
+      ['available', formatMoney(account.available, currency)], ['held', formatMoney(account.held, currency)],
+      ['rights regions', account.rights_regions?.join(', ') ?? ''], ['reference', account.reference ?? ''],
+    ], account.metadata);
     const regions = this.report ? listRegions(this.report) : [];
     updateChildren(getElement('rights'), regions.map((region, index) => createElement('div', {'data-rights': region}, region,
       createBar([{fraction: Number(rights[region]) / Math.max(1, Number(balance)), color: getRegionColor(index)}]),
       createElement('span', {class: 'number'}, formatMoney(rights[region] ?? '0', currency)))));
-    updateChildren(getElement('entries'), entries.map((entry) => createEntryRow(entry, currency)));
-    this.#nextPageToken = nextPageToken;
-    getElement('older-entries').hidden = nextPageToken === '';
-    getElement('newer-entries').hidden = this.#pageTokens.length === 1;
   }
+
+  /**
+   * @param {Account} account
+   * @param {Page} page
+   */
+  #renderEntries({id, currency}, {entries = [], next_page_token: nextPageToken = '', failure}) {
+    // The next page follows the rows that are shown.
+    if (updateRows('entries', entries.map((entry) => createEntryRow(entry, id, currency)))) this.#nextPageToken = nextPageToken;
+    Object.assign(getElement('entries-message'), {textContent: failure ?? `Page ${this.#pageTokens.length}`, className: failure ? 'warning' : 'muted'});
+    setDisabled(getElement('older-entries'), this.#nextPageToken === '');
+    setDisabled(getElement('newer-entries'), this.#pageTokens.length === 1);
+  }
+}
+
+/**
+ * A listing can fail while its account is readable, as during a backfill.
+ * @type {(path: string) => Promise<Page>}
+ */
+const loadPage = (path) => callApi(path).catch((error) => ({failure: `Cannot be listed: ${describeError(error)}`}));
+
+/** @type {(page: Page) => void} */
+function renderHolds({holds = [], next_page_token: nextPageToken, failure}) {
+  updateRows('holds', holds.map(createHoldRow));
+  const note = nextPageToken ? 'Older holds are open too: run escrowdb hold list.' : holds.length === 0 ? 'None' : '';
+  Object.assign(getElement('holds-message'), {textContent: failure ?? note, className: failure ? 'warning' : 'muted'});
 }
 
 /** @type {(freeze: Freeze) => HTMLElement} */
 function createFreezeItem(freeze) {
-  return createElement('li', {}, `${freeze.id} `,
-    createElement('span', {class: 'muted'}, `${freeze.time.slice(0, 19).replace('T', ' ')} UTC `), freeze.reference ?? '');
-}
-
-/** @type {(entry: Entry, currency: string) => HTMLElement} */
-function createEntryRow(entry, currency) {
-  const metadata = Object.entries(entry.metadata ?? {}).map(([name, value]) => `${name}: ${value}`).join(', ');
-  return createElement('tr', {title: entry.payment_id},
-    createElement('td', {class: 'muted'}, entry.time.slice(0, 19).replace('T', ' ')),
-    createElement('td', {}, entry.kind),
-    createElement('td', {class: 'text'}, entry.counterparty),
-    createElement('td', {class: 'text'}, `${entry.reference ?? ''} `, createElement('span', {class: 'muted'}, metadata)),
-    createElement('td', {class: entry.amount.startsWith('-') ? 'number' : 'number good'}, formatMoney(entry.amount, currency)));
+  return createElement('li', {}, `${freeze.id} `, createElement('span', {class: 'muted'}, `${formatTime(freeze.time)} UTC `), freeze.reference ?? '');
 }

@@ -28,13 +28,20 @@ export function setToken(token) {
   else sessionStorage.setItem(tokenKey, token);
 }
 
-/** Moves a token out of the URL's fragment, which browsers do not send to any server. */
-export function takeTokenFromUrl() {
-  const token = new URLSearchParams(location.hash.slice(1)).get('token');
-  if (token === null) return;
-  setToken(token);
-  history.replaceState(null, '', location.pathname);
+/**
+ * A browser removes an empty segment, "." and ".." from a path, so the server could not name such an ID in its error.
+ * @type {(field: string, id: string) => string}
+ */
+function encodeId(field, id) {
+  if (/^\.*$/.test(id)) throw new ApiError(400, `invalid ${field} "${id}": expected <region>.<name>`);
+  return encodeURIComponent(id);
 }
+
+/** @type {(apiPrefix: string, accountId: string) => string} */
+export const getAccountPath = (apiPrefix, accountId) => `${apiPrefix}/v1/accounts/${encodeId('account', accountId)}`;
+
+/** @type {(apiPrefix: string, accountId: string, paymentId: string) => string} */
+export const getPaymentPath = (apiPrefix, accountId, paymentId) => `${getAccountPath(apiPrefix, accountId)}/payments/${encodeId('payment', paymentId)}`;
 
 /**
  * Sends a GET, or a POST if there is a body.
@@ -43,10 +50,12 @@ export function takeTokenFromUrl() {
  * @returns {Promise<any>} the decoded answer
  */
 export async function callApi(path, body) {
+  const token = sessionStorage.getItem(tokenKey) ?? '';
+  if (!/^[!-~]+$/.test(token)) throw new ApiError(401, 'This is not a token: expected ASCII letters, digits and punctuation, without spaces.');
   const response = await fetch(path, {
     method: body ? 'POST' : 'GET',
     body: body && JSON.stringify(body),
-    headers: {Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`},
+    headers: {Authorization: `Bearer ${token}`},
     redirect: 'error',
     cache: 'no-store',
     signal: AbortSignal.timeout(requestTimeoutMs),

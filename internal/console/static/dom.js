@@ -61,6 +61,44 @@ function updateElement(current, next) {
   updateChildren(current, [...next.childNodes]);
 }
 
+/**
+ * Is updateChildren for the rows of a table that have links. While the mouse or the keyboard focus is on the table, it keeps
+ * the rows, so that none shifts under a click, and says so in the element ID-paused. It returns whether it updated them.
+ * @type {(id: string, rows: Node[]) => boolean}
+ */
+export function updateRows(id, rows) {
+  const body = getElement(id);
+  const isInUse = pointedElement?.closest('table') === body.parentElement || body.querySelector(':focus-visible') !== null;
+  const isPaused = isInUse && body.querySelector('button') !== null;
+  const hasChanges = body.textContent !== rows.map((row) => row.textContent).join('');
+  getElement(`${id}-paused`).classList.toggle('shown', isPaused && hasChanges);
+  if (!isPaused) updateChildren(body, rows);
+  return !isPaused;
+}
+
+/**
+ * The element under the mouse. Unlike :hover, it does not stay on the last element that a finger touched.
+ * @type {Element | null}
+ */
+let pointedElement = null;
+document.addEventListener('pointerover', (event) => (pointedElement = event.pointerType === 'touch' ? null : /** @type {Element} */ (event.target)));
+document.documentElement.addEventListener('pointerleave', () => (pointedElement = null));
+
+/**
+ * Fills a description list with the details that are not empty, and then with metadata.
+ * @type {(list: HTMLElement, details: [string, Child][], metadata?: Record<string, string>) => void}
+ */
+export function renderDetails(list, details, metadata = {}) {
+  updateChildren(list, [...details.filter(([, value]) => value !== ''), ...Object.entries(metadata)].flatMap(([name, value]) =>
+    [createElement('dt', {}, name), createElement('dd', {}, value)]));
+}
+
+/**
+ * Unlike the attribute disabled, this keeps the keyboard focus on the button. main.js drops its clicks.
+ * @type {(button: Element, isDisabled: boolean) => void}
+ */
+export const setDisabled = (button, isDisabled) => button.setAttribute('aria-disabled', String(isDisabled));
+
 const regionColorCount = 8;
 
 /** @type {(regionIndex: number) => string} */

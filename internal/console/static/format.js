@@ -25,14 +25,21 @@ export function formatDuration(seconds) {
 }
 
 /**
- * Formats an integer of minor units exactly, also beyond 2^53.
+ * Formats an integer of minor units exactly, also beyond 2^53. currency is '' if it is unknown.
  * @type {(minorUnits: string, currency: string) => string}
  */
 export function formatMoney(minorUnits, currency) {
+  if (currency === '') return `${minorUnits} minor units`;
   const exponent = exponents[currency] ?? 0;
   const format = new Intl.NumberFormat('en', {style: 'currency', currency, minimumFractionDigits: exponent, maximumFractionDigits: exponent});
   return format.format(/** @type {`${number}`} */ (`${minorUnits}e-${exponent}`));
 }
+
+/** @type {(time: string) => string} */
+export const formatTime = (time) => time.slice(0, 19).replace('T', ' ');
+
+/** @type {(kind: string) => string} */
+export const formatKind = (kind) => kind.replaceAll('_', ' ');
 
 /**
  * @param {number} updateTime when the data arrived, in Unix milliseconds

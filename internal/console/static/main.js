@@ -1,10 +1,12 @@
 // @ts-check
 import {AccountView} from './account.js';
-import {callApi, describeError, hasStatus, hasToken, setToken, takeTokenFromUrl} from './api.js';
+import {callApi, describeError, hasStatus, hasToken, setToken} from './api.js';
 import {renderChart} from './chart.js';
 import {createElement, getElement, getInput, getRegionColor, updateChildren} from './dom.js';
 import {describeStaleness, formatDuration, formatNumber, formatPercent} from './format.js';
-import {describeLag, getRegionState, stateSeverities} from './regions.js';
+import {takeTokenFromUrl} from './location.js';
+import {PaymentView} from './payment.js';
+import {describeLag, getRegionState, listFailedWitnesses, listSilentNodes, stateSeverities} from './regions.js';
 import {computeQuantile, computeRate, computeSample, computeSum, listRegions, outcomes} from './samples.js';
 import {renderHotAccounts, renderRegionRates, renderShards} from './tables.js';
 import {renderTopology} from './topology.js';
@@ -19,6 +21,7 @@ const figureWindowMs = 5000;
 const maxSampleIntervalMs = 10_000;
 
 const accountView = new AccountView();
+const paymentView = new PaymentView(() => accountView.source?.apiPrefix ?? '');
 /** @type {Sample[]} */
 let samples = [];
 /** @type {ClusterReport | undefined} */
@@ -41,18 +44,23 @@ function renderHealth(report) {
   updateChildren(getElement('alarms'), alarms.map((alarm) => createElement('li', {}, alarm)));
   const readyCount = report.nodes.filter((node) => node.report?.status.ready).length;
   const peers = report.nodes.flatMap((node) => node.report?.status.peers ?? []);
-  const regions = listRegions(report);
+  const [regions, silentNodes, failedWitnesses] = [listRegions(report), listSilentNodes(report), listFailedWitnesses(report)];
   const outages = [...Map.groupBy(regions, (region) => getRegionState(report, region))]
     .filter(([state]) => stateSeverities[state] === 'bad').map(([state, names]) => `${state} in ${names.join(', ')}`);
   if (outages.length > 0) setHealth(outages.join('; '), 'bad');
   else if (alarms.length > 0) setHealth('Alarm', 'bad');
   else if (peers.some((peer) => peer.link === 'unreachable')) setHealth('Partitioned', 'warning');
-  else if (readyCount < report.nodes.length || peers.some((peer) => peer.link !== 'direct')) setHealth('Degraded', 'warning');
+  else if (readyCount < report.nodes.length || failedWitnesses.length > 0 || peers.some((peer) => peer.link !== 'direct')) setHealth('Degraded', 'warning');
   else if (regions.some((region) => describeLag(report, region))) setHealth('Lagging', 'warning');
   else setHealth('Healthy', 'good');
   getElement('summary').textContent = `${readyCount} of ${report.nodes.length} nodes ready`;
-  const unreachableNodes = report.nodes.filter((node) => !node.report).map((node) => node.name);
-  getElement('figures-warning').textContent = unreachableNodes.length > 0 ? `Incomplete: no answer from ${unreachableNodes.join(', ')}` : '';
+  const unreadyNodes = report.nodes.filter((node) => node.report && !node.report.status.ready).map((node) => node.name);
+  getElement('failed-nodes').textContent = Object.entries({'No answer': [...silentNodes, ...failedWitnesses], 'Not ready': unreadyNodes})
+    .filter(([, names]) => names.length > 0).map(([state, names]) => `${state}: ${names.join(', ')}.`).join(' ');
+  getElement('dashboard').classList.toggle('incomplete', silentNodes.length > 0);
+  Object.assign(getElement('figures-note'), silentNodes.length > 0
+    ? {textContent: `Incomplete: no answer from ${silentNodes.join(', ')}`, className: 'warning'}
+    : {textContent: 'The last 5 seconds, at all nodes', className: 'muted'});
 }
 
 /** @type {(windowMs: number) => Sample[]} */
@@ -87,8 +95,14 @@ function renderCharts(regions) {
   })));
 }
 
+function showSelection() {
+  accountView.showSelection();
+  paymentView.showSelection();
+}
+
 /** @type {(report: ClusterReport) => Promise<void>} */
 async function renderReport(report) {
+  if (!lastReport) showSelection();
   const previous = Date.now() - lastReportTime <= maxSampleIntervalMs ? lastReport : undefined;
   samples = [...listRecentSamples(historyMs), computeSample(previous, report)];
   [lastReport, lastReportTime, pollFailure] = [report, Date.now(), ''];
@@ -115,18 +129,19 @@ function renderStaleness() {
   getElement('staleness').textContent = staleness;
   if (staleness === '') return;
   setHealth('No answer', 'bad');
-  getElement('summary').textContent = getElement('figures-warning').textContent = '';
+  for (const id of ['summary', 'failed-nodes', 'figures-note']) getElement(id).textContent = '';
   renderFigures([], []);
 }
 
 /** @type {(isSignedIn: boolean) => void} */
 function selectScreen(isSignedIn) {
   getElement('sign-in').hidden = isSignedIn;
-  for (const id of ['dashboard', 'sign-out', 'health', 'summary']) getElement(id).hidden = !isSignedIn;
+  for (const id of ['dashboard', 'sign-out', 'health', 'summary', 'failed-nodes']) getElement(id).hidden = !isSignedIn;
 }
 
 async function pollCluster() {
-  takeTokenFromUrl();
+  const urlToken = takeTokenFromUrl();
+  if (urlToken !== null) setToken(urlToken);
   if (!hasToken()) selectScreen(false);
   if (!hasToken() || document.hidden) return;
   renderStaleness();
@@ -138,12 +153,10 @@ async function pollCluster() {
     selectScreen(hasToken());
     await renderReport(report);
   } catch (error) {
-    if (hasStatus(error, 401)) {
-      setToken(null);
-      getElement('sign-in-error').textContent = describeError(error);
-    }
-    selectScreen(hasToken());
-    pollFailure = describeError(error);
+    pollFailure = getElement('sign-in-error').textContent = describeError(error);
+    // 431 answers a token that is too long for a header.
+    if ([400, 401, 403, 431].some((status) => hasStatus(error, status))) setToken(null);
+    selectScreen(hasToken() && lastReport !== undefined);
   }
   renderStaleness();
   isPolling = false;
@@ -157,11 +170,24 @@ getElement('sign-in').addEventListener('submit', (event) => {
 });
 getElement('sign-out').addEventListener('click', () => {
   setToken(null);
-  location.reload();
+  location.replace(location.pathname);
 });
-getElement('hot-accounts').addEventListener('click', ({target}) => {
-  if (target instanceof HTMLElement && target.dataset.account) accountView.showAccount(target.dataset.account);
+document.addEventListener('click', (event) => {
+  if (!(event.target instanceof HTMLElement) || event.target.ariaDisabled !== 'true') return;
+  event.preventDefault();
+  event.stopPropagation();
+}, {capture: true});
+getElement('dashboard').addEventListener('click', async ({target}) => {
+  const {account, payer, payment} = target instanceof HTMLElement ? target.dataset : /** @type {DOMStringMap} */ ({});
+  if (account) {
+    accountView.showAccount(account);
+    getElement('account-card').focus();
+  } else if (payer && payment) {
+    await paymentView.showPayment(payer, payment);
+    getElement('payment-card').focus();
+  }
 });
+window.addEventListener('popstate', () => lastReport && showSelection());
 document.addEventListener('visibilitychange', pollCluster);
 setInterval(pollCluster, pollIntervalMs);
 pollCluster();

@@ -29,6 +29,18 @@ export function groupReplicas(report, region) {
 /** @type {(report: ClusterReport, region: string) => number} */
 export const countReadyNodes = (report, region) => listNodes(report, region).filter((node) => node.report?.status.ready).length;
 
+/** @type {(report: ClusterReport) => string[]} */
+export const listSilentNodes = (report) => report.nodes.filter((node) => !node.report).map((node) => node.name);
+
+/**
+ * A witness has no API. It has failed if nodes of its region answer, and none of them is connected to it.
+ * @type {(report: ClusterReport) => string[]}
+ */
+export const listFailedWitnesses = (report) => (report.witnesses ?? []).filter(({name, region}) => {
+  const statuses = listNodes(report, region).flatMap((node) => node.report?.status ?? []);
+  return statuses.length > 0 && statuses.every(({version}) => version && !Object.hasOwn(version.witness_wire_versions, name));
+}).map((witness) => witness.name);
+
 /** @type {(report: ClusterReport, region: string) => boolean} */
 export const isClosed = (report, region) => listNodes(report, region).some((node) => node.report?.status.closed);
 

@@ -4,11 +4,11 @@
 /** @typedef {{group: string, role: string, term: string, applied_index: string, account_count: string, voter_count: number}} Replica */
 /** @typedef {{region: string, link: string, lag_seconds: number}} Peer */
 /** @typedef {{id: string, debits_per_second: number[]}} HotAccount */
-/** @typedef {{ready: boolean, closed: boolean, replicas: Replica[], peers: Peer[], alarms: string[], hot_accounts?: HotAccount[]}} NodeStatus */
+/** @typedef {{ready: boolean, closed: boolean, replicas: Replica[], peers: Peer[], alarms: string[], hot_accounts?: HotAccount[], version?: {witness_wire_versions: Record<string, number>}}} NodeStatus */
 /** @typedef {{operation: string, outcome: string, cross_region: boolean, counts: number[]}} Series */
 /** @typedef {{status: NodeStatus, uptime_seconds: number, latency_bounds: number[], requests?: Series[]}} NodeReport */
 /** @typedef {{name: string, region: string, report?: NodeReport, error?: string}} NodeRow */
-/** @typedef {{shard_count: number, region: string, nodes: NodeRow[], extension?: string}} ClusterReport */
+/** @typedef {{shard_count: number, region: string, nodes: NodeRow[], witnesses?: NodeRow[], extension?: string}} ClusterReport */
 
 /** @typedef {'confirmed' | 'refused' | 'failed'} Outcome A failure is any error, and each retry counts again. */
 /** @typedef {Record<Outcome, number>} Rates */
@@ -25,7 +25,9 @@
  */
 
 const onTimeSeconds = 0.03;
-const writeOperations = new Set(['open', 'deposit', 'withdraw', 'transfer', 'hold', 'capture', 'void', 'refund', 'freeze', 'unfreeze']);
+const writeOperations = new Set([
+  'open', 'deposit', 'withdraw', 'transfer', 'hold', 'adjust_hold', 'capture', 'void', 'refund', 'freeze', 'unfreeze', 'set_rights_regions',
+]);
 /** @type {Record<string, Outcome>} */
 const finalOutcomes = {ok: 'confirmed', refused: 'refused'};
 /** @type {Outcome[]} */

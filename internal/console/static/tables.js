@@ -1,7 +1,8 @@
 // @ts-check
-import {createBar, createElement, getElement, getRegionColor, updateChildren} from './dom.js';
+import {createBar, createElement, getElement, getRegionColor, updateChildren, updateRows} from './dom.js';
 import {formatNumber} from './format.js';
 import {countReadyNodes, describeLag, getRegionState, groupReplicas, listGroups, replicaCount, stateSeverities} from './regions.js';
+import {createAccountLink} from './rows.js';
 import {computeRate, computeSum, listNodes, listRegions, outcomes} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
@@ -19,7 +20,8 @@ export function renderRegionRates(report, samples) {
       const rate = computeRate(samples, outcome, [region]);
       return createElement('td', {class: outcome === 'failed' && rate > 0 ? 'number bad' : 'number', 'data-column': outcome}, formatNumber(rate));
     });
-    return createElement('tr', {'data-rates': region},
+    const isIncomplete = state !== 'No answer' && listNodes(report, region).some((node) => !node.report);
+    return createElement('tr', {'data-rates': region, class: isIncomplete ? 'incomplete' : ''},
       createElement('td', {}, createElement('i', {class: 'dot', color: getRegionColor(index)}), ` ${region}`),
       createElement('td', {class: stateSeverities[state], 'data-column': 'state'}, state),
       createElement('td', {class: staleness ? 'warning' : 'muted', 'data-column': 'data'}, staleness || (state === 'No answer' ? 'Unknown' : 'Current')),
@@ -67,10 +69,10 @@ export function renderHotAccounts(report) {
     .sort((first, second) => second.total - first.total)
     .slice(0, hotAccountCount);
   const rows = accounts.map(({id, total, debits_per_second}) => createElement('tr', {},
-    createElement('td', {class: 'text'}, createElement('button', {class: 'link', type: 'button', 'data-account': id}, id)),
+    createElement('td', {class: 'text'}, createAccountLink(id)),
     createElement('td', {}, createBar(debits_per_second.map((rate, region) =>
       ({fraction: rate / accounts[0].total, color: getRegionColor(region)})))),
     createElement('td', {class: 'number'}, formatNumber(total))));
   const placeholder = createElement('tr', {}, createElement('td', {class: 'muted'}, 'No account is being debited several times a second.'));
-  updateChildren(getElement('hot-accounts'), rows.length > 0 ? rows : [placeholder]);
+  updateRows('hot-accounts', rows.length > 0 ? rows : [placeholder]);
 }

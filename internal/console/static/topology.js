@@ -25,13 +25,19 @@ function getLink(report, first, second) {
   };
 }
 
+/**
+ * The extension of a dev cluster makes links and regions buttons.
+ * @type {(report: ClusterReport) => import('./dom.js').Attributes}
+ */
+const getButtonAttributes = (report) => (report.extension ? {tabindex: 0, role: 'button'} : {});
+
 /** @type {(report: ClusterReport, first: Vertex, second: Vertex, isLabeled: boolean) => SVGElement} */
 function createLink(report, first, second, isLabeled) {
   const {state, lag} = getLink(report, first.name, second.name);
   const ends = {x1: first.x, y1: first.y, x2: second.x, y2: second.y};
   const [x, y] = [(first.x + second.x) / 2, (first.y + second.y) / 2];
   const label = [createShape('rect', {x: x - 26, y: y - 9, width: 52, height: 18, rx: 9}), createShape('text', {x, y}, formatDuration(lag))];
-  return createShape('g', {class: state, 'data-link': `${first.name} ${second.name}`},
+  return createShape('g', {class: state, 'data-link': `${first.name} ${second.name}`, ...getButtonAttributes(report)},
     createShape('title', {}, `${first.name} – ${second.name}: ${state}, lag ${formatDuration(lag)}`),
     createShape('line', ends), createShape('line', {...ends, class: 'target'}), ...(isLabeled ? label : []));
 }
@@ -43,7 +49,8 @@ function createRegion(report, {name, x, y}, index, radius) {
   const readyCaption = isClosed(report, name) ? 'Closed' : `${readyCount}/${nodes.length} up`;
   const caption = readyCount > 0 ? readyCaption : getRegionState(report, name);
   const descriptions = nodes.map((node) => `${node.name}: ${node.error ?? (node.report?.status.ready ? 'ready' : 'not ready')}`);
-  return createShape('g', {color: readyCount > 0 && !isClosed(report, name) ? getRegionColor(index) : 'var(--bad)', 'data-region': name},
+  const color = readyCount > 0 && !isClosed(report, name) ? getRegionColor(index) : 'var(--bad)';
+  return createShape('g', {color, 'data-region': name, ...getButtonAttributes(report)},
     createShape('title', {}, descriptions.join('\n')),
     createShape('circle', {cx: x, cy: y, r: radius}),
     createShape('text', {class: 'name', x, y: y - 8}, name),

@@ -1,8 +1,9 @@
 // @ts-check
 // The console's payment and fault controls. Only `escrowdb dev` serves this file and the routes that it calls.
-import {ApiError, callApi, describeError, hasStatus, isOutcomeUnknown} from '/console/api.js';
-import {createElement, getElement, getInput} from '/console/dom.js';
+import {ApiError, callApi, describeError, getAccountPath, getPaymentPath, hasStatus, isOutcomeUnknown} from '/console/api.js';
+import {createElement, getElement, getInput, setDisabled} from '/console/dom.js';
 import {formatDuration} from '/console/format.js';
+import {explainRefusal} from '/console/refusal.js';
 
 /** @typedef {import('/console/account.js').AccountView} AccountView */
 /** @typedef {{text: string, severity: string}} ActionResult */
@@ -43,11 +44,11 @@ const describeCause = (error) => (error instanceof ApiError ? error.message : 'n
 async function runAction(action) {
   const buttons = getElement('dev-controls').querySelectorAll('button');
   const doubleClickTimeout = new Promise((resolve) => setTimeout(resolve, doubleClickIntervalMs));
-  buttons.forEach((button) => (button.disabled = true));
+  buttons.forEach((button) => setDisabled(button, true));
   showResult('dev-result', {text: 'Sending…', severity: 'muted'});
   showResult('dev-result', await action());
   await doubleClickTimeout;
-  buttons.forEach((button) => (button.disabled = false));
+  buttons.forEach((button) => setDisabled(button, false));
 }
 
 /** @type {(accountView: AccountView, accountId: string, region: string) => void} */
@@ -65,19 +66,30 @@ function showAccountInRegion(accountView, accountId, region) {
 async function sendPayment(accountView) {
   const [from, to, amount, region] = ['dev-from', 'dev-to', 'dev-amount', 'dev-region'].map((id) => getInput(id).value.trim());
   const storageKey = `escrowdb-undecided ${JSON.stringify([from, to, amount])}`;
-  const id = sessionStorage.getItem(storageKey) ?? `${region}.${crypto.randomUUID()}`;
-  const startTime = performance.now();
+  const undecidedId = sessionStorage.getItem(storageKey);
+  const id = undecidedId ?? `${region}.${crypto.randomUUID()}`;
+  const [apiPrefix, startTime] = [getRegionPrefix(region), performance.now()];
   let outcome;
   try {
     sessionStorage.setItem(storageKey, id);
-    outcome = await callApi(`${getRegionPrefix(region)}/v1/accounts/${encodeURIComponent(from)}/transfers`, {id, to, amount});
+    outcome = await callApi(`${getAccountPath(apiPrefix, from)}/transfers`, {id, to, amount});
   } catch (error) {
-    return describeFailure(error, 'The payment may have been made. Send repeats its ID, so it cannot pay twice');
+    if (isOutcomeUnknown(error) || undecidedId) {
+      const advice = `Payment ${id} may have been made, and only ${id.split('.')[0]} can decide it. Send repeats its ID, so it cannot pay twice`;
+      return {text: `Outcome unknown. ${advice} (${describeCause(error)})`, severity: 'warning'};
+    }
+    sessionStorage.removeItem(storageKey);
+    return {text: `Not paid: ${describeError(error)}`, severity: 'bad'};
   }
   sessionStorage.removeItem(storageKey);
   const duration = formatDuration((performance.now() - startTime) / 1000);
   showAccountInRegion(accountView, from, region);
-  if (outcome.status !== 'confirmed') return {text: `Refused in ${duration}: ${outcome.reason}`, severity: 'bad'};
+  const repeatNote = undecidedId ? `Repeat of ${id}, not a new payment. ` : '';
+  if (outcome.status !== 'confirmed') {
+    const explanation = await callApi(getPaymentPath(apiPrefix, from, id)).then((payment) => explainRefusal(payment, apiPrefix)).catch(() => undefined);
+    return {text: `${repeatNote}Refused in ${duration}: ${outcome.reason}. ${explanation?.sentence ?? ''}`, severity: 'bad'};
+  }
+  if (undecidedId) return {text: `${repeatNote}It is confirmed, and was paid once.`, severity: 'good'};
   return {text: `Confirmed in ${duration}, ${outcome.cross_region ? 'after waiting for another region' : 'within local rights'}`, severity: 'good'};
 }
 
@@ -88,7 +100,7 @@ async function sendPayment(accountView) {
 async function openAccount(id) {
   const existingResult = {text: `${id} already exists, and is unchanged`, severity: 'warning'};
   try {
-    await callApi(`/v1/accounts/${encodeURIComponent(id)}`);
+    await callApi(getAccountPath('', id));
     return existingResult;
   } catch (error) {
     if (!hasStatus(error, 404)) return {text: `${id} was not created: ${describeError(error)}`, severity: 'bad'};
@@ -165,6 +177,11 @@ function addFaultControls() {
     const {link, region} = /** @type {Element} */ (target).closest('g')?.dataset ?? {};
     if (link) applyFault('partition', ...link.split(' '));
     if (region) applyFault('isolate', region);
+  });
+  getElement('topology').addEventListener('keydown', (event) => {
+    if (event.key !== 'Enter' && event.key !== ' ') return;
+    event.preventDefault();
+    event.target?.dispatchEvent(new MouseEvent('click', {bubbles: true}));
   });
 }
 

@@ -1,0 +1,127 @@
+// @ts-check
+import {callApi, describeError, getAccountPath, getPaymentPath, hasStatus} from './api.js';
+import {createElement, getElement, getInput, renderDetails} from './dom.js';
+import {formatKind, formatMoney, formatTime} from './format.js';
+import {getSelection, updateSelection} from './location.js';
+import {explainRefusal} from './refusal.js';
+import {createAccountLink, createPaymentLink, createRefundRow, listPayees} from './rows.js';
+
+/**
+ * @typedef {import('./rows.js').Annotated & {id: string, status: string, reason: string, account_id: string, kind: string, amount: string,
+ *   payees: import('./rows.js').Payee[], time: string, related_id: string, currency: string, released: string, excess?: string,
+ *   amount_limit?: string, token_name?: string}} Payment
+ */
+
+const maxRefundCount = 1000;
+
+/** Shows one payment, confirmed or refused, with its refunds. */
+export class PaymentView {
+  /** Rises with each lookup, so that a slow answer cannot replace a newer one. */
+  #lookupNumber = 0;
+  #getApiPrefix;
+
+  /** @param {() => string} getApiPrefix */
+  constructor(getApiPrefix) {
+    this.#getApiPrefix = getApiPrefix;
+    getElement('payment-form').addEventListener('submit', (event) => {
+      event.preventDefault();
+      this.showPayment(getInput('payment-payer').value.trim(), getInput('payment-id').value.trim());
+    });
+  }
+
+  /**
+   * @param {string} payer
+   * @param {string} payment
+   */
+  showPayment(payer, payment) {
+    updateSelection({payer, payment});
+    return this.showSelection();
+  }
+
+  /** Looks up the payment that the URL names. */
+  async showSelection() {
+    const {payer, payment: paymentId} = getSelection();
+    const [number, apiPrefix] = [++this.#lookupNumber, this.#getApiPrefix()];
+    [getInput('payment-payer').value, getInput('payment-id').value] = [payer, paymentId];
+    getElement('payment').hidden = true;
+    setMessage(paymentId ? `Loading ${paymentId}…` : "Enter the paying account and the payment's ID, or select an entry.", 'muted');
+    if (paymentId === '') return;
+    try {
+      /** @type {Payment} */
+      const payment = await callApi(getPaymentPath(apiPrefix, payer, paymentId));
+      const [outcome, refunds] = await Promise.all([describeOutcome(payment, apiPrefix), loadRefunds(payment, apiPrefix)]);
+      if (number !== this.#lookupNumber) return;
+      renderPayment(payment, outcome, refunds);
+      setMessage(`Read at ${formatTime(new Date().toISOString())} UTC.`, 'muted');
+    } catch (error) {
+      const message = hasStatus(error, 404) ? await describeAbsence(payer, paymentId, apiPrefix) : describeError(error);
+      if (number === this.#lookupNumber) setMessage(message, 'warning');
+    }
+  }
+}
+
+/** @type {(text: string, className: string) => void} */
+function setMessage(text, className) {
+  Object.assign(getElement('payment-message'), {textContent: text, className});
+}
+
+/** @type {(payerId: string, paymentId: string, apiPrefix: string) => Promise<string>} */
+async function describeAbsence(payerId, paymentId, apiPrefix) {
+  const isPayerMissing = await callApi(getAccountPath(apiPrefix, payerId)).then(() => false, (error) => hasStatus(error, 404));
+  if (isPayerMissing) return `Account ${payerId} does not exist.`;
+  return `${payerId} has no payment ${paymentId}. A payment is found under the account that paid it, and a deposit under its own.`;
+}
+
+/** @type {(payment: Payment, apiPrefix: string) => Promise<{sentence: string, currency: string}>} */
+async function describeOutcome(payment, apiPrefix) {
+  if (payment.status === 'refused') return explainRefusal(payment, apiPrefix);
+  const {currency, amount} = payment;
+  let sentence = `The ${formatKind(payment.kind)}${amount === '0' ? '' : ` of ${formatMoney(amount, currency)}`} was confirmed.`;
+  if (payment.kind === 'hold') {
+    sentence += await callApi(`${getAccountPath(apiPrefix, payment.account_id)}/holds/${payment.id}`).then(describeHold,
+      (error) => ` Its state cannot be read: ${describeError(error)}`);
+  }
+  return {sentence, currency};
+}
+
+/** @type {(hold: import('./rows.js').Hold) => string} */
+function describeHold(hold) {
+  if (hold.state === 'unknown') return ' A restore has closed it.';
+  const [captured, released, remaining] = [hold.captured, hold.released, hold.remaining].map((amount) => formatMoney(amount, hold.currency));
+  if (hold.state === 'open') return ` It holds ${remaining} until ${formatTime(hold.expire_time)} UTC, and has paid ${captured}.`;
+  return ` It is ${hold.state}: it paid ${captured}, and released ${released}.`;
+}
+
+/** @type {(payment: Payment, apiPrefix: string) => Promise<{summary: string, refunds: Payment[]}>} */
+async function loadRefunds(payment, apiPrefix) {
+  if (payment.status !== 'confirmed' || !['transfer', 'capture'].includes(payment.kind)) return {summary: '', refunds: []};
+  try {
+    /** @type {{refunds: Payment[], next_page_token: string}} */
+    const page = await callApi(`${getPaymentPath(apiPrefix, payment.account_id, payment.id)}/refunds?page_size=${maxRefundCount}`);
+    const sum = page.refunds.reduce((total, refund) => total + BigInt(refund.amount), 0n);
+    const [refunded, amount] = [String(sum), payment.amount].map((value) => formatMoney(value, payment.currency));
+    const summary = page.next_page_token ? `The first ${maxRefundCount} refunds: ${refunded} of ${amount}` : `Refunded: ${refunded} of ${amount}`;
+    return {summary: sum === 0n ? 'No refunds' : summary, refunds: page.refunds};
+  } catch (error) {
+    return {summary: `The refunds cannot be read: ${describeError(error)}`, refunds: []};
+  }
+}
+
+/** @type {(payment: Payment, outcome: {sentence: string, currency: string}, refunds: {summary: string, refunds: Payment[]}) => void} */
+function renderPayment(payment, {sentence, currency}, {summary, refunds}) {
+  const {account_id: accountId, related_id: relatedId, payees} = payment;
+  Object.assign(getElement('payment-outcome'), {textContent: sentence, className: payment.status === 'confirmed' ? 'good' : 'bad'});
+  /** @type {(amount?: string) => string} */
+  const formatUnlessZero = (amount = '0') => (amount === '0' ? '' : formatMoney(amount, currency));
+  const relatedName = {refund: 'original', unfreeze: 'freeze'}[payment.kind] ?? 'hold';
+  renderDetails(getElement('payment-details'), [
+    ['ID', payment.id], ['time', `${formatTime(payment.time)} UTC`], ['account', createAccountLink(accountId)],
+    [payees.length > 1 ? 'payees' : 'payee', payees.length > 0 ? createElement('span', {}, ...listPayees(payees, currency)) : ''],
+    [relatedName, relatedId && createPaymentLink(payment.kind === 'refund' ? payees[0].to : accountId, relatedId)],
+    ['released', formatUnlessZero(payment.released)], ['beyond the hold', formatUnlessZero(payment.excess)],
+    ['reason', payment.reason], ['token', payment.token_name ?? ''], ['reference', payment.reference ?? ''],
+  ], payment.metadata);
+  getElement('refunds-summary').textContent = summary;
+  getElement('refunds').replaceChildren(...refunds.map(createRefundRow));
+  getElement('payment').hidden = false;
+}

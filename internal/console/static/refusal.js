@@ -1,0 +1,58 @@
+// @ts-check
+import {callApi, getAccountPath, hasStatus} from './api.js';
+import {formatKind, formatMoney} from './format.js';
+
+/** @typedef {import('./payment.js').Payment} Payment */
+
+/**
+ * Explains a refusal, which stores no currency, from the accounts that it names.
+ * @param {Payment} payment
+ * @param {string} apiPrefix
+ * @returns {Promise<{sentence: string, currency: string}>} currency is '' if none of the accounts can be read
+ */
+export async function explainRefusal(payment, apiPrefix) {
+  const needsPayees = ['account_not_found', 'currency_mismatch'].includes(payment.reason);
+  const accountIds = [payment.account_id, ...(needsPayees ? payment.payees.map((payee) => payee.to) : [])];
+  const accounts = await Promise.all(accountIds.map((id) => callApi(`${getAccountPath(apiPrefix, id)}?allow_pending_credits=true`).then(
+    (account) => ({id, currency: /** @type {string} */ (account.currency), isMissing: false}),
+    (error) => ({id, currency: '', isMissing: hasStatus(error, 404)}))));
+  const currency = accounts.find((account) => account.currency)?.currency ?? '';
+  const subject = payment.amount === '0' ? formatKind(payment.kind) : `${formatKind(payment.kind)} of ${formatMoney(payment.amount, currency)}`;
+  return {sentence: `The ${subject} was refused because ${describeCause(payment, accounts, currency)}.`, currency};
+}
+
+/** @type {(payment: Payment, accounts: {id: string, currency: string, isMissing: boolean}[], currency: string) => string} */
+function describeCause(payment, accounts, currency) {
+  const {account_id: accountId, related_id: relatedId, amount_limit: limit} = payment;
+  const [region] = payment.id.split('.');
+  /** @type {(ids: string[], type: Intl.ListFormatType) => string} */
+  const formatList = (ids, type) => new Intl.ListFormat('en', {type}).format(ids);
+  // A refusal from before cluster version 4 has no limit.
+  const limitText = limit === undefined ? 'less' : `only ${formatMoney(limit, currency)}`;
+  const shortfall = limit === undefined ? '' : `, ${formatMoney(String(BigInt(payment.amount) - BigInt(limit)), currency)} too little`;
+  const holdNote = ['capture', 'hold_adjustment'].includes(payment.kind) ? ` together with hold ${relatedId}` : '';
+  const missingIds = accounts.filter((account) => account.isMissing).map((account) => account.id);
+  switch (payment.reason) {
+    case 'insufficient_funds': return `${accountId} had ${limitText} available${holdNote}${shortfall}`;
+    case 'rights_unavailable':
+      return `${accountId} had ${limitText} of rights in ${region}${holdNote}${shortfall}, and the other regions were unreachable or excluded by local_only`;
+    case 'amount_exceeds_hold': return `hold ${relatedId} had ${limitText} left${shortfall}`;
+    case 'amount_exceeds_payment': return `payment ${relatedId} had ${limitText} left to refund${shortfall}`;
+    case 'account_not_found':
+      if (missingIds.length === 0) return `${formatList(accounts.map((account) => account.id), 'disjunction')} did not exist at that time`;
+      return `${formatList(missingIds, 'conjunction')} ${missingIds.length > 1 ? 'do' : 'does'} not exist`;
+    case 'currency_mismatch':
+      return `the currencies differ: ${accounts.map((account) => `${account.id} has ${account.currency || 'an unknown one'}`).join(', ')}`;
+    case 'account_frozen': return `${accountId} was frozen`;
+    case 'hold_not_found': return `${accountId} had no confirmed hold ${relatedId}`;
+    case 'hold_closed': return payment.kind === 'hold' ? 'its void had arrived first' : `hold ${relatedId} had been captured or voided`;
+    case 'hold_expired': return `hold ${relatedId} had expired`;
+    case 'amount_below_captured': return `more than that had been captured from hold ${relatedId}`;
+    case 'payee_mismatch': return `its payees did not include that of hold ${relatedId}`;
+    case 'payment_not_found': return `${payment.payees[0]?.to} had made no confirmed payment ${relatedId} to ${accountId}`;
+    case 'freeze_id_required': return `it named no freeze, and ${accountId} had several`;
+    case 'freeze_not_found': return `${accountId} never had a freeze ${relatedId}`;
+    case 'too_many_freezes': return `${accountId} already had the most freezes that ${region} may make`;
+    default: return `of ${payment.reason}`;
+  }
+}
