@@ -186,6 +186,21 @@ var plantedBugs = []plantedBug{
 	{"replay_leaves_hold_released", "restore", []substitution{
 		{"ledger/replay_hold.go", " || !isVoidedByRestore:", " || !isVoidedByRestore || !isOpen:"},
 	}},
+	{"excess_after_void", "", []substitution{
+		{"ledger/hold.go", "case options&AllowExcess != 0 && !l.isEnded(&hold):", "case options&AllowExcess != 0:"},
+	}},
+	{"confirm_hold_after_void", "", []substitution{
+		{"ledger/missing_hold.go", "; found || err != nil {", "; found || err == nil {"},
+	}},
+	{"adjust_ignores_captures", "", []substitution{
+		{"ledger/adjustment.go", "max(0, totals.Amount-captured)", "totals.Amount"},
+	}},
+	{"replay_ignores_extension", "restore", []substitution{
+		{"ledger/adjustment.go", "(!isReplay || confirmedTime > totals.DeadlineTime)", "!isReplay"},
+	}},
+	{"restore_attaches_split_capture", "restore", []substitution{
+		{"ledger/detached_capture.go", " || p.isSplitCapture() {", " {"},
+	}},
 	{"replay_without_advance", "restore", []substitution{
 		{"ledger/advance.go", "if shortfall <= 0 || ", "if shortfall != 0 || "},
 	}},
