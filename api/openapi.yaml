@@ -21,7 +21,6 @@ openapiOptions:
           default:
             description: >-
               400, 401, 403, 413: not executed. 404: not found (reads only). 409: the ID was used with another body.
-              429, 503, 504: the outcome is unknown; retry with the same ID.
             schema:
               jsonSchema:
                 ref: .escrowdb.v1.OperationError

@@ -75,13 +75,18 @@ func (c *devCluster) loadRoutes(t *testing.T) map[string]*routers.Route {
 	document, err := openapi3.NewLoader().LoadFromData(content)
 	require.NoError(t, err)
 	require.NoError(t, document.Validate(t.Context()))
-	// The document lets responses gain fields. This test must notice one that it lacks.
-	for _, schema := range document.Components.Schemas {
-		schema.Value.WithoutAdditionalProperties()
+	// The document lets responses gain fields. This test must notice one that it lacks. Requests have v1Payee too.
+	for name, schema := range document.Components.Schemas {
+		if name != "v1Payee" {
+			schema.Value.WithoutAdditionalProperties()
+		}
 	}
 	routes := map[string]*routers.Route{}
 	for path, item := range document.Paths.Map() {
 		for method, operation := range item.Operations() {
+			for _, statusCode := range retryableStatusCodes {
+				require.NotNil(t, operation.Responses.Status(statusCode), "%s lacks status %d", operation.OperationID, statusCode)
+			}
 			routes[strings.TrimPrefix(operation.OperationID, "Ledger_")] = &routers.Route{
 				Spec: document, Path: path, PathItem: item, Method: method, Operation: operation,
 			}
@@ -106,6 +111,9 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 		{"Transfer", `{"id": "us.split", "payees": [{"to": "OTHER", "amount": "1"}], "metadata": {"a": "b"}}`, 200},
 		{"Transfer", `{"id": "us.invalid", "payees": [{"to": "OTHER"}]}`, 400},
 		{"Transfer", `{"id": "us.invalid", "to": "OTHER", "amount": "1", "memo": ""}`, 400},
+		{"Transfer", `{"id": "us.invalid", "payees": [{"to": "OTHER", "amount": "1", "memo": ""}]}`, 400},
+		{"Transfer", `{"id": "us.both-forms", "to": "OTHER", "payees": [{"to": "OTHER", "amount": "1"}]}`, 400},
+		{"Transfer", `{"id": "us.both-forms", "amount": "1", "payees": [{"to": "OTHER", "amount": "1"}]}`, 400},
 		{"CreateHold", `{"id": "us.hold", "to": "OTHER", "amount": "5"}`, 200},
 		{"AdjustHold", `{"id": "us.adjustment", "amount": "6", "timeout": "600s"}`, 200},
 		{"CaptureHold", `{"id": "us.split-capture", "payees": [{"to": "OTHER", "amount": "1"}], "keep_open": true}`, 200},

@@ -102,7 +102,11 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		} else if stem, found := strings.CutSuffix(name, "_nanoseconds"); found {
 			name, total = stem+"_seconds", total/1e9
 		}
-		sendMetric(prometheus.CounterValue, name+"_total", "Total of "+name+" since the process started.", total, nil)
+		help := "Total of " + name + " since the process started."
+		if strings.HasPrefix(name, "machine_") {
+			help = "Total of " + name + " since the machine booted."
+		}
+		sendMetric(prometheus.CounterValue, name+"_total", help, total, nil)
 	}
 	for _, replica := range nodeStatus.GetReplicas() {
 		labels := prometheus.Labels{"group": replica.Group}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/getkin/kin-openapi/openapi2"
@@ -36,7 +37,7 @@ func convertToOpenAPI3(swagger []byte, source *descriptorpb.FileDescriptorProto)
 		for _, operation := range path.Operations() {
 			if body := operation.RequestBody; body != nil {
 				body.Value.Extensions = nil
-				body.Value.Content.Get("application/json").Schema.Value.WithoutAdditionalProperties()
+				rejectUnknownFields(body.Value.Content.Get("application/json").Schema)
 			}
 			for _, response := range operation.Responses.Map() {
 				describeResponse(response.Value.Content.Get("application/json").Schema.Value, messages)
@@ -45,12 +46,51 @@ func convertToOpenAPI3(swagger []byte, source *descriptorpb.FileDescriptorProto)
 	}
 	transfer, capture := document.Components.Schemas["LedgerTransferBody"].Value, document.Components.Schemas["LedgerCaptureHoldBody"].Value
 	transfer.OneOf, capture.AnyOf = listPayeeForms(transfer, "to", "amount"), listPayeeForms(capture, "amount")
+	// A transfer has no field of the other form, except with its zero value.
+	transfer.OneOf[0].Value.WithProperty("payees", openapi3.NewArraySchema().WithItems(openapi3.NewSchema()).WithMaxItems(0))
+	transfer.OneOf[1].Value.WithProperty("to", openapi3.NewStringSchema().WithMaxLength(0)).WithProperty("amount", openapi3.NewStringSchema().WithEnum("0"))
 	addStatementCSV(document)
+	addRetryableResponses(document)
 	if err := document.Validate(context.Background()); err != nil {
 		return nil, fmt.Errorf("validate the OpenAPI document: %w", err)
 	}
 	content, err := json.MarshalIndent(document, "", "  ")
 	return append(content, '\n'), err
+}
+
+// rejectUnknownFields closes a request's schema and the messages below it. The answer in a replay stays open, since responses
+// share its schema and may gain fields.
+func rejectUnknownFields(schema *openapi3.SchemaRef) {
+	if schema == nil || strings.HasSuffix(schema.Ref, "/v1WriteResponse") {
+		return
+	}
+	if rejectUnknownFields(schema.Value.Items); schema.Value.Type.Is(openapi3.TypeObject) && schema.Value.AdditionalProperties.Schema == nil {
+		schema.Value.WithoutAdditionalProperties()
+	}
+	for _, property := range schema.Value.Properties {
+		rejectUnknownFields(property)
+	}
+}
+
+// addRetryableResponses lists the statuses after which the outcome is unknown, so that generated clients can tell them from other errors.
+func addRetryableResponses(document *openapi3.T) {
+	content := document.Paths.Value("/v1/status").Get.Responses.Default().Value.Content
+	retryAfter := openapi3.Parameter{Description: "Seconds to wait before the retry.", Schema: openapi3.NewIntegerSchema().NewRef()}
+	document.Components.Responses = openapi3.ResponseBodies{}
+	for statusCode, name := range map[int]string{
+		http.StatusTooManyRequests: "Overloaded", http.StatusServiceUnavailable: "Unavailable", http.StatusGatewayTimeout: "Timeout",
+	} {
+		response := openapi3.NewResponse().WithContent(content).WithDescription(name + ". A write's outcome is unknown; retry with the same ID and body.")
+		if statusCode == http.StatusTooManyRequests {
+			response.Headers = openapi3.Headers{"Retry-After": {Value: &openapi3.Header{Parameter: retryAfter}}}
+		}
+		document.Components.Responses[name] = &openapi3.ResponseRef{Value: response}
+		for _, path := range document.Paths.Map() {
+			for _, operation := range path.Operations() {
+				operation.Responses.Set(strconv.Itoa(statusCode), &openapi3.ResponseRef{Ref: "#/components/responses/" + name, Value: response})
+			}
+		}
+	}
 }
 
 // describeResponse adjusts schema and the schemas below it: the server writes every field that is not `optional`,

@@ -4993,7 +4993,7 @@ type NodeStatus struct {
 	Peers    []*PeerRegionStatus `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
 	Alarms   []string            `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	// Totals since the process started: cpu_microseconds, wan_bytes_sent, rights_messages_sent, grants, elections, ...
-	// A name that ends in _bytes, such as heap_bytes or resident_bytes, is a current size instead.
+	// A name that ends in _bytes, such as heap_bytes or resident_bytes, is a current size instead. machine_* counts since boot.
 	Counters map[string]uint64 `protobuf:"bytes,7,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// All regions of the cluster.
 	Regions              []string `protobuf:"bytes,8,rep,name=regions,proto3" json:"regions,omitempty"`
