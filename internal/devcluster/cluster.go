@@ -37,6 +37,8 @@ type Options struct {
 	Topology *topology.Topology
 	// LocalHistory, unless 0, replaces config.Archive.LocalHistory.
 	LocalHistory uint64
+	// NodeArguments are added to the command line of every node.
+	NodeArguments []string
 	// Log receives progress messages. The default discards them.
 	Log io.Writer
 }
@@ -49,6 +51,7 @@ type Cluster struct {
 	lockFile      *os.File
 	ports         *portRange
 	network       *wan.Network
+	nodeArguments []string
 	processes     map[string]*process
 	control       controlFile
 	controlServer *http.Server
@@ -116,6 +119,7 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 	if err := c.assignAddresses(); err != nil {
 		return err
 	}
+	c.nodeArguments = options.NodeArguments
 	c.createProcesses(options.Executable)
 	if layout.IsFormatted {
 		err = c.saveConfigurations()
@@ -203,6 +207,7 @@ func (c *Cluster) createProcess(name string) {
 		configPath:    GetNodeConfigPath(c.directory, name),
 		dataDirectory: filepath.Join(c.directory, name),
 		environment:   c.environment,
+		arguments:     c.nodeArguments,
 		lockFile:      c.lockFile,
 		logger:        c.logger,
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -29,6 +30,7 @@ type process struct {
 	configPath    string
 	dataDirectory string
 	environment   []string
+	arguments     []string
 	lockFile      *os.File
 	logger        *log.Logger
 	// cpus is empty if the node may run on any CPU.
@@ -64,7 +66,7 @@ func (p *process) spawnChild(extraArguments ...string) (*child, error) {
 	}
 	defer logFile.Close()
 	arguments := []string{"node", "--config", p.configPath, "--name", p.name, "--data-dir", p.dataDirectory}
-	command := exec.Command(p.executable, append(arguments, extraArguments...)...)
+	command := exec.Command(p.executable, slices.Concat(arguments, p.arguments, extraArguments)...)
 	command.Env, command.Stdout, command.Stderr = p.environment, logFile, logFile
 	command.ExtraFiles = []*os.File{p.lockFile}
 	command.SysProcAttr = NewChildAttributes()

@@ -75,7 +75,7 @@ type testCluster struct {
 }
 
 // startCluster starts the first regionCount regions of the default topology, with three nodes and a witness each.
-func startCluster(t *testing.T, regionCount int) *testCluster {
+func startCluster(t *testing.T, regionCount int, nodeArguments ...string) *testCluster {
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 	layout := topology.NewDefault()
@@ -91,6 +91,7 @@ func startCluster(t *testing.T, regionCount int) *testCluster {
 	defer cancel()
 	c.Cluster, err = devcluster.Start(ctx, devcluster.Options{
 		DataDirectory: directory, Executable: executable, BasePort: new(0), ShardCount: new(shardCount), Topology: layout,
+		NodeArguments: nodeArguments,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -16,16 +16,16 @@ import (
 )
 
 func TestReplicasOfDeadNodeAreRecreated(t *testing.T) {
-	c := startCluster(t, 2)
+	c := startCluster(t, 2, "--recreate-after", recreation.MinDelay.String())
 	c.runCommand("cluster add us-4 --region us --zone us-d --no-rebalance")
 	deadNode := c.waitForLeaders("us")["coordinator"]
-	options := bench.Options{Interface: bench.InterfaceSDK, Rate: 500, AccountCount: 10_000, Duration: recreation.DefaultDelay + 30*time.Second}
+	options := bench.Options{Interface: bench.InterfaceSDK, Rate: 500, AccountCount: 10_000, Duration: recreation.MinDelay + 10*time.Second}
 	c.runLoad("peak", options, func() {
 		c.applyFaults("kill " + deadNode)
 		isRecreating := func() bool {
 			return slices.ContainsFunc(c.getStatuses("us"), func(status *pb.NodeStatus) bool { return status.Counters["recreating_groups"] > 0 })
 		}
-		require.Eventually(t, isRecreating, recreation.DefaultDelay+waitTimeout, pollInterval)
+		require.Eventually(t, isRecreating, recreation.MinDelay+waitTimeout, pollInterval)
 		c.waitForVoters("us")
 		c.waitUntil("the re-creation has finished", func() bool { return !isRecreating() })
 		c.applyFaults("start " + deadNode)
