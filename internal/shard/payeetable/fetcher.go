@@ -152,7 +152,8 @@ func (f *fetcher) insertPage(page *wire.PayeePage) {
 	shard, start := int(page.Shard), ledger.AccountKey(page.StartKey)
 	progress := &f.cursors[shard]
 	owner := start.GetOwner()
-	if len(page.Accounts) > 0 && owner < len(progress.startKeys) && page.StartKey == progress.startKeys[owner] && !f.isFull() {
+	isNext := len(page.Accounts) > 0 && owner < len(progress.startKeys) && page.StartKey == progress.startKeys[owner]
+	if isNext && !f.isFull() {
 		// No cut may hold a credit without its payee's opening.
 		f.turn.ObservedClock = max(f.turn.ObservedClock, page.Clock)
 		count, end := f.table.insertAccounts(page.Accounts, start)
@@ -164,7 +165,7 @@ func (f *fetcher) insertPage(page *wire.PayeePage) {
 	if index := slices.Index(f.requestedShards, shard); index >= 0 && page.IsLast {
 		if f.requestedShards = slices.Delete(f.requestedShards, index, index+1); progress.insertedCount >= backlogAccountCount {
 			f.dueShards = append(f.dueShards, shard)
-		} else {
+		} else if isNext || len(page.Accounts) == 0 {
 			progress.hasCaughtUp = true
 		}
 	}

@@ -200,6 +200,7 @@ func (r *testRegion) deliverPages() {
 //	deliver-pages indexes=(N,...)  delivers those of the withheld pages, and ends hold-pages
 //	find account=ID                looks up an account of shard 0 in the requester's table
 //	status
+//	is-filling
 func TestScenarios(t *testing.T) {
 	shardtest.RunScenarios(t, 2, func(s *shardtest.Scenario) shardtest.Component {
 		r := &testRegion{Scenario: s}
@@ -211,6 +212,7 @@ func TestScenarios(t *testing.T) {
 			"hold-pages":    func() { r.holdsPages = true },
 			"deliver-pages": r.deliverPages,
 			"find":          r.findAccount,
+			"is-filling":    func() { r.LogEventf("%t", r.requester.IsFilling()) },
 			"status":        r.logStatus,
 		}}
 	})
