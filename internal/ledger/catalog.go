@@ -183,9 +183,36 @@ func (t *segmentTable) readLog(log int, offset uint64, length int) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	section := t.getSection(log)
-	return found.readSection(section, found.sumLogSizes(section, log)+offset-getLogEnd(found.start, log),
-		int(min(uint64(length), found.end.LogEnds[log]-offset)))
+	data, err := found.readSection(t.getSection(log), found.getSectionOffset(log, offset), int(min(uint64(length), found.end.LogEnds[log]-offset)))
+	if length >= minScanSize && archive.FindMiss(err) != nil {
+		err = archive.SelectError(err, t.prefetchLog(number, log, offset))
+	}
+	return data, err
+}
+
+// getSectionOffset returns where the segment stores the byte at offset of a log.
+func (s *segment) getSectionOffset(log int, offset uint64) uint64 {
+	return s.sumLogSizes(s.table.getSection(log), log) + offset - getLogEnd(s.start, log)
+}
+
+const (
+	// After a miss, a read of minScanSize fetches the next scanPrefetchSize bytes of its log, in at most scanPrefetchCount segments.
+	minScanSize       = 8 << 10
+	scanPrefetchSize  = 1 << 20
+	scanPrefetchCount = 32
+)
+
+func (t *segmentTable) prefetchLog(first, log int, offset uint64) error {
+	for number, end := first, offset+scanPrefetchSize; number < min(first+scanPrefetchCount, t.deletedCount) && offset < end; number++ {
+		next, err := t.readSegment(number)
+		if err != nil {
+			return err
+		}
+		size := min(end, next.end.LogEnds[log]) - offset
+		t.cache.Prefetch(next.getLocation().SelectSection(t.getSection(log)), next.getSectionOffset(log, offset), size)
+		offset += size
+	}
+	return nil
 }
 
 // DescribeSegment returns the objects of an uploaded segment.

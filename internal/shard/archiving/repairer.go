@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,8 +18,14 @@ const (
 	scrubIntervalFactor = 5
 	// maxDamagedObjects bounds the queue. The scrub and the readers find the others again.
 	maxDamagedObjects = 64
-	// repairRetryDelay is the wait of an object whose repair has failed.
-	repairRetryDelay = time.Second
+	// The wait after a failed repair grows by repairRetryDelay, up to maxRetryDelayFactor times that.
+	repairRetryDelay    = 250 * time.Millisecond
+	maxRetryDelayFactor = 20
+	alarmFailureCount   = 4
+	// maxRunningRepairs bounds the memory and the requests of the repairs.
+	maxRunningRepairs = 4
+	// streamChunkSize is the volume of one request to another region.
+	streamChunkSize = 128 << 10
 )
 
 // repairer scrubs the shard's objects, and repairs the damaged ones, during one term of its leader.
@@ -27,9 +34,8 @@ type repairer struct {
 	ledger *ledger.Ledger
 	peers  *Peers
 
-	// damaged is in the order of the next attempts. running is the repair of the first, or nil.
-	damaged []damagedObject
-	running *archive.Repair
+	// damaged is in the order of the next attempts.
+	damaged []*damagedObject
 
 	// unscrubbed has the remaining objects of the segment scrubbed.
 	scrubbed      archive.Segment
@@ -39,8 +45,11 @@ type repairer struct {
 }
 
 type damagedObject struct {
-	id        archive.ObjectID
-	retryTime time.Duration
+	id           archive.ObjectID
+	retryTime    time.Duration
+	failureCount int
+	// repair is nil between two attempts.
+	repair *archive.Repair
 }
 
 // addDamage ignores the shard and the upload of id.
@@ -51,73 +60,96 @@ func (r *repairer) addDamage(id archive.ObjectID) {
 	segment, err := r.ledger.DescribeSegment(int(id.Number))
 	r.turn.RecordFailure(err)
 	if id.Location = segment.SelectSection(id.Section); segment.HasObject(id) &&
-		!slices.ContainsFunc(r.damaged, func(queued damagedObject) bool { return queued.id == id }) {
-		r.damaged = append(r.damaged, damagedObject{id: id})
+		!slices.ContainsFunc(r.damaged, func(queued *damagedObject) bool { return queued.id == id }) {
+		r.damaged = append(r.damaged, &damagedObject{id: id})
 	}
 }
 
 func (r *repairer) handleTick() {
-	if r.running != nil {
-		r.continueRepair()
-	} else if index := slices.IndexFunc(r.damaged, func(queued damagedObject) bool { return r.turn.Now >= queued.retryTime }); index >= 0 {
-		r.damaged[0], r.damaged[index] = r.damaged[index], r.damaged[0]
-		r.startRepair(r.damaged[0].id)
+	runningCount := 0
+	for _, object := range slices.Clone(r.damaged) {
+		if object.repair != nil && r.continueRepair(object) {
+			runningCount++
+		}
+	}
+	for _, object := range r.damaged {
+		if object.repair == nil && runningCount < maxRunningRepairs && r.turn.Now >= object.retryTime {
+			runningCount++
+			r.startRepair(object)
+		}
 	}
 	if count := r.ledger.GetArchiveProgress().UploadedCount; count > 0 && !r.isScrubActive && r.turn.Now >= r.scrubTime {
 		r.scrubNextObject(count)
 	}
 }
 
-func (r *repairer) startRepair(id archive.ObjectID) {
-	segment, err := r.ledger.DescribeSegment(int(id.Number))
+func (r *repairer) startRepair(object *damagedObject) {
+	number := int(object.id.Number)
+	segment, err := r.ledger.DescribeSegment(number)
 	if r.turn.RecordFailure(err); err == nil {
-		r.running = archive.StartRepair(r.ledger.GetArchive().GetStore(), segment, id, func(offset uint64, length int, done func([]byte, error)) {
-			r.fetchStreams(int(id.Number), nil, offset, length, done)
-		})
+		object.repair = archive.StartRepair(r.ledger.GetArchive().GetStore(), segment, object.id,
+			func(offset uint64, length int, done func([]byte, error)) {
+				r.fetchStreams(number, offset, length, done)
+			})
 	}
 }
 
-func (r *repairer) continueRepair() {
-	repair, id := r.running, r.damaged[0].id
+// continueRepair moves an object whose repair has failed to the end of the queue.
+func (r *repairer) continueRepair(object *damagedObject) (isRunning bool) {
+	repair, name := object.repair, object.id.GetName()
 	isFinished, err := repair.Tick(r.turn.Now)
 	if !isFinished {
-		return
+		return true
 	}
-	r.running, r.damaged = nil, slices.Delete(r.damaged, 0, 1)
+	r.damaged = slices.DeleteFunc(r.damaged, func(other *damagedObject) bool { return other == object })
 	if repair.HasWritten() {
-		r.turn.Logger.Warn("repaired an object of the archive", "object", id.GetName(), "is_from_peer", repair.IsFromPeer)
+		r.turn.Logger.Warn("repaired an object of the archive", "object", name, "is_from_peer", repair.IsFromPeer)
 		if r.turn.Counters["archive_repairs"]++; repair.IsFromPeer {
 			r.turn.Counters["archive_repairs_from_peers"]++
 		}
 	}
-	if err != nil {
-		r.damaged = append(r.damaged, damagedObject{id, r.turn.Now + repairRetryDelay})
-		r.addDamage(repair.Blocker)
+	if err == nil {
+		return false
 	}
-	if err != nil && (repair.Blocker.Section != 0 || repair.IsFromPeer) {
-		r.turn.RaiseAlarm(fmt.Sprintf("object %s of the archive is damaged or missing, and its repair has failed", id.GetName()))
+	object.failureCount++
+	object.repair, object.retryTime = nil, r.turn.Now+repairRetryDelay*time.Duration(min(object.failureCount, maxRetryDelayFactor))
+	r.damaged = append(r.damaged, object)
+	if r.addDamage(repair.Blocker); object.failureCount >= alarmFailureCount && (repair.Blocker.Section != 0 || repair.IsFromPeer) {
+		r.turn.RaiseAlarm(fmt.Sprintf("object %s of the archive is damaged or missing, and its repair keeps failing", name))
+	}
+	return false
+}
+
+// fetchStreams is the archive.StreamFetcher of a segment. It requests all chunks at once.
+func (r *repairer) fetchStreams(number int, offset uint64, length int, done func(data []byte, err error)) {
+	data, pendingCount := make([]byte, length), 0
+	var firstErr error
+	for rest := data; len(rest) > 0; {
+		part, err := r.ledger.LocateInStreams(number, offset)
+		if r.turn.RecordFailure(err); err != nil {
+			return
+		}
+		size := min(uint64(len(rest)), part.Size, streamChunkSize)
+		pendingCount++
+		r.fetchChunk(part.Origin, part.Offset, rest[:size], func(err error) {
+			if firstErr, pendingCount = cmp.Or(firstErr, err), pendingCount-1; pendingCount == 0 {
+				done(data, firstErr)
+			}
+		})
+		rest, offset = rest[size:], offset+size
 	}
 }
 
-// fetchStreams extends data with the bytes of archive.SectionStreams from offset until it has length bytes.
-func (r *repairer) fetchStreams(number int, data []byte, offset uint64, length int, done func(data []byte, err error)) {
-	if len(data) == length {
-		done(data, nil)
-		return
-	}
-	part, err := r.ledger.LocateInStreams(number, offset)
-	if r.turn.RecordFailure(err); err != nil {
-		return
-	}
-	request := &pb.ReadStreamRequest{Shard: uint32(r.ledger.GetShard()), Origin: uint32(part.Origin), Offset: part.Offset}
+// fetchChunk fills chunk with the stream of origin from offset on.
+func (r *repairer) fetchChunk(origin int, offset uint64, chunk []byte, done func(err error)) {
+	request := &pb.ReadStreamRequest{Shard: uint32(r.ledger.GetShard()), Origin: uint32(origin), Offset: offset}
 	hasData := func(response *wire.Response) bool { return len(response.Stream.GetData()) > 0 }
 	r.peers.startCall(&wire.Request{Operation: wire.Operation_READ_STREAM, Stream: request}, hasData, func(response *wire.Response, err error) {
-		if err != nil {
-			done(nil, err)
-			return
+		if size := copy(chunk, response.GetStream().GetData()); err == nil && size < len(chunk) {
+			r.fetchChunk(origin, offset+uint64(size), chunk[size:], done)
+		} else {
+			done(err)
 		}
-		size := min(uint64(len(response.Stream.Data)), part.Size, uint64(length-len(data)))
-		r.fetchStreams(number, append(data, response.Stream.Data[:size]...), offset+size, length, done)
 	})
 }
 
