@@ -24,5 +24,5 @@ retries make, which must not wait for up to 32 other shards.
 ## Refusals
 
 The balance at the time of a lookup does not explain an earlier refusal. Nor does a statement, which lacks holds and rights, and
-includes credits that had not arrived. So from cluster version 4 a refusal stores the amount that was exceeded, in 9 bytes or more.
+includes credits that had not arrived. So from cluster version 4 a refusal stores the amount that was exceeded, in 8 bytes or more.
 Confirmed postings are unchanged. The field has the format of a hold's progress, so it needs no new flag.
