@@ -88,7 +88,7 @@ func (l *Ledger) findFollowUp(sibling *Posting, origin int, sequence uint64, rec
 	found, err := l.findRecord(newFollowUpKey(sibling, origin, sequence), record, func() bool {
 		return record.Account == sibling.Account && record.origin == origin && !record.IsRefused() &&
 			record.Kind.followsHold() == sibling.Kind.followsHold() && record.Kind != KindCredit &&
-			bytes.Equal(record.getSubject(), sibling.getSubject()) && record.GetProgress().Sequence == sequence
+			bytes.Equal(record.getSubject(), sibling.getSubject()) && record.getSequence() == sequence
 	})
 	return found != 0, err
 }

@@ -228,12 +228,12 @@ func (l *Ledger) appendIndexKeys(keys []historyKey, record *Record, account row)
 		keys = append(keys, newPaymentKey(account.getIDHash(), record.origin, &record.PaymentName))
 	}
 	if record.Kind.followsHold() || record.Kind == KindRefund {
-		if sequence := record.GetProgress().Sequence; sequence > 0 {
+		if sequence := record.getSequence(); sequence > 0 {
 			keys = append(keys, newFollowUpKey(&record.Posting, record.origin, sequence))
 		}
 	} else if record.Kind == KindRecorded {
 		if write := record.Posting; write.unwrapRecorded() == nil && write.Kind == KindRefund {
-			keys = append(keys, newFollowUpKey(&write, record.origin, write.GetProgress().Sequence))
+			keys = append(keys, newFollowUpKey(&write, record.origin, write.getSequence()))
 		}
 	}
 	if record.Kind == KindExpiry && l.replay != nil {

@@ -136,7 +136,7 @@ func (l *Ledger) loadLastChange(hold *Hold) error {
 		return nil // The restore has released it, whatever its surviving follow-ups say.
 	}
 	// After a restore, a part of a hold can be newer than its captures.
-	_, err := l.findLastFollowUp(&sibling, hold.origin, hold.GetProgress().Sequence, &hold.Last)
+	_, err := l.findLastFollowUp(&sibling, hold.origin, hold.getSequence(), &hold.Last)
 	return err
 }
 

@@ -103,6 +103,12 @@ func (p *Posting) GetProgress() (progress Progress) {
 	return progress
 }
 
+// getSequence returns Progress.Sequence, without decoding the other fields.
+func (p *Posting) getSequence() uint64 {
+	sequence, _ := binary.Uvarint(p.Derived)
+	return sequence
+}
+
 // setProgress stores progress in posting, where it is valid until the next call.
 func (l *Ledger) setProgress(posting *Posting, progress *Progress) {
 	progress.HasAgreedDate = (posting.Kind == KindHold || posting.Kind == KindAdjustment) && l.version >= version.V4 && !l.expiry.mayLag
