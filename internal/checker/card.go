@@ -23,6 +23,8 @@ type Terms struct {
 	// Timeout is 0 in an adjustment that keeps the deadline.
 	Timeout                             time.Duration
 	KeepOpen, AllowExcess, AllowMissing bool
+	// RightsRegions has the names of an opening or a rights change, separated by spaces.
+	RightsRegions string
 }
 
 // NewHold returns a hold.

@@ -20,6 +20,8 @@ type rebuiltAccount struct {
 	balance, held big.Int
 	// freezeChanges holds the freezes and unfreezes.
 	freezeChanges []*pb.Payment
+	// rightsChange is the opening or rights change whose regions hold.
+	rightsChange *pb.Payment
 }
 
 // NewFeedConsumer returns a consumer without accounts. regions is in the order of the configuration.
@@ -49,6 +51,9 @@ func (c *FeedConsumer) applyChange(change *pb.Payment) {
 	account := c.getAccount(change.GetAccountId())
 	account.currency = change.GetCurrency()
 	addAmount(&account.held, -change.GetReleased())
+	if change.GetKind() == pb.PaymentKind_opening || change.GetKind() == pb.PaymentKind_rights_change {
+		c.applyRightsRegions(account, change)
+	}
 	switch change.GetKind() {
 	case pb.PaymentKind_opening, pb.PaymentKind_deposit:
 		addAmount(&account.balance, change.GetAmount())
@@ -73,13 +78,14 @@ func (c *FeedConsumer) applyChange(change *pb.Payment) {
 	}
 }
 
-// CompareAccount returns an error unless the changes so far give the currency, balance, held amount and freezes of actual.
+// CompareAccount returns an error unless the changes so far give the currency, balance, held amount, freezes and rights regions of actual.
 func (c *FeedConsumer) CompareAccount(actual *pb.Account) error {
-	const format = "currency %s, balance %s, held %s, frozen %t by %q"
+	const format = "currency %s, balance %s, held %s, frozen %t by %q, rights regions %q"
 	account := c.getAccount(actual.GetId())
 	freezeIDs := c.listFreezeIDs(account.freezeChanges)
-	rebuilt := fmt.Sprintf(format, account.currency, &account.balance, &account.held, len(freezeIDs) > 0, freezeIDs)
-	read := fmt.Sprintf(format, actual.GetCurrency(), actual.GetBalance(), actual.GetHeld(), actual.GetFrozen(), getSortedFreezeIDs(actual))
+	rebuilt := fmt.Sprintf(format, account.currency, &account.balance, &account.held, len(freezeIDs) > 0, freezeIDs, c.GetRightsRegions(actual.GetId()))
+	read := fmt.Sprintf(format, actual.GetCurrency(), actual.GetBalance(), actual.GetHeld(), actual.GetFrozen(), getSortedFreezeIDs(actual),
+		actual.GetRightsRegions())
 	if read != rebuilt {
 		return fmt.Errorf("account %s has %s, and the feed gives %s", actual.GetId(), read, rebuilt)
 	}

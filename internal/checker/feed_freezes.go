@@ -19,7 +19,7 @@ func (c *FeedConsumer) listFreezeIDs(changes []*pb.Payment) (freezeIDs []string)
 	for _, freeze := range changes {
 		if freeze.GetKind() == pb.PaymentKind_freeze && !slices.ContainsFunc(changes, func(other *pb.Payment) bool {
 			return slices.Contains(other.GetLiftedFreezeIds(), freeze.GetId()) ||
-				(freeze.GetOrderedByTime() && other.GetOrderedByTime() && c.compareFreezes(other, freeze) > 0 && liftsEarlier(other))
+				(freeze.GetOrderedByTime() && other.GetOrderedByTime() && c.compareChanges(other, freeze) > 0 && liftsEarlier(other))
 		}) {
 			freezeIDs = append(freezeIDs, freeze.GetId())
 		}
@@ -28,7 +28,7 @@ func (c *FeedConsumer) listFreezeIDs(changes []*pb.Payment) (freezeIDs []string)
 	return freezeIDs
 }
 
-func (c *FeedConsumer) compareFreezes(a, b *pb.Payment) int {
+func (c *FeedConsumer) compareChanges(a, b *pb.Payment) int {
 	getOwner := func(change *pb.Payment) int {
 		region, _, _ := strings.Cut(change.GetId(), ".")
 		return slices.Index(c.regions, region)

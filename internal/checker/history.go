@@ -2,6 +2,7 @@ package checker
 
 import (
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -81,6 +82,8 @@ func (c *Checker) RecordFeed(region int, changes []*pb.Payment) {
 		change := listed[getEntryKey(write.idHash, c.options.GetAccountID(write.account))]
 		if change.GetKind() != write.getKind() || (change.GetAmount() != write.amount && write.getKind() != pb.PaymentKind_hold_void) {
 			report("lacks", c.describeWrite(WriteIndex(index+1)))
+		} else if strings.Join(change.GetRightsRegions(), " ") != c.terms[WriteIndex(index+1)].RightsRegions {
+			report("has other rights regions for", c.describeWrite(WriteIndex(index+1)))
 		}
 	}
 	if c.options.Exclusive && len(listed) > confirmedCount {

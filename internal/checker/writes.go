@@ -34,7 +34,7 @@ type Write struct {
 	// Currency applies to an opening.
 	Currency  string
 	LocalOnly bool
-	// Terms applies to a hold and to a follow-up, and to an unfreeze that names its freeze.
+	// Terms applies to a hold and to a follow-up, to an unfreeze that names its freeze, and to rights regions.
 	Terms *Terms
 }
 
@@ -373,7 +373,11 @@ func (c *Checker) BuildOperation(write Write) *pb.Operation {
 	switch write.Kind {
 	case pb.PaymentKind_opening:
 		return &pb.Operation{Request: &pb.Operation_CreateAccount{CreateAccount: &pb.CreateAccountRequest{
-			Id: accountID, Currency: write.Currency, OpeningBalance: write.Amount,
+			Id: accountID, Currency: write.Currency, OpeningBalance: write.Amount, RightsRegions: write.Terms.listRightsRegions(),
+		}}}
+	case pb.PaymentKind_rights_change:
+		return &pb.Operation{Request: &pb.Operation_SetRightsRegions{SetRightsRegions: &pb.SetRightsRegionsRequest{
+			AccountId: accountID, Id: write.ID, RightsRegions: write.Terms.listRightsRegions(),
 		}}}
 	case pb.PaymentKind_deposit:
 		return &pb.Operation{Request: &pb.Operation_Deposit{Deposit: &pb.DepositRequest{

@@ -135,7 +135,7 @@ func (t *totals) add(record *Record, currency money.Currency, sign int64) {
 }
 
 func (t *totals) addToDigest(record *Record, sign int64) {
-	if record.Kind != KindGrant {
+	if record.Kind != KindGrant && record.Kind != KindHint {
 		t.historyDigest += uint64(sign) * mixHash(record.Timestamp, uint64(record.streamHash)<<8|uint64(record.origin))
 	}
 }

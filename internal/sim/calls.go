@@ -114,6 +114,7 @@ func (s *simulation) sendOperation(
 ) {
 	converter, request := s.regions[region].converter, s.newRequest(token)
 	requireValid(converter.ConvertOperation(operation, request))
+	s.authenticateRequest(request)
 	s.sendRequest(s.selectServer(region, request.Account), request, timeout, func(attempt checker.Attempt, response *wire.Response) {
 		result := new(pb.Result)
 		switch err := server.ConvertError(response); {
@@ -125,6 +126,7 @@ func (s *simulation) sendOperation(
 			result.Response = &pb.Result_Payment{Payment: converter.RenderPayment(request, response)}
 		default:
 			result.Response = &pb.Result_Write{Write: converter.RenderWrite(request, response)}
+			s.checkTokenName(request, result.GetWrite())
 		}
 		handle(attempt, result)
 	})

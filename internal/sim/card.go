@@ -239,6 +239,7 @@ func (f *feedReader) verifyFeed() {
 func (f *feedReader) verifyRebuiltAccounts() {
 	f.s.waitForConvergence()
 	f.readToEnd()
+	f.s.checkFeedTokenNames(f.changes)
 	consumer := checker.NewFeedConsumer(f.s.scenario.topology.Regions)
 	consumer.ApplyChanges(f.changes)
 	var reads []*pb.Operation

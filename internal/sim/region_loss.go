@@ -301,6 +301,7 @@ func (l *regionLoss) checkAccount(region int, accountID string, expiryDeadline t
 		}
 	}
 	account := l.requireAccount(region, accountID)
+	l.checkRightsRegions(account)
 	for account.Held != fmt.Sprint(held) && l.s.now < expiryDeadline+awaitedDelay {
 		l.s.runFor(10 * statusPollInterval)
 		account = l.requireAccount(region, accountID)

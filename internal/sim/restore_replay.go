@@ -47,6 +47,7 @@ func (l *regionLoss) replayBatch(writes []*pb.AnsweredWrite) (results []*pb.Repl
 	convertWrite := func(index int) *wire.Request {
 		request := new(wire.Request)
 		requireValid(s.regions[l.region].converter.ConvertReplay(writes[index], request))
+		s.authenticateReplay(request)
 		return request
 	}
 	var sendReadyCalls func()

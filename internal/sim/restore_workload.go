@@ -45,6 +45,9 @@ func (w *restoreWorkload) newOpening(owner int) *replayedWrite {
 	request := &pb.CreateAccountRequest{
 		Id: fmt.Sprintf("%s.repeat-%d", w.s.cluster.Regions[owner].Name, w.openingCount), Currency: "USD", OpeningBalance: w.s.random.Int64N(3000),
 	}
+	if w.s.random.drawChance(0.3) {
+		request.RightsRegions = w.s.drawRightsRegions()
+	}
 	return &replayedWrite{
 		operation: &pb.Operation{Request: &pb.Operation_CreateAccount{CreateAccount: request}}, id: request.Id, accountID: request.Id,
 		balanceChanges: map[string]int64{request.Id: request.OpeningBalance},
@@ -57,7 +60,9 @@ func (w *restoreWorkload) drawRound() (round []*replayedWrite) {
 		round = append(round, w.newOpening(w.region))
 	}
 	for _, accountID := range w.accountIDs {
-		round = append(round, w.drawPayment(accountID))
+		if round = append(round, w.drawPayment(accountID)); random.drawChance(0.08) {
+			round = append(round, w.drawRightsChange(accountID))
+		}
 	}
 	for _, parent := range w.followed {
 		if random.drawChance(0.4) {

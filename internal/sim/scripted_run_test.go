@@ -130,12 +130,14 @@ func (r *scriptedRun) getSettledShares(account int) (shares []int64) {
 }
 
 // blockLinks drops every further message between region and each of peers.
-func (r *scriptedRun) blockLinks(region int, peers ...int) {
+func (r *scriptedRun) blockLinks(region int, peers ...int) { r.changeLinkBlocks(1, region, peers) }
+
+func (r *scriptedRun) changeLinkBlocks(change, region int, peers []int) {
 	for _, first := range r.regions[region].nodes {
 		for _, second := range r.nodes {
 			if slices.Contains(peers, second.id.Region()) {
-				r.network.links[first.index][second.index].blocked++
-				r.network.links[second.index][first.index].blocked++
+				r.network.links[first.index][second.index].blocked += change
+				r.network.links[second.index][first.index].blocked += change
 			}
 		}
 	}

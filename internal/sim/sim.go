@@ -86,14 +86,15 @@ type simulation struct {
 	trace    *xxhash.Digest
 
 	// cluster is the merge of every configuration that a node has run.
-	cluster  *config.Cluster
-	operator *operator
-	nodes    []*node
-	regions  []*region
-	network  *network
-	client   *client
-	checker  *checker.Checker
-	usage    *UsageReport
+	cluster    *config.Cluster
+	operator   *operator
+	nodes      []*node
+	regions    []*region
+	network    *network
+	client     *client
+	checker    *checker.Checker
+	tokenNames tokenNameChecker
+	usage      *UsageReport
 
 	termWinners map[groupTerm]termWinner
 

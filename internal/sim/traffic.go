@@ -133,6 +133,9 @@ func (t *randomTraffic) sendBurst() {
 		if random.drawChance(0.3) {
 			t.sendCardProbe()
 		}
+		if random.drawChance(0.08) {
+			t.sendPlacementProbe()
+		}
 	}
 	delay := random.drawUniform(2 * t.burstInterval)
 	if t.hasPauses && random.drawChance(2*t.burstInterval.Seconds()) {
@@ -190,7 +193,9 @@ func (t *randomTraffic) sendProbe() {
 		kind := drawElement(random, pb.PaymentKind_deposit, pb.PaymentKind_withdrawal)
 		t.sendPayment(checker.Write{Kind: kind, Account: anyAccount, Amount: t.drawAmount()})
 	case draw < 69 && t.nextLate < t.late.end:
-		t.sendPayment(t.drawOpening(t.nextLate, drawElement(random, "USD", "USD", "EUR")))
+		opening := t.drawOpening(t.nextLate, drawElement(random, "USD", "USD", "EUR"))
+		opening.Terms = drawElement(random, nil, t.drawRightsTerms())
+		t.sendPayment(opening)
 		t.nextLate++
 	case draw < 88:
 		from.allowPendingCredits = draw >= 85

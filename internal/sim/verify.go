@@ -117,6 +117,7 @@ func (s *simulation) verifyCluster() {
 	s.logger.Info("final verification")
 	for _, feed := range s.client.feedReaders {
 		feed.verifyFeed()
+		feed.verifyPlacements()
 	}
 	s.checker.Verify(blockingCluster{s}, checker.VerifyOptions{
 		Seed: s.options.Seed, SampleCount: sampledAccountCount, HistoryCount: historyAccountCount, BalanceCount: balanceReadCount,

@@ -24,12 +24,15 @@ func (r *Request) EnsureTerms() *Terms {
 	return r.Terms
 }
 
-// SetTokenName names the API token that authenticated the request, if its operation records that.
+// RecordsTokenName reports whether the ledger stores who made the request.
+func (r *Request) RecordsTokenName() bool {
+	return r.Operation == Operation_OPEN || r.Operation == Operation_DEPOSIT || r.Operation == Operation_SET_RIGHTS_REGIONS || r.IsFreezeChange()
+}
+
+// SetTokenName names the API token that authenticated the request, if RecordsTokenName.
 func (r *Request) SetTokenName(name string) {
-	switch r.Operation {
-	case Operation_OPEN, Operation_DEPOSIT, Operation_FREEZE, Operation_UNFREEZE, Operation_SET_RIGHTS_REGIONS:
+	if r.RecordsTokenName() {
 		r.EnsureTerms().TokenName = name
-	default:
 	}
 }
 
