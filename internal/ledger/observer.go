@@ -23,6 +23,8 @@ type Activity struct {
 // Observer learns of the debits and credits of every origin. It is called during Apply, before payments are answered.
 type Observer interface {
 	ObserveActivity(activity Activity)
+	// ObserveGrant is called when a grant raises this region's share of an account to share.
+	ObserveGrant(account AccountKey, share int64)
 	// ObservePlacementChange is called when an account's rights regions change, and when one of its hints starts or expires.
 	ObservePlacementChange(account AccountKey)
 }
@@ -31,6 +33,13 @@ type Observer interface {
 func (l *Ledger) SetObserver(observer Observer) { l.observer = observer }
 
 func (l *Ledger) notifyObserver(record *Record) {
+	if record.Kind == KindGrant {
+		record.visitChanges(record.origin, func(region int, amount, _ int64) {
+			if region == l.options.Region && amount > 0 {
+				l.observer.ObserveGrant(record.Account, l.accounts.getShare(record.Account, l.accounts.getRow(record.Account), region).AddAmount(amount).Clamp())
+			}
+		})
+	}
 	if record.Kind == KindOpening || record.Kind == KindGrant {
 		return
 	}

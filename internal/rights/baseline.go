@@ -25,6 +25,7 @@ type staticPolicy struct {
 }
 
 func (p *staticPolicy) ObserveActivity(ledger.Activity)          {}
+func (p *staticPolicy) ObserveGrant(ledger.AccountKey, int64)    {}
 func (p *staticPolicy) ObserveRead(ledger.AccountKey)            {}
 func (p *staticPolicy) ObservePlacementChange(ledger.AccountKey) {}
 func (p *staticPolicy) Rebalance(time.Duration)                  {}

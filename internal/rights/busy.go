@@ -50,6 +50,8 @@ type busyAccount struct {
 	next                     *busyAccount
 	// slack is the volume of postings that may still pass before the account needs a prompt review.
 	slack float64
+	// retained is the part of the local share that the estimates do not move, because another region has granted it.
+	retained float64
 	// demand is indexed by region.
 	demand       []rateEstimator
 	localCredits decayingRate

@@ -190,6 +190,7 @@ func (p *demandPolicy) observeBusy(activity *ledger.Activity, busy *busyAccount)
 		busy.demand[activity.Origin].addDebit(amount)
 		busy.amount.add(amount)
 		busy.debitCount++
+		busy.reduceRetained(amount, activity.Origin == p.Region)
 	}
 	if busy.slack -= math.Abs(float64(activity.Change)); busy.slack <= 0 && !busy.isQueued {
 		busy.isQueued = true

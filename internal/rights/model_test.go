@@ -67,7 +67,9 @@ func (s modelShard) Grant(account ledger.AccountKey, amounts *Amounts, reserve i
 	for region, amount := range amounts {
 		amount = min(amount, max(0, shares[s.region]-reserve))
 		shares[s.region] -= amount
-		shares[region] += amount
+		if shares[region] += amount; amount > 0 {
+			s.policies[region].ObserveGrant(account, shares[region])
+		}
 	}
 }
 

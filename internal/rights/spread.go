@@ -46,6 +46,10 @@ const (
 	// priorHomeFraction of the demand at home and spreads the rest evenly.
 	minEvidenceDebitCount = 12
 	priorHomeFraction     = 0.5
+	// What a region retains of a grant falls by a factor of e in retentionDebitCount debits. It grants the rest once that is
+	// minReleasedFraction of what it retains.
+	retentionDebitCount = 64
+	minReleasedFraction = 0.25
 	// maxProjection bounds the time over which a remote share is extrapolated.
 	maxProjection = 500 * time.Millisecond
 )
@@ -105,7 +109,8 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount, 
 	floor := min(max(floorSeconds*totalRate, floorDebitCount*busy.amount.value), fade*maxFloorFraction*(balance-claimed)/reachableCount)
 	floor = max(floor, spareFloorFraction*(balance-claimed-spareSeconds*totalRate)/reachableCount)
 	weights, deviations := rates, float64(toleranceDeviations)
-	if balance > marginSeconds*totalRate {
+	isAmple := balance > marginSeconds*totalRate
+	if isAmple {
 		deviations = marginToleranceDeviations
 		for region, rate := range &rates {
 			weights[region] += min(marginDeviations*standardErrors[region], maxTolerance*rate)
@@ -114,6 +119,13 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount, 
 	blendWithPrior(&weights, countEffectiveDebits(&rates, &standardErrors), placement.Regions.GetHome(account.GetOwner()), candidates[:p.RegionCount])
 	targets := spreadByRate(balance-claimed, floor, &weights, candidates[:p.RegionCount])
 	targets.add(&claims)
+	// A balance that is about to run out must follow demand at once.
+	if retained := min(busy.retained, shares[p.Region]); retained > targets[p.Region] && isAmple && !hasUnmetClaim(&shares, &claims) {
+		if shares[p.Region]-retained < minReleasedFraction*retained {
+			return
+		}
+		targets[p.Region] = retained
+	}
 	for region := range busy.demand {
 		tolerance := maxTolerance
 		if rates[region] > 0 {
@@ -129,6 +141,25 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount, 
 			p.proposeGrant(account, p.divideSurplus(&shares, &targets, minFraction), &targets)
 			return
 		}
+	}
+}
+
+// ObserveGrant makes this region retain its share of a busy account for a while. Regions start their estimates at different debits,
+// so the donor may have seen demand that this region has not, and would only grant the rights again.
+func (p *demandPolicy) ObserveGrant(account ledger.AccountKey, share int64) {
+	if busy := p.busy.find(account); busy != nil {
+		busy.retained = float64(share)
+	}
+}
+
+// reduceRetained counts a debit. Each dilutes the differences between the regions' estimates.
+func (b *busyAccount) reduceRetained(amount float64, isLocal bool) {
+	if isLocal {
+		b.retained -= amount
+	}
+	// The floor also avoids slow subnormal numbers.
+	if b.retained *= 1 - 1.0/retentionDebitCount; b.retained < 1 {
+		b.retained = 0
 	}
 }
 
