@@ -28,6 +28,7 @@ type restoreCommand struct {
 	sourcePaths     []string
 	acceptDataLoss  bool
 	keepCredentials bool
+	replaysAll      bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -36,7 +37,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore REGION... --accept-data-loss",
 		Short: "Rebuild regions that lost two or more disks of a group, from the other regions and from archives",
 		Long: `Fences the old disks of each REGION for good, and writes new data directories from the longest surviving copy of
-the history: in the other regions, which must all be up, in backups, and in disks read by "escrowdb salvage".
+the history: in their object stores, in the other regions, which must all be up, in backups, and in disks read by "escrowdb salvage".
 Writes that are in none of them are lost. Stop the regions' nodes first: a healthy region is refused. A node that
 lost only its own disk needs no restore. Naming every region returns the whole cluster to a backup, with new tokens and certificates.
 A restored region accepts no writes until "escrowdb open"; run "escrowdb replay" before that.
@@ -59,6 +60,7 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	flags.StringVar(&r.OutputDirectory, "output", "", "new `directory` for the data directories, cluster.json and report.json")
 	r.keys.registerDirectoryFlag(command)
 	flags.BoolVar(&r.acceptDataLoss, "accept-data-loss", false, "confirm that writes which survive nowhere are lost")
+	flags.BoolVar(&r.replaysAll, "full-history", false, "replay all history, instead of starting from the restore points in the regions' object stores")
 	flags.BoolVar(&r.keepCredentials, "keep-credentials", false,
 		"when every region is restored, keep the tokens and certificates of --config, even those that were revoked since")
 	return command
@@ -80,6 +82,9 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 	}
 	if err := r.openSources(r.sourcePaths); err != nil {
 		return err
+	}
+	if !r.replaysAll {
+		r.ReadObject = r.keys.newObjectReader(ctx, r.Cluster)
 	}
 	if isDev {
 		if err := r.CheckPreconditions(ctx); err != nil {
@@ -212,11 +217,11 @@ func (r *restoreCommand) salvageDevNodes(ctx context.Context) error {
 		}
 	}
 	// These archives stay beside the disks.
-	keys := r.keys
-	keys.isUnencrypted = true
+	salvage := salvageCommand{keys: r.keys, copiesAll: r.replaysAll, logger: r.Logger}
+	salvage.keys.isUnencrypted = true
 	for _, name := range r.listNodeNames() {
 		archivePath := filepath.Join(workDirectory, name)
-		size, err := salvageDisk(r.Cluster, filepath.Join(r.dataDirectory, name), archivePath, keys, r.Logger)
+		size, err := salvage.salvageDisk(ctx, r.Cluster, filepath.Join(r.dataDirectory, name), archivePath)
 		if err != nil {
 			r.Logger.Printf("Salvaged %d bytes from the disk of %s, but not the rest: %v", size, name, err)
 		}

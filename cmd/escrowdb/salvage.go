@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,9 +15,15 @@ import (
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
+type salvageCommand struct {
+	keys      keyFlags
+	copiesAll bool
+	logger    *log.Logger
+}
+
 func newSalvageCommand() *cobra.Command {
 	var configPath string
-	var keys keyFlags
+	var s salvageCommand
 	command := &cobra.Command{
 		Use:     "salvage --config FILE DATA_DIRECTORY ARCHIVE",
 		Short:   "Copy the history on a stopped node's disk into the directory ARCHIVE, for restore",
@@ -27,8 +34,9 @@ func newSalvageCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			keys.setDefaultDirectory(configPath)
-			size, err := salvageDisk(cluster, arguments[0], arguments[1], keys, log.New(command.OutOrStdout(), "", 0))
+			s.keys.setDefaultDirectory(configPath)
+			s.logger = log.New(command.OutOrStdout(), "", 0)
+			size, err := s.salvageDisk(command.Context(), cluster, arguments[0], arguments[1])
 			switch {
 			case err != nil && size > 0:
 				return fmt.Errorf("%w\nthe %d intact bytes are copied: pass --from %s to escrowdb restore", err, size, arguments[1])
@@ -44,24 +52,25 @@ func newSalvageCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the node's own cluster.json `file`, whose revocations the archive keeps")
-	keys.registerEncryptionFlags(command)
+	command.Flags().BoolVar(&s.copiesAll, "full-history", false, "also copy the history that a restore point in the object store has")
+	s.keys.registerEncryptionFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
 
 // salvageDisk returns the number of bytes that it copied, also after an error.
-func salvageDisk(cluster *config.Cluster, dataDirectory, archiveDirectory string, keys keyFlags, logger *log.Logger) (size uint64, err error) {
+func (s *salvageCommand) salvageDisk(ctx context.Context, cluster *config.Cluster, dataDirectory, archiveDirectory string) (size uint64, err error) {
 	err = node.UseStoppedDisk(dataDirectory, func(disk storage.FS) error {
 		archive, err := backup.Open(archiveDirectory, cluster, true)
 		if err != nil {
 			return err
 		}
 		defer archive.Close()
-		if err := keys.encryptArchive(archive, cluster, false, logger); err != nil {
+		if err := s.keys.encryptArchive(archive, cluster, false, s.logger); err != nil {
 			return err
 		}
 		initialSize := archive.GetSize()
-		err = errors.Join(storeArchiveConfiguration(archive, cluster), archive.Salvage(disk, cluster))
+		err = errors.Join(storeArchiveConfiguration(archive, cluster), archive.Salvage(disk, cluster, s.keys.newObjectReader(ctx, cluster), s.copiesAll))
 		size = archive.GetSize() - initialSize
 		return err
 	})

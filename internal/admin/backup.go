@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -18,23 +19,50 @@ const (
 	stallTimeout = 3 * time.Second
 	// unavailableTimeout is how long a fetch is repeated without progress.
 	unavailableTimeout = 30 * time.Second
+	// windowCallCount makes a fetch read 4 MiB per round trip.
+	windowCallCount = 32
 )
 
 // streamFetch copies one stream from a region, up to its end at the start of the fetch.
 type streamFetch struct {
-	request pb.ReadStreamRequest
+	copy backup.StreamCopy
+	// chunkSize is that of the longest response.
+	chunkSize uint64
 	// minimumVersion is the configuration that the shard's leader must run.
 	minimumVersion uint64
 	endOffset      uint64
 	hasStagedNet   bool
 }
 
+// readWindow returns the response at offset, with the data of the concurrent calls that continue it.
+func (f *streamFetch) readWindow(ctx context.Context, node pb.LedgerClient, offset uint64) (*pb.ReadStreamResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var following [windowCallCount - 1]*pb.ReadStreamResponse
+	for index := range following {
+		if start := offset + uint64(index+1)*f.chunkSize; f.chunkSize > 0 && start < f.endOffset {
+			// The next window repeats a call that fails.
+			calls.Go(func() { following[index], _ = node.ReadStream(ctx, f.copy.NewRequest(start)) })
+		}
+	}
+	response, err := node.ReadStream(ctx, f.copy.NewRequest(offset))
+	if calls.Wait(); err != nil {
+		return nil, err
+	}
+	firstSize := uint64(len(response.GetData()))
+	for index, next := range following {
+		if uint64(len(response.GetData())) == uint64(index+1)*f.chunkSize {
+			response.Data = append(response.Data, next.GetData()...)
+		}
+	}
+	f.chunkSize = max(f.chunkSize, firstSize)
+	return response, nil
+}
+
 func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offset uint64) ([]byte, error) {
 	for deadline := time.Now().Add(stallTimeout); offset < f.endOffset && time.Now().Before(deadline); time.Sleep(pollInterval / 10) {
-		f.request.Offset = offset
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		response, err := node.ReadStream(callContext, &f.request)
-		cancel()
+		response, err := f.readWindow(ctx, node, offset)
 		if err != nil {
 			return nil, err
 		}
@@ -56,13 +84,14 @@ func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offse
 // stays shorter if the region lacks a part of the history.
 func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, region, shard, origin int) (backup.StreamEnd, error) {
 	fetch := &streamFetch{
-		request: pb.ReadStreamRequest{Shard: uint32(shard), Origin: uint32(origin)}, endOffset: math.MaxUint64,
+		copy: backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, endOffset: math.MaxUint64,
 		minimumVersion: o.Cluster.Regions[origin].Restore.Version,
 	}
 	names, summary := o.listServingNodes(region), &archive.Shards[shard].Streams[origin]
 	progressTime := time.Now()
 	err := o.waitUntil(ctx, func() (string, error) {
-		name, startOffset := names[o.preferredNodeIndex%len(names)], summary.End.Offset
+		nodeIndex := o.preferredNodeIndex.Load()
+		name, startOffset := names[int(nodeIndex)%len(names)], summary.End.Offset
 		var callError error
 		err := client.CallNode(ctx, o.endpoints, o.addresses[name], func(ctx context.Context, node pb.LedgerClient) error {
 			return archive.Extend(shard, origin, func(offset uint64) (data []byte, _ error) {
@@ -76,7 +105,7 @@ func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, reg
 		if callError == nil || time.Since(progressTime) > unavailableTimeout {
 			return "", err
 		}
-		o.preferredNodeIndex++
+		o.preferredNodeIndex.CompareAndSwap(nodeIndex, nodeIndex+1)
 		return fmt.Sprintf("read shard %d through %s: %v", shard, name, callError), nil
 	})
 	if err != nil {

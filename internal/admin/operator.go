@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -37,7 +38,7 @@ type Operator struct {
 	// excludedRegions are being restored, so their nodes are not called.
 	excludedRegions []string
 	// preferredNodeIndex selects the node through which streams are read. It moves on after a failure.
-	preferredNodeIndex int
+	preferredNodeIndex atomic.Int64
 }
 
 // Connect fetches the configuration from the nodes of endpoints, whose token needs the admin scope.

@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type Restore struct {
 	Regions []int
 	// Sources holds backups and salvaged disks.
 	Sources []*backup.Archive
+	// ReadObject is nil to ignore the restore points in the object stores, and replay the whole history.
+	ReadObject backup.ObjectReader
 	// OutputDirectory must not exist. It receives a data directory per node, cluster.json and report.json.
 	OutputDirectory string
 	Logger          *log.Logger
@@ -99,6 +102,13 @@ func (r *Restore) rebuildAndFence(ctx context.Context) (_ *RestoreReport, err er
 	}
 	defer func() { err = errors.Join(err, merged.Close(), os.RemoveAll(merged.Directory)) }()
 	gatherer := &backup.Gatherer{Archive: merged, Peers: restorePeers{ctx, r.Peers}, PeerRegions: r.listPeers(), Sources: r.Sources}
+	if merged.WorkerCount = runtime.GOMAXPROCS(0); r.ReadObject != nil {
+		count, err := gatherer.LoadRestorePoints(r.Cluster, r.Regions, r.ReadObject)
+		if err != nil {
+			return nil, fmt.Errorf("%w; if that store is lost, pass --full-history", err)
+		}
+		r.Logger.Printf("%d of %d shards start from a restore point", count, len(r.Regions)*r.Cluster.ShardCount)
+	}
 	r.Logger.Printf("Gathering the history from %d regions and %d archives", len(gatherer.PeerRegions), len(r.Sources))
 	if _, err := gatherer.GatherStreams(); err != nil {
 		return nil, err
@@ -139,7 +149,7 @@ func (r *Restore) rebuildRegions(gatherer *backup.Gatherer) (*RestoreReport, err
 	// A nil slice would be encoded as null.
 	report, scratchDirectory := &RestoreReport{Warnings: append([]string{}, gatherer.Warnings...)}, filepath.Join(r.OutputDirectory, ".scratch")
 	for _, region := range r.Regions {
-		r.Logger.Printf("Rebuilding %s from %d bytes of history", r.Cluster.Regions[region].Name, gatherer.Archive.GetSize())
+		r.Logger.Printf("Rebuilding %s, with %d bytes of history", r.Cluster.Regions[region].Name, gatherer.Archive.GetSize())
 		regionReport, err := r.rebuildRegion(gatherer, region, scratchDirectory)
 		if err := errors.Join(err, os.RemoveAll(scratchDirectory)); err != nil {
 			return nil, err

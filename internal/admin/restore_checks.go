@@ -41,7 +41,8 @@ func (r *Restore) checkInputs(ctx context.Context) error {
 					return "", nil
 				}
 			}
-			return fmt.Sprintf("region %s is not ready, and may hold records that the restore must not reuse", r.Cluster.Regions[peer].Name), nil
+			return fmt.Sprintf("region %s is not ready, and may hold records that the restore must not reuse; if it stays down, restore it too",
+				r.Cluster.Regions[peer].Name), nil
 		})
 		if err != nil {
 			return err

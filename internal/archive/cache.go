@@ -140,6 +140,8 @@ type Cache struct {
 	retryTime   time.Duration
 	// nextTick is the fetch of the reads that cannot start a request yet.
 	nextTick fetch
+	// waitForFetches is nil unless the cache is blocking. It returns the first error of a request.
+	waitForFetches func() error
 	// isFailing means that the store has not served the last request.
 	isFailing bool
 	// damaged has the objects that TakeDamage has not returned yet.
@@ -168,8 +170,7 @@ func (c *Cache) Tick(now time.Duration) {
 	c.nextTick.notifyWaiters(nil)
 }
 
-// Read returns a range of a segment, which stays valid and must not be modified, or a Miss.
-func (c *Cache) Read(location Location, offset uint64, length int) ([]byte, error) {
+func (c *Cache) readCached(location Location, offset uint64, length int) ([]byte, error) {
 	id := excerptID{location, offset, length}
 	if data := c.excerpts.find(id); data != nil || length == 0 {
 		return data, nil

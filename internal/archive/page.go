@@ -29,6 +29,9 @@ type pageID struct {
 }
 
 func (p pageID) getObjectName() string {
+	if p.Number >= firstSlotNumber {
+		return fmt.Sprintf("shard-%d/slot-%d-%d", p.Shard, p.Number-firstSlotNumber, p.index/pagesPerObject)
+	}
 	return fmt.Sprintf("shard-%d/%08d-%016x-%d-%d", p.Shard, p.Number, p.UploadID, p.Section, p.index/pagesPerObject)
 }
 

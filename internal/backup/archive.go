@@ -12,6 +12,8 @@ import (
 	"slices"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
@@ -31,9 +33,13 @@ const (
 type Archive struct {
 	Manifest
 	Directory string
-	lock      *os.File
+	// WorkerCount is the number of shards that a restore processes at once. Up to 1, it starts no goroutine for them.
+	WorkerCount int
+	lock        *os.File
 	// key is nil unless the archive is encrypted.
 	key []byte
+	// restorePoints is indexed by shard and region. It is nil except in the archive of a Gatherer.
+	restorePoints [][]*ledger.RestorePoint
 }
 
 // Manifest describes an Archive.
@@ -57,6 +63,8 @@ type ShardManifest struct {
 	Index uint64 `json:"index,omitempty"`
 	// Fragments is set in a salvaged archive, in ascending order for each origin.
 	Fragments []Fragment `json:"fragments,omitempty"`
+	// ArchivedEnds is set in a salvaged archive that omits deleted history. It has, by origin, the end of that.
+	ArchivedEnds map[int]uint64 `json:"archived_ends,omitempty"`
 }
 
 // Source returns the bytes of a stream from offset, or none at its end. They may end inside a record.
@@ -177,8 +185,8 @@ func (a *Archive) getPath(shard, origin int) string {
 // Extend appends what source has past the end of a stream. The error wraps stream.ErrFork if that does not continue it.
 func (a *Archive) Extend(shard, origin int, source Source) (err error) {
 	summary := &a.Shards[shard].Streams[origin]
-	if end := summary.End.Offset; end > 0 {
-		if _, err := a.GetSource(shard, origin)(end - 1); err != nil {
+	if _, prefix := a.findPrefix(shard, origin); summary.End.Offset > prefix.End.Offset {
+		if _, err := a.GetSource(shard, origin)(summary.End.Offset - 1); err != nil {
 			return err
 		}
 	}
@@ -227,7 +235,11 @@ func readRecords(source Source, summary *ledger.StreamSummary, regionCount int, 
 
 // GetSource returns a stream of the archive.
 func (a *Archive) GetSource(shard, origin int) Source {
+	point, prefix := a.findPrefix(shard, origin)
 	return func(offset uint64) ([]byte, error) {
+		if offset < prefix.End.Offset {
+			return point.ReadStream(origin, offset)
+		}
 		return a.readChunk(shard, origin, offset, a.Shards[shard].Streams[origin].End.Offset)
 	}
 }
@@ -258,8 +270,10 @@ func (a *Archive) VisitRecords(shard, origin int, visit func(records []byte) err
 
 // visitRecordsAfter is VisitRecords for the records after the prefix that summary describes.
 func (a *Archive) visitRecordsAfter(shard, origin int, summary ledger.StreamSummary, visit func(records []byte) error) error {
+	isWhole := summary.End.Offset == 0 && a.restorePoints == nil
 	err := readRecords(a.GetSource(shard, origin), &summary, len(a.Shards[shard].Streams), visit)
-	if err == nil && summary != a.Shards[shard].Streams[origin] {
+	// The Latest of a restore point omits padding, so only the ends must agree after one.
+	if expected := a.Shards[shard].Streams[origin]; err == nil && (summary.End != expected.End || isWhole && summary != expected) {
 		err = errors.New("its content does not match " + manifestName)
 	}
 	if err != nil {
@@ -278,6 +292,20 @@ func (a *Archive) ForEachStream(visit func(shard, origin int) error) error {
 		}
 	}
 	return nil
+}
+
+// forEachShard calls visit with every shard, from WorkerCount goroutines, and returns the first error.
+func (a *Archive) forEachShard(visit func(shard int) error) error {
+	var workers errgroup.Group
+	workers.SetLimit(a.WorkerCount)
+	for shard := range a.Shards {
+		if a.WorkerCount > 1 {
+			workers.Go(func() error { return visit(shard) })
+		} else if err := visit(shard); err != nil {
+			return err
+		}
+	}
+	return workers.Wait()
 }
 
 // Summaries describes a prefix of each stream, by shard and origin.

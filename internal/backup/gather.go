@@ -29,7 +29,7 @@ type StreamEnd struct {
 	HasStagedNet bool
 }
 
-// Peers reads from the regions that survive.
+// Peers reads from the regions that survive. Calls for different shards may be concurrent.
 type Peers interface {
 	// FetchStream extends a stream of archive with the records that the copy has from there on, up to any missing history.
 	FetchStream(archive *Archive, from StreamCopy) (StreamEnd, error)
@@ -48,34 +48,41 @@ type Gatherer struct {
 	// Warnings names each copy in Sources that differs from the one used.
 	Warnings []string
 
-	// fetched is, by shard and origin, the prefix of Archive that a peer has too. The rest is rewritten in each pass.
-	fetched map[[2]int]ledger.StreamSummary
+	shards []gatheredShard
 	// requiredTimestamp is the end of the lost periods, as far as it depends on this machine's clock. The restored regions
 	// continue from there, so the peers must reach it first.
 	requiredTimestamp cut.Timestamp
 }
 
+type gatheredShard struct {
+	// fetched is, by origin, the prefix of the stream that a peer or a restore point has too. The rest is rewritten in each pass.
+	fetched []ledger.StreamSummary
+	// obstacle and warnings are those of the last pass.
+	obstacle string
+	warnings []string
+}
+
+// isTrimming reports whether all regions return to the cut of one backup.
+func (g *Gatherer) isTrimming() bool {
+	return len(g.PeerRegions) == 0 && len(g.Sources) == 1 && g.Sources[0].Cut != nil
+}
+
 // GatherStreams makes one pass over all streams. Unless it returns an obstacle, no peer has more of a restored region.
 func (g *Gatherer) GatherStreams() (obstacle string, err error) {
-	if len(g.PeerRegions) == 0 && len(g.Sources) == 1 && g.Sources[0].Cut != nil {
+	if g.isTrimming() {
 		return "", g.Archive.TrimFrom(g.Sources[0])
 	}
-	if g.Warnings = nil; g.fetched == nil {
-		g.fetched = map[[2]int]ledger.StreamSummary{}
-	}
-	// A filler needs the openings of the peers, so their streams come first.
-	for _, isPeer := range []bool{true, false} {
-		err := g.Archive.ForEachStream(func(shard, origin int) error {
-			if slices.Contains(g.PeerRegions, origin) != isPeer {
-				return nil
-			}
-			streamObstacle, err := g.gatherStream(shard, origin)
-			obstacle = cmp.Or(obstacle, streamObstacle)
-			return err
-		})
-		if err != nil {
-			return "", err
+	if g.shards == nil {
+		for _, shard := range g.Archive.Shards {
+			g.shards = append(g.shards, gatheredShard{fetched: slices.Clone(shard.Streams)})
 		}
+	}
+	if err := g.Archive.forEachShard(g.gatherShard); err != nil {
+		return "", err
+	}
+	g.Warnings = nil
+	for _, shard := range g.shards {
+		obstacle, g.Warnings = cmp.Or(obstacle, shard.obstacle), append(g.Warnings, shard.warnings...)
 	}
 	if obstacle == "" && g.getPeerTimestamp() < g.requiredTimestamp {
 		obstacle = fmt.Sprintf("the timestamps of the other regions have not reached %v", convertTimestamp(g.requiredTimestamp))
@@ -101,9 +108,40 @@ func (g *Gatherer) GetResumeTimestamp(fence *config.Cluster, region int) cut.Tim
 	return periods[len(periods)-1].Until
 }
 
+func (g *Gatherer) gatherShard(shard int) error {
+	gathered := &g.shards[shard]
+	gathered.obstacle, gathered.warnings = "", nil
+	// A filler needs the openings of the peers, so their streams come first.
+	for _, isPeer := range []bool{true, false} {
+		for origin := range gathered.fetched {
+			if slices.Contains(g.PeerRegions, origin) != isPeer {
+				continue
+			}
+			obstacle, err := g.gatherStream(shard, origin)
+			if err != nil {
+				return err
+			}
+			gathered.obstacle = cmp.Or(gathered.obstacle, obstacle)
+		}
+	}
+	return nil
+}
+
+// checkArchivedHistory returns an error if a gathered stream ends before a salvaged disk's copy starts.
+func (g *Gatherer) checkArchivedHistory(shard, origin int) error {
+	end := g.Archive.Shards[shard].Streams[origin].End.Offset
+	for _, source := range g.Sources {
+		if start := source.Shards[shard].ArchivedEnds[origin]; end < start {
+			return fmt.Errorf("%s starts at offset %d, and no restore point, region or archive has the history from offset %d to there; "+
+				"repeat the salvage with --full-history", source.getPath(shard, origin), start, end)
+		}
+	}
+	return nil
+}
+
 func (g *Gatherer) gatherStream(shard, origin int) (obstacle string, err error) {
-	summary, key := &g.Archive.Shards[shard].Streams[origin], [2]int{shard, origin}
-	*summary = g.fetched[key]
+	summary, fetched := &g.Archive.Shards[shard].Streams[origin], &g.shards[shard].fetched[origin]
+	*summary = *fetched
 	// Each peer may have adopted a different part of a lost stream, so all are asked, and they come before the archives.
 	regions := g.PeerRegions
 	if slices.Contains(regions, origin) {
@@ -126,10 +164,13 @@ func (g *Gatherer) gatherStream(shard, origin int) (obstacle string, err error) 
 			}
 		}
 		if isFirstRound {
-			g.fetched[key] = *summary
+			*fetched = *summary
 		}
-		if err := g.mergeSources(shard, origin); err != nil || len(longer) == 0 {
-			return obstacle, err
+		if err := g.mergeSources(shard, origin); err != nil {
+			return "", err
+		}
+		if len(longer) == 0 {
+			return obstacle, g.checkArchivedHistory(shard, origin)
 		}
 		if summary.End.Offset > startOffset {
 			continue
@@ -146,8 +187,8 @@ func (g *Gatherer) gatherStream(shard, origin int) (obstacle string, err error) 
 func (g *Gatherer) mergeSources(shard, origin int) error {
 	warnings, err := g.Archive.mergeStream(g.Sources, shard, origin)
 	for _, warning := range warnings {
-		if !slices.Contains(g.Warnings, warning) {
-			g.Warnings = append(g.Warnings, warning)
+		if gathered := &g.shards[shard]; !slices.Contains(gathered.warnings, warning) {
+			gathered.warnings = append(gathered.warnings, warning)
 		}
 	}
 	return err

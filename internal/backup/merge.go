@@ -29,7 +29,7 @@ func (a *Archive) mergeStream(sources []*Archive, shard, origin int) (warnings [
 	return warnings, nil
 }
 
-// TrimFrom fills an empty archive with exactly the state at the cut of backup. It changes offsets, so it is only for a
+// TrimFrom fills an archive, which has at most restore points, with exactly the state at the cut of backup. It changes offsets, so it is only for a
 // cluster in which every region is restored.
 func (a *Archive) TrimFrom(backup *Archive) error {
 	last := *backup.Cut
@@ -39,7 +39,8 @@ func (a *Archive) TrimFrom(backup *Archive) error {
 		}
 	}
 	return a.ForEachStream(func(shard, origin int) error {
-		trimmer := ledger.StreamTrimmer{Origin: origin, RegionCount: len(a.Shards[shard].Streams), Cut: last}
+		prefix := a.Shards[shard].Streams[origin]
+		trimmer := ledger.StreamTrimmer{Origin: origin, RegionCount: len(a.Shards[shard].Streams), Cut: last, End: prefix.End}
 		var kept []byte
 		flush := func() error {
 			return a.Extend(shard, origin, func(uint64) (data []byte, _ error) {
@@ -47,8 +48,8 @@ func (a *Archive) TrimFrom(backup *Archive) error {
 				return data, nil
 			})
 		}
-		err := backup.VisitRecords(shard, origin, func(records []byte) (err error) {
-			if kept, err = trimmer.Trim(kept, records); err == nil && len(kept) >= 64*chunkSize {
+		err := backup.visitRecordsAfter(shard, origin, prefix, func(records []byte) (err error) {
+			if kept, err = trimmer.Trim(kept, records); err == nil && len(kept) >= 16*chunkSize {
 				err = flush()
 			}
 			return err

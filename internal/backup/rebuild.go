@@ -1,11 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
@@ -43,7 +43,8 @@ type SummarizedPeriod struct {
 func (a *Archive) Rebuild(cluster *config.Cluster, region int, resumeTimestamp cut.Timestamp, restoreTime time.Time, scratch storage.FS,
 	openDisk func(node config.NodeID) (storage.FS, error),
 ) (*RegionReport, error) {
-	report, checkpoints, err := a.buildShards(cluster, region, resumeTimestamp, restoreTime, scratch)
+	shards := make([]builtShard, len(a.Shards))
+	report, checkpoints, err := a.buildShards(cluster, region, resumeTimestamp, restoreTime, scratch, shards)
 	if err != nil {
 		return nil, fmt.Errorf("rebuild region %s: %w", cluster.Regions[region].Name, err)
 	}
@@ -53,10 +54,13 @@ func (a *Archive) Rebuild(cluster *config.Cluster, region int, resumeTimestamp c
 			continue
 		}
 		disk, err := openDisk(id)
-		for shard := range cluster.ShardCount {
-			if err == nil && slices.Contains(placement[shard][:config.ReplicaCount], id) {
-				err = copyFiles(disk, scratch, fmt.Sprintf("%s%d.", ledger.FilePrefix, shard))
-			}
+		if err == nil {
+			err = a.forEachShard(func(shard int) error {
+				if !slices.Contains(placement[shard][:config.ReplicaCount], id) {
+					return nil
+				}
+				return copyFiles(disk, scratch, shards[shard].ledger)
+			})
 		}
 		if err == nil {
 			err = replica.FormatWithCheckpoints(disk, cluster, id, checkpoints)
@@ -68,30 +72,66 @@ func (a *Archive) Rebuild(cluster *config.Cluster, region int, resumeTimestamp c
 	return report, nil
 }
 
+// builtShard is the part of a rebuild that one goroutine can work on.
+type builtShard struct {
+	ledger    *ledger.Ledger
+	scheduler storage.InlineScheduler
+	rebuilder ledger.Rebuilder
+}
+
+// replayShard opens built.ledger at its restore point, if it has one, and replays the later history.
+func (a *Archive) replayShard(built *builtShard, options ledger.Options, enableReplay func(opened *ledger.Ledger)) (err error) {
+	shard, point := options.Shard, a.getRestorePoint(options.Shard, options.Region)
+	if options.Scheduler = &built.scheduler; point != nil {
+		options.Archive = point.GetArchive()
+	}
+	if built.ledger, err = ledger.Open(options, nil, nil); err == nil && point != nil {
+		err = point.CopyTo(built.ledger, &built.scheduler)
+	}
+	if err != nil {
+		return err
+	}
+	built.rebuilder.Shards[shard] = built.ledger
+	enableReplay(built.ledger)
+	if err = built.ledger.FinishCatchUp(&built.scheduler); err == nil && point != nil {
+		err = built.rebuilder.Resume(shard, point)
+	}
+	for step := 1; err == nil && step <= options.RegionCount; step++ {
+		var prefix ledger.StreamSummary
+		origin := (options.Region + step) % options.RegionCount
+		if point != nil {
+			prefix = point.GetStreamSummary(origin)
+		}
+		err = a.visitRecordsAfter(shard, origin, prefix, func(records []byte) error {
+			return errors.Join(built.rebuilder.ReplayRecords(shard, origin, records), built.scheduler.RunAll())
+		})
+	}
+	return err
+}
+
 func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimestamp cut.Timestamp, restoreTime time.Time, scratch storage.FS,
+	shards []builtShard,
 ) (*RegionReport, []replica.Checkpoint, error) {
-	scheduler, settings := new(storage.InlineScheduler), cluster.Regions[region]
+	settings := cluster.Regions[region]
 	rebuilder := &ledger.Rebuilder{
-		Floor: a.GetOldestMarker(region), RegionName: settings.Name, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
+		Shards: make([]*ledger.Ledger, len(shards)), Floor: a.GetOldestMarker(region),
+		RegionName: settings.Name, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
+	}
+	err := a.forEachShard(func(shard int) error {
+		options := newLedgerOptions(cluster, region, shard)
+		options.FS, options.ImageArrivals, shards[shard].rebuilder = scratch, 1, *rebuilder
+		return a.replayShard(&shards[shard], options, func(opened *ledger.Ledger) {
+			if cluster.GetClusterVersion() >= version.V4 {
+				opened.EnableReplay(restoreTime)
+			}
+		})
+	})
+	if err != nil {
+		return nil, nil, err
 	}
 	report := &RegionReport{Region: settings.Name, CompleteUntil: convertTimestamp(rebuilder.Floor.Vector[region])}
-	for shard := range a.Shards {
-		opened, err := ledger.Open(ledger.Options{
-			Region: region, RegionCount: len(cluster.Regions), Shard: shard, ShardCount: len(a.Shards), FS: scratch, Scheduler: scheduler,
-		}, nil, nil)
-		if err == nil && cluster.GetClusterVersion() >= version.V4 {
-			opened.EnableReplay(restoreTime)
-		}
-		rebuilder.Shards = append(rebuilder.Shards, opened)
-		for step := 1; err == nil && step <= len(cluster.Regions); step++ {
-			origin := (region + step) % len(cluster.Regions)
-			err = a.VisitRecords(shard, origin, func(records []byte) error {
-				return errors.Join(rebuilder.ReplayRecords(shard, origin, records), scheduler.RunAll())
-			})
-		}
-		if err != nil {
-			return nil, nil, err
-		}
+	for shard := range shards {
+		rebuilder.Merge(&shards[shard].rebuilder)
 		own := a.Shards[shard].Streams[region]
 		report.ShardsCompleteUntil = append(report.ShardsCompleteUntil, convertTimestamp(max(own.Latest, own.Marker.Vector[region])))
 	}
@@ -108,32 +148,42 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimesta
 
 	rebuilder.RaiseClocks(resumeTimestamp)
 	checkpoints := make([]replica.Checkpoint, len(a.Shards)+1)
-	for shard, built := range rebuilder.Shards {
-		checkpoints[shard].State = built.EncodeState()
-		built.SyncFiles(func(files []byte, release func()) {
+	err = a.forEachShard(func(shard int) error {
+		built := &shards[shard]
+		if err := cmp.Or(built.scheduler.RunAll(), built.ledger.FinishImage(&built.scheduler)); err != nil {
+			return err
+		}
+		checkpoints[shard].State = built.ledger.EncodeState()
+		built.ledger.SyncFiles(func(files []byte, release func()) {
 			checkpoints[shard].Files = files
 			release()
 		})
-	}
+		return built.scheduler.RunAll()
+	})
 	checkpoints[len(a.Shards)].State = wire.Marshal(&wire.CoordinatorState{
 		Cuts: []*wire.Cut{rebuilder.GetLastCut().Encode(len(cluster.Regions))},
 	})
-	return report, checkpoints, scheduler.RunAll()
+	return report, checkpoints, err
 }
 
 func convertTimestamp(timestamp cut.Timestamp) time.Time { return time.Unix(0, int64(timestamp)).UTC() }
 
-func copyFiles(target, source storage.FS, prefix string) error {
+// copyFiles leaves a hole in place of deleted history.
+func copyFiles(target, source storage.FS, shard *ledger.Ledger) error {
 	names, err := source.List()
 	for _, name := range names {
-		if err == nil && strings.HasPrefix(name, prefix) {
-			err = copyFile(target, source, name)
+		if index, _, isShardFile := ledger.ParseFileName(name); err == nil && isShardFile && index == shard.GetShard() {
+			var start int64
+			if log := shard.FindHistoryLog(name); log != nil {
+				start = log.GetFileStart()
+			}
+			err = copyFile(target, source, name, start)
 		}
 	}
 	return errors.Join(err, target.SyncDirectory())
 }
 
-func copyFile(target, source storage.FS, name string) (err error) {
+func copyFile(target, source storage.FS, name string, start int64) (err error) {
 	input, err := source.Open(name)
 	if err != nil {
 		return err
@@ -147,6 +197,6 @@ func copyFile(target, source storage.FS, name string) (err error) {
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyBuffer(io.NewOffsetWriter(output, 0), io.NewSectionReader(input, 0, size), make([]byte, chunkSize))
+	_, err = io.CopyBuffer(io.NewOffsetWriter(output, start), io.NewSectionReader(input, start, max(0, size-start)), make([]byte, chunkSize))
 	return errors.Join(err, output.Sync(), output.Close())
 }

@@ -24,6 +24,14 @@ type Restore struct {
 	State RestoreState `json:"state,omitempty"`
 }
 
+// GetID distinguishes the restores of a region, even two from one configuration. It is 0 before the first.
+func (r *Restore) GetID() uint64 {
+	if len(r.LostPeriods) == 0 {
+		return r.Count
+	}
+	return r.Count + r.LostPeriods[len(r.LostPeriods)-1].Until
+}
+
 // RestoreState says whether a restored region accepts writes. For one restore, it only advances in restoreStates.
 type RestoreState string
 

@@ -117,3 +117,35 @@ func TestArchivedHistoryGivesTheSameAnswers(t *testing.T) {
 		})
 	})
 }
+
+// TestRestoreStartsAtRestorePoints loses two disks of us while eu is down, so the newest writes are only on a disk with deleted history.
+func TestRestoreStartsAtRestorePoints(t *testing.T) {
+	c := startRecordingCluster(t)
+	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
+	accountID := c.openAccount(t, "us", 0)
+	archived := newPayment("us", accountID, "deposits", 100)
+	c.requireConfirmed(t, archived)
+	waitUntil(t, "both shards of us have a restore point", func() bool {
+		c.growHistory(t)
+		headers, err := filepath.Glob(filepath.Join(devcluster.GetArchiveDirectory(c.directory), "*", "us", "shard-*", "slot-[024]-0"))
+		require.NoError(t, err)
+		return len(headers) >= 4
+	})
+	c.applyRegionFault(t, "kill", "eu")
+	// Every later commit needs us-1.
+	c.applyFault(t, "kill us-3")
+	c.requireConfirmed(t, newPayment("us", accountID, "deposits", 20))
+	c.applyFault(t, "kill us-2")
+	c.applyFault(t, "kill us-1")
+	c.removeDisks(t, "us-2", "us-3")
+	c.applyRegionFault(t, "start", "eu")
+
+	store := devcluster.GetArchiveDirectory(c.directory)
+	require.NoError(t, os.Rename(store, store+".unmounted"))
+	require.Contains(t, c.requireFailure(t, "restore", "us", "--accept-data-loss"), "pass --full-history")
+	require.NoError(t, os.Rename(store+".unmounted", store))
+	c.waitForOutput(t, "2 of 2 shards start from a restore point", "restore", "us", "--accept-data-loss")
+	c.requireSuccess(t, "open", "us")
+	c.requireConfirmed(t, archived)
+	c.requireBalances(t, map[string]int64{accountID: 120})
+}

@@ -51,8 +51,15 @@ func (t *segmentTable) appendRecord(record *wire.Segment) error {
 
 func (t *segmentTable) loadRecord(number int) (*wire.Segment, error) {
 	encoded, err := t.catalog.file.Read(uint64(number*t.getRecordSize()), t.getRecordSize())
+	if err != nil {
+		return nil, err
+	}
+	return decodeCatalogRecord(encoded)
+}
+
+func decodeCatalogRecord(encoded []byte) (*wire.Segment, error) {
 	reader, record := codec.NewReader(encoded), new(wire.Segment)
-	return record, cmp.Or(err, record.UnmarshalVT(reader.ReadBytes()), reader.Err())
+	return record, cmp.Or(record.UnmarshalVT(reader.ReadBytes()), reader.Err())
 }
 
 // loadRecentRecords is called after catalog has got another length.

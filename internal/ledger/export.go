@@ -79,8 +79,9 @@ func (s *StreamSummary) Extend(data []byte, regionCount int) (size int, err erro
 type StreamTrimmer struct {
 	Origin, RegionCount int
 	Cut                 cut.Cut
+	// End is that of the output, and initially that of the records before the first call, which Cut must cover.
+	End stream.Cursor
 
-	end        stream.Cursor
 	isPastKept bool
 }
 
@@ -110,7 +111,7 @@ func (t *StreamTrimmer) Finish() []byte {
 
 func (t *StreamTrimmer) appendRecord(output, payload []byte) []byte {
 	start := len(output)
-	output = t.end.AppendRecord(output, payload)
-	t.end = t.end.Advance(output[start:])
+	output = t.End.AppendRecord(output, payload)
+	t.End = t.End.Advance(output[start:])
 	return output
 }

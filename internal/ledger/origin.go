@@ -100,6 +100,31 @@ func (o *originLog) findRange(offset uint64) (int, bool) {
 	return index, o.ranges[index].start.Offset <= offset
 }
 
+// locateOffset returns where the backfill log, if isNetted, or else the embedded one stores an offset of the stream. That log continues
+// the stream up to partEnd, which is end after the last netted range.
+func (o *originLog) locateOffset(offset, end uint64) (isNetted bool, fileOffset, partEnd uint64) {
+	index, isNetted := o.findRange(offset)
+	switch {
+	case isNetted:
+		return true, o.ranges[index].backfillOffset + offset - o.ranges[index].start.Offset, o.ranges[index].end.Offset
+	case index < len(o.ranges):
+		end = o.ranges[index].start.Offset
+	}
+	return false, offset - o.getNettedSize(index), end
+}
+
+// GetLocalStart returns an offset from which this replica has deleted nothing of the stream of origin.
+func (l *Ledger) GetLocalStart(origin int) uint64 {
+	log := &l.origins[origin]
+	start := log.deletedLength
+	for _, netted := range log.ranges {
+		if netted.start.Offset < start || netted.backfillOffset < log.backfill.deletedLength {
+			start = max(start+netted.end.Offset-netted.start.Offset, netted.end.Offset)
+		}
+	}
+	return start
+}
+
 // getMissing returns the first range of records that the history lacks. Both cursors are the end if there is none.
 func (o *originLog) getMissing() (start, end stream.Cursor) {
 	if o.filledCount == len(o.ranges) {
@@ -154,13 +179,10 @@ func (s *Span) Read(offset uint64, length int) ([]byte, error) {
 		return nil, fmt.Errorf("%w: read of %d bytes at offset %d is outside the stored records from %d to %d",
 			ErrInvariant, length, offset, s.start.Offset, s.end.Offset)
 	}
-	index, isNetted := s.log.findRange(offset)
-	file, fileOffset, partEnd := &s.log.historyLog, offset-s.log.getNettedSize(index), s.end.Offset
-	if index < len(s.log.ranges) {
-		netted := &s.log.ranges[index]
-		if partEnd = netted.start.Offset; isNetted {
-			file, fileOffset, partEnd = &s.log.backfill, netted.backfillOffset+offset-netted.start.Offset, netted.end.Offset
-		}
+	isNetted, fileOffset, partEnd := s.log.locateOffset(offset, s.end.Offset)
+	file := &s.log.historyLog
+	if isNetted {
+		file = &s.log.backfill
 	}
 	part, err := file.Read(fileOffset, int(min(uint64(length), partEnd-offset)))
 	if err != nil || len(part) == length {

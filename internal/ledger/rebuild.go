@@ -2,10 +2,13 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -17,7 +20,7 @@ import (
 // halves. Above it, Repair appends the missing ones. Nothing that survives is dropped or rewritten, since a peer may
 // hold it, and since its money may have left the ledger.
 type Rebuilder struct {
-	// Shards holds an empty ledger for each shard of the region.
+	// Shards holds a ledger for each shard of the region, which is empty or has the state of a RestorePoint.
 	Shards []*Ledger
 	// Floor is the oldest of the last markers of the region's own streams.
 	Floor cut.Cut
@@ -82,9 +85,7 @@ func (r *Rebuilder) replayOwnRecord(l *Ledger, encoded []byte) error {
 		if err != nil {
 			return err
 		}
-		if marker.Number > r.GetLastCut().Number {
-			r.cuts = append(r.cuts, marker)
-		}
+		r.addCut(marker)
 		// The numbers skip after a filler, and in a stream from a StreamTrimmer.
 		l.cut.Number = marker.Number - 1
 		return l.applyCut(&marker)
@@ -108,11 +109,25 @@ func (r *Rebuilder) replayOwnPosting(l *Ledger, encoded []byte) error {
 		return err
 	}
 	l.clock, own.latest = max(l.clock, record.Timestamp), max(own.latest, record.Timestamp)
-	if err := l.applyRecord(&record); err != nil || record.IsRefused() || record.Timestamp <= r.Floor.Vector[l.options.Region] {
+	if err := l.applyRecord(&record); err != nil {
 		return err
 	}
+	return r.addTailPosting(l, payload)
+}
+
+func (r *Rebuilder) addCut(marker cut.Cut) {
+	if marker.Number > r.GetLastCut().Number {
+		r.cuts = append(r.cuts, marker)
+	}
+}
+
+// addTailPosting is called with each posting of the region that l has applied.
+func (r *Rebuilder) addTailPosting(l *Ledger, payload []byte) error {
+	if GetTimestamp(payload) <= r.Floor.Vector[l.options.Region] {
+		return nil
+	}
 	var posting Posting
-	if err := posting.Decode(bytes.Clone(payload)); err != nil {
+	if err := posting.Decode(bytes.Clone(payload)); err != nil || posting.IsRefused() {
 		return err
 	}
 	accountID := string(l.accounts.getID(l.accounts.getRow(posting.Account)))
@@ -132,6 +147,64 @@ func (r *Rebuilder) replayOwnPosting(l *Ledger, encoded []byte) error {
 		r.expectedCredits = append(r.expectedCredits, tailPosting{credit, accountID, string(payeeID)})
 	})
 	return nil
+}
+
+// Resume replaces the ReplayRecords of all that point has, after a shard has replayed its CopyTo. That may include records above the floor.
+func (r *Rebuilder) Resume(shard int, point *RestorePoint) error {
+	l := r.Shards[shard]
+	// Applying a cut raises the clock to its components.
+	offset, err := point.findOwnOffset(r.Floor.Vector[l.options.Region])
+	for span := l.GetSpan(l.options.Region, offset); err == nil && offset < span.GetEnd().Offset; {
+		var records []byte
+		if records, err = stream.ReadRecords(&span, offset, scanChunkSize); err != nil {
+			break
+		}
+		offset += uint64(len(records))
+		err = stream.VisitRecords(records, func(payload []byte) error {
+			if isMarker(payload) {
+				marker, err := decodeMarker(payload, len(l.origins))
+				r.addCut(marker)
+				return err
+			}
+			if isPadding(payload) {
+				return nil
+			}
+			return r.addTailPosting(l, payload)
+		})
+	}
+	return err
+}
+
+// Merge adds what a copy of the initial r has collected from one shard. So shards can be replayed concurrently, each by its own copy.
+func (r *Rebuilder) Merge(other *Rebuilder) {
+	for _, marker := range other.cuts {
+		r.addCut(marker)
+	}
+	r.credits, r.expectedCredits = append(r.credits, other.credits...), append(r.expectedCredits, other.expectedCredits...)
+	r.holds, r.SummarizedPeriods = append(r.holds, other.holds...), append(r.SummarizedPeriods, other.SummarizedPeriods...)
+	if r.fillers == nil {
+		r.fillers = map[int]*fillerReplay{}
+	}
+	maps.Copy(r.fillers, other.fillers)
+}
+
+// FinishCatchUp does at once what a replica does in steps after a snapshot. scheduler is that of l, whose archive must be blocking.
+func (l *Ledger) FinishCatchUp(scheduler *storage.InlineScheduler) (err error) {
+	for err == nil && (!l.IsCurrent() || len(l.folds) > 0) {
+		err = cmp.Or(l.RunBackgroundWork(), scheduler.RunAll())
+	}
+	for err == nil && l.HasFilterStep() {
+		err = cmp.Or(l.RunFilterStep(), scheduler.RunAll())
+	}
+	return err
+}
+
+// FinishImage writes an account image if one is due, so that a replica need not replay the history at its start.
+func (l *Ledger) FinishImage(scheduler *storage.InlineScheduler) (err error) {
+	for err == nil && l.canContinueImage() {
+		err = cmp.Or(l.continueImage(), scheduler.RunAll())
+	}
+	return err
 }
 
 // RaiseClocks makes every shard date its next posting after timestamp.

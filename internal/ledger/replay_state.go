@@ -8,9 +8,9 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// EnableReplay makes an empty shard of a Rebuilder accept replays, which needs cluster version 4.
+// EnableReplay makes a shard of a Rebuilder accept replays, which needs cluster version 4.
 func (l *Ledger) EnableReplay(restoreTime time.Time) {
-	l.replay = &wire.ReplayState{RestoreTime: uint64(max(0, restoreTime.UnixNano()))}
+	l.replay = &wire.ReplayState{RestoreTime: uint64(max(0, restoreTime.UnixNano())), Periods: l.replay.GetPeriods(), Debits: l.replay.GetDebits()}
 }
 
 // updateSummarizedPeriods is called with each summary and each KindRecorded posting of this region.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -56,7 +57,7 @@ func TestNewerDiskIsLeftUnchanged(t *testing.T) {
 	require.NoError(t, storage.WriteFile(fs, "wal.added-by-next-release", []byte("data")))
 	expected := readAllFiles(t, fs)
 	_, openError := cluster.openHost(0, fs)
-	salvageError := SalvageShards(fs, cluster.configuration, func(SalvagedShard) error { return nil })
+	salvageError := SalvageShards(fs, cluster.configuration, func(int) *archive.Cache { return nil }, func(SalvagedShard) error { return nil })
 	formatError := Format(fs, cluster.configuration, 0)
 	require.NoError(t, cluster.scheduler.RunAll())
 	require.Equal(t, expected, readAllFiles(t, fs))

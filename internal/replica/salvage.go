@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -14,8 +15,9 @@ import (
 
 // SalvageShards calls visit with what is intact of each shard on the disk of a stopped node, and returns all that is lost
 // as one error. It also applies entries that are not known to be committed, since the replicas that knew may be lost. It
-// changes no history and stores no checkpoint, so the node could still start.
-func SalvageShards(disk storage.FS, cluster *config.Cluster, visit func(shard SalvagedShard) error) error {
+// changes no history and stores no checkpoint, so the node could still start. openArchive returns a blocking cache, or nil.
+func SalvageShards(disk storage.FS, cluster *config.Cluster, openArchive func(region int) *archive.Cache, visit func(shard SalvagedShard) error,
+) error {
 	checkFormat := newFormatCheck(version.Latest)
 	_, records, loss := storage.OpenWAL(disk, new(storage.InlineScheduler), storage.WALOptions{CheckRecords: checkFormat})
 	isWALIntact := loss == nil
@@ -37,10 +39,11 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, visit func(shard Sa
 	}
 	fs := storage.SalvageFS{FS: disk, IsLog: isHistoryFile}
 	for index := range cluster.ShardCount {
-		shard, group := SalvagedShard{Shard: index}, uint32(index)
+		shard, group := SalvagedShard{Region: node.Region(), Shard: index}, uint32(index)
 		var err error
 		if slices.ContainsFunc(record.GetReplicas(), func(hosted *wire.HostedReplica) bool { return hosted.Group == group }) {
 			options := ledger.Options{Region: node.Region(), RegionCount: len(cluster.Regions), Shard: index, ShardCount: cluster.ShardCount, FS: fs}
+			options.Archive = openArchive(node.Region())
 			err = shard.applyRecords(options, records[group])
 		}
 		if shard.IsComplete = isWALIntact && err == nil; !shard.IsComplete {

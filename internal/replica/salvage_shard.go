@@ -13,7 +13,7 @@ import (
 
 // SalvagedShard is a replica on the disk of a stopped node.
 type SalvagedShard struct {
-	Shard int
+	Region, Shard int
 	// Term and Index are those of the last entry. Of a group's replicas, the one with the highest pair has every
 	// committed entry that any of them has.
 	Term, Index uint64
@@ -25,6 +25,19 @@ type SalvagedShard struct {
 	replayed *ledger.Ledger
 	// streamFiles is indexed by origin.
 	streamFiles map[int]*storage.Log
+}
+
+// MayLackHistory reports whether the replica has deleted history, or has lost the checkpoint that would tell.
+func (s SalvagedShard) MayLackHistory() bool {
+	return s.replayed == nil || s.replayed.GetArchiveProgress().DeletedCount > 0
+}
+
+// GetLocalStart is ledger.Ledger.GetLocalStart. It returns false without a checkpoint.
+func (s SalvagedShard) GetLocalStart(origin int) (offset uint64, isKnown bool) {
+	if s.replayed == nil {
+		return 0, false
+	}
+	return s.replayed.GetLocalStart(origin), true
 }
 
 // ReadStream is ledger.Ledger.ReadStream.

@@ -139,7 +139,7 @@ func (s *Replica) Tick() {
 	if !s.group.IsTransferring() {
 		s.CancelTransfer()
 	}
-	if s.archiving.Tick(); s.NeedsCheckpoint() {
+	if s.archiving.Tick(s.leader == nil && s.CountMismatches() == 0); s.NeedsCheckpoint() {
 		s.group.StartCheckpoint()
 	}
 	s.sums.Tick()

@@ -53,6 +53,28 @@ func requireRestoreStep(err error) {
 	}
 }
 
+// getObjectReader returns nil if the regions have no object stores.
+func (s *simulation) getObjectReader() backup.ObjectReader {
+	if s.regions[0].store == nil {
+		return nil
+	}
+	return func(region int, name string, offset, length int) ([]byte, error) {
+		object, exists := s.regions[region].store.objects[name]
+		if !exists {
+			return nil, os.ErrNotExist
+		}
+		return object[min(offset, len(object)):min(offset+length, len(object))], nil
+	}
+}
+
+func (s *simulation) loadRestorePoints(gatherer *backup.Gatherer, regions ...int) {
+	if read := s.getObjectReader(); read != nil {
+		count, err := gatherer.LoadRestorePoints(s.cluster, regions, read)
+		requireRestoreStep(err)
+		s.counters["sim_restore_points_used"] += uint64(count)
+	}
+}
+
 // openArchive returns an empty archive on the real file system.
 func (s *simulation) openArchive() (archive *backup.Archive, remove func()) {
 	directory, err := os.MkdirTemp("", "escrowsim-")
@@ -74,6 +96,7 @@ func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup
 			gatherer.PeerRegions = append(gatherer.PeerRegions, region)
 		}
 	}
+	s.loadRestorePoints(gatherer, lost)
 	_, err := gatherer.GatherStreams()
 	requireRestoreStep(err)
 	next := gatherer.NewFence(s.cluster, []int{lost}, stopTime)

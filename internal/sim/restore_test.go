@@ -24,6 +24,11 @@ type restoreRun struct {
 }
 
 func forEachRestoreSeed(t *testing.T, test func(r restoreRun)) {
+	forEachPreparedRestoreSeed(t, func(restoreRun) {}, test)
+}
+
+// forEachPreparedRestoreSeed calls prepare before the nodes start.
+func forEachPreparedRestoreSeed(t *testing.T, prepare, test func(r restoreRun)) {
 	for seed := range *restoreSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -31,6 +36,7 @@ func forEachRestoreSeed(t *testing.T, test func(r restoreRun)) {
 			require.NoError(t, r.catchFailure(func() {
 				r.scenario = drawScenario(r.random, r.options)
 				r.startCluster()
+				prepare(r)
 				traffic := r.newTraffic()
 				r.checker = checker.New(checker.Options{
 					Regions: r.scenario.topology.Regions, GetAccountID: traffic.getAccountID, DeadlineSlack: deadlineSlack, Exclusive: true,
@@ -77,7 +83,7 @@ func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
 	var sources []*backup.Archive
 	for _, survivor := range survivors {
 		sources = append(sources, r.newArchive())
-		require.NoError(r.t, sources[len(sources)-1].Salvage(survivor.disk, r.cluster))
+		require.NoError(r.t, sources[len(sources)-1].Salvage(survivor.disk, r.cluster, r.getObjectReader(), false))
 	}
 	report, warnings := r.simulation.restoreRegion(0, sources)
 	require.Empty(r.t, warnings)
@@ -114,40 +120,49 @@ func TestRestoreFromPeersConservesMoney(t *testing.T) {
 
 // Every commit is on a majority, so with all disks but one the checker must find every promise kept.
 func TestRestoreFromSalvagedMajorityLosesNothing(t *testing.T) {
-	forEachRestoreSeed(t, func(r restoreRun) {
-		r.loseRegion()
-		lost := r.drawServer(0)
-		r.restoreRegion(slices.DeleteFunc(slices.Clone(r.regions[0].servers), func(other *node) bool { return other == lost }))
-		r.waitUntilRecovered()
-		r.runFor(time.Second)
-		r.client.isLoading = false
-		r.verifyCluster()
-		require.Empty(r.t, r.checker.Check().Violations)
-	})
+	forEachRestoreSeed(t, restoreRun.requireLosslessRestore)
+}
+
+func (r restoreRun) requireLosslessRestore() {
+	r.loseRegion()
+	lost := r.drawServer(0)
+	r.restoreRegion(slices.DeleteFunc(slices.Clone(r.regions[0].servers), func(other *node) bool { return other == lost }))
+	r.waitUntilRecovered()
+	r.runFor(time.Second)
+	r.client.isLoading = false
+	r.verifyCluster()
+	require.Empty(r.t, r.checker.Check().Violations)
 }
 
 func TestRestoreOfEveryRegionReturnsToTheBackupCut(t *testing.T) {
-	forEachRestoreSeed(t, func(r restoreRun) {
-		archive, trimmed := r.newArchive(), r.newArchive()
-		require.NoError(r.t, archive.ForEachStream(func(shard, origin int) error {
-			_, err := restorePeers{r.simulation}.FetchStream(archive, backup.StreamCopy{Shard: shard, Origin: origin})
-			return err
-		}))
-		archive.Cut = new(archive.GetOldestMarker(0))
-		require.NoError(r.t, trimmed.TrimFrom(archive))
-		r.cluster = r.cluster.NewSuccessor()
-		for region := range r.regions {
-			r.cluster.MarkRestored(region)
-		}
-		for _, target := range r.nodes {
-			target.cutPower()
-		}
-		for region := range r.regions {
-			require.Empty(r.t, r.rebuildRegion(trimmed, region, 0).Repairs)
-			r.openRegion(region)
-		}
-		r.requireConsistency()
-	})
+	forEachRestoreSeed(t, restoreRun.restoreAllFromBackup)
+}
+
+func (r restoreRun) restoreAllFromBackup() {
+	archive := r.newArchive()
+	require.NoError(r.t, archive.ForEachStream(func(shard, origin int) error {
+		_, err := restorePeers{r.simulation}.FetchStream(archive, backup.StreamCopy{Shard: shard, Origin: origin})
+		return err
+	}))
+	archive.Cut = new(archive.GetOldestMarker(0))
+	for _, target := range r.nodes {
+		target.cutPower()
+	}
+	gatherer, next := &backup.Gatherer{Archive: r.newArchive(), Sources: []*backup.Archive{archive}}, r.cluster.NewSuccessor()
+	var regions []int
+	for region := range r.regions {
+		regions = append(regions, region)
+		next.MarkRestored(region)
+	}
+	r.loadRestorePoints(gatherer, regions...)
+	_, err := gatherer.GatherStreams()
+	require.NoError(r.t, err)
+	r.cluster = next
+	for region := range r.regions {
+		require.Empty(r.t, r.rebuildRegion(gatherer.Archive, region, 0).Repairs)
+		r.openRegion(region)
+	}
+	r.requireConsistency()
 }
 
 func TestRestoreFencesAnOldDisk(t *testing.T) {

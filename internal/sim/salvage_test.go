@@ -42,7 +42,7 @@ func (r salvageRun) openArchive() *backup.Archive {
 
 func (r salvageRun) salvageDisk(disk *memfs.FS) (*backup.Archive, error) {
 	archive := r.openArchive()
-	err := archive.Salvage(disk, r.cluster)
+	err := archive.Salvage(disk, r.cluster, r.getObjectReader(), false)
 	require.NoError(r.t, archive.Verify())
 	return archive, err
 }

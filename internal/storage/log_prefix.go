@@ -10,6 +10,9 @@ import (
 // GetStart returns the offset of the first block that is not deleted.
 func (l *Log) GetStart() uint64 { return l.start }
 
+// GetFileStart returns the file offset of that block.
+func (l *Log) GetFileStart() int64 { return getLogFileSize(l.start) }
+
 // IsBlockDeleted reports whether the block at a file offset precedes the log's start.
 func (s LogState) IsBlockDeleted(fileOffset int64) bool { return fileOffset < getLogFileSize(s.Start) }
 

@@ -34,8 +34,9 @@ type Worker struct {
 	requestDeadline time.Duration
 	running         *runningUpload
 	// abandoned has the uploads of segments that the catalog has from another replica, until their objects are deleted.
-	abandoned   []*archive.SegmentUpload
-	pinnedUntil time.Duration
+	abandoned     []*archive.SegmentUpload
+	pinnedUntil   time.Duration
+	restorePoints restorePointWriter
 }
 
 type runningUpload struct {
@@ -47,7 +48,7 @@ type runningUpload struct {
 
 // NewWorker returns the idle Worker of a replica.
 func NewWorker(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger) *Worker {
-	return &Worker{turn: context, outbox: messages, ledger: state}
+	return &Worker{turn: context, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: context, ledger: state}}
 }
 
 // PinBase is called for each request of a replica that fetches a snapshot's history.
@@ -109,8 +110,12 @@ func (w *Worker) reportDamage() {
 }
 
 // Tick offers the steps of the upload and of the filter to the background budget, and deletes what it may.
-func (w *Worker) Tick() {
-	w.ledger.SetBasePinned(w.turn.Now < w.pinnedUntil)
+// The replica starts a restore point only if it isHealthyFollower.
+func (w *Worker) Tick(isHealthyFollower bool) {
+	if w.ledger.GetArchive() != nil {
+		w.restorePoints.handleTick(isHealthyFollower)
+	}
+	w.ledger.SetBasePinned(w.turn.Now < w.pinnedUntil || w.restorePoints.needsBase())
 	if w.ledger.GetArchive() == nil {
 		if w.ledger.GetArchiveProgress().Horizon > 0 {
 			w.turn.RaiseAlarm(fmt.Sprintf("shard %d has archived history, but this node has no archive", w.ledger.GetShard()))

@@ -1,0 +1,43 @@
+package archive
+
+import "cmp"
+
+// blockingReadAheadSize lets a scan fetch several objects at once.
+const blockingReadAheadSize = 4 * MaxObjectSize
+
+// BlockingStore is a Store of an offline tool.
+type BlockingStore interface {
+	Store
+	// WaitForRequests returns after it has called done for every request.
+	WaitForRequests()
+}
+
+// NewBlockingCache returns a Cache whose Read waits for the store, and returns its error instead of a Miss.
+func NewBlockingCache(store BlockingStore) *Cache {
+	var fetchErr error
+	c := NewCache(store, func(_ string, err error) { fetchErr = cmp.Or(fetchErr, err) })
+	c.waitForFetches = func() (err error) {
+		store.WaitForRequests()
+		clear(c.failedPages)
+		err, fetchErr = fetchErr, nil
+		return err
+	}
+	return c
+}
+
+// Read returns a range of a segment, which stays valid and must not be modified, or a Miss.
+func (c *Cache) Read(location Location, offset uint64, length int) ([]byte, error) {
+	data, err := c.readCached(location, offset, length)
+	for c.waitForFetches != nil && FindMiss(err) != nil {
+		if length >= PageSize {
+			c.Prefetch(location, offset, blockingReadAheadSize)
+		}
+		// A read-ahead may fail without harm.
+		fetchErr := c.waitForFetches()
+		if data, err = c.readCached(location, offset, length); fetchErr != nil && err != nil {
+			_ = c.waitForFetches()
+			return nil, fetchErr
+		}
+	}
+	return data, err
+}
