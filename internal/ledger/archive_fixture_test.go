@@ -138,3 +138,14 @@ func (c *archivingCluster) requireResult(write Write) Result {
 	require.NoError(c.t, err)
 	return result
 }
+
+func (c *archivingCluster) readStatement(region int, query StatementQuery) *Statement {
+	page := c.getShard(region).StartStatement(query, new(SummaryCache))
+	for isDone := false; !isDone; {
+		require.NoError(c.t, c.repeatAfterMisses(func() (err error) {
+			isDone, err = page.RunStep(4096)
+			return err
+		}))
+	}
+	return page
+}

@@ -203,13 +203,7 @@ func TestArchivedStatementTakesFewRoundTrips(t *testing.T) {
 			slices.Reverse(expected)
 		}
 		c.clearCache(us)
-		page := target.StartStatement(query, new(SummaryCache))
-		for isDone := false; !isDone; {
-			require.NoError(t, c.repeatAfterMisses(func() (err error) {
-				isDone, err = page.RunStep(4096)
-				return err
-			}))
-		}
+		page := c.readStatement(us, query)
 		for _, record := range page.Records {
 			actual = append(actual, record.GetSortKey())
 		}
