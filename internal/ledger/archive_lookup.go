@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"math/bits"
 	"slices"
 
@@ -66,7 +67,12 @@ func (l *Ledger) findArchivedItems(key historyKey) (items []evidenceItem, _ erro
 	slices.Sort(numbers)
 	for _, number := range slices.Backward(slices.Compact(numbers)) {
 		found, loadErr := l.loadItemsOrAskPeer(int(number), key)
-		items, err = append(items, found...), archive.SelectError(err, loadErr)
+		for _, item := range found {
+			if !slices.ContainsFunc(items, func(other evidenceItem) bool { return bytes.Equal(other.record, item.record) }) {
+				items = append(items, item) // A peer's answers for two segments may overlap.
+			}
+		}
+		err = archive.SelectError(err, loadErr)
 	}
 	return items, err
 }

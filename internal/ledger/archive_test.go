@@ -98,6 +98,24 @@ func TestArchivedIDsAreDecidedByAPeerWhileTheStoreIsDown(t *testing.T) {
 	c.requireSameResults([]Write{unused}, []Result{c.requireResult(unused)})
 }
 
+func TestHoldOfAnotherRegionIsReadFromAPeerWhileTheStoreIsDown(t *testing.T) {
+	c := newArchivingCluster(t)
+	c.requireConfirmed(eu, newHold(alice, "hold", bob, 10), newCapture(alice, "part", "hold", 3, true))
+	c.replicate()
+	c.addDeposits(5)
+	c.archiveHistory(us)
+	c.replicate()
+	c.clearCache(us)
+	c.stores[us].IsDown = true
+	c.connectPeer()
+	var hold Hold
+	require.NoError(t, c.repeatAfterMisses(func() error {
+		_, err := c.getShard(us).FindHold([]byte(alice), eu, []byte("hold"), &hold)
+		return err
+	}))
+	require.EqualValues(t, 3, hold.GetCaptured())
+}
+
 func TestNewPaymentsDoNotReadTheArchive(t *testing.T) {
 	c := newArchivingCluster(t)
 	c.archiveWritesOfEachKind()

@@ -13,8 +13,9 @@ import (
 // PeerFinder passes another region's answer to FindPostings, or an error, to done in a later turn.
 type PeerFinder func(query *wire.KeyQuery, done func(postings []*wire.FoundPosting, err error))
 
-// peerLookups replaces the reads of a segment that fail with another region's copy of this region's postings. A segment has
-// exactly the keyed postings of this region between the clocks of two seals, so the answer does not depend on the order of arrival.
+// peerLookups replaces the reads of a segment that fail with another region's copy of its postings. A segment has exactly the
+// keyed postings of this region between the clocks of two seals, so the answer does not depend on the order of arrival. The period
+// of another origin also has postings of other segments, so its answers serve only reads.
 type peerLookups struct {
 	// findAtPeer is nil unless the replica leads, and there is another region.
 	findAtPeer PeerFinder
@@ -39,7 +40,10 @@ func (l *Ledger) SetPeerFinder(finder PeerFinder) {
 
 // loadItemsOrAskPeer is loadSegmentItems, but asks another region if the store fails.
 func (l *Ledger) loadItemsOrAskPeer(number int, key historyKey) ([]evidenceItem, error) {
-	lookups, id := &l.peerLookups, peerLookupID{key.Hash, number}
+	lookups, id, isOwn := &l.peerLookups, peerLookupID{key.Hash, number}, key.origin == l.options.Region
+	if lookups.findAtPeer == nil || key.origin == noOrigin || (!isOwn && (l.evidence.isCollecting || len(l.candidates) > 0)) {
+		return l.loadSegmentItems(number, key.Hash)
+	}
 	for _, answers := range [...]map[peerLookupID][]evidenceItem{lookups.answers, lookups.olderAnswers} {
 		if items, found := answers[id]; found {
 			return items, nil
@@ -47,22 +51,24 @@ func (l *Ledger) loadItemsOrAskPeer(number int, key historyKey) ([]evidenceItem,
 	}
 	items, err := l.loadSegmentItems(number, key.Hash)
 	miss := archive.FindMiss(err)
-	if miss == nil || lookups.findAtPeer == nil || key.origin != l.options.Region {
+	if miss == nil {
 		return items, err
 	}
 	searched, err := l.archive.readSegment(number)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case l.GetSummaryTimestamp(key.origin) > searched.start.GetClock():
-		return nil, miss // Regions may differ in what a restore has summarized.
+	}
+	query := &wire.KeyQuery{Origin: uint32(key.origin), Hash: key.Hash, Order: key.Order, Start: searched.start.GetClock(), End: searched.end.Clock}
+	if !isOwn && searched.start != nil {
+		query.Start = searched.start.Floors[key.origin]
+	}
+	switch {
+	case l.GetSummaryTimestamp(key.origin) > query.Start || (!isOwn && !l.CanFindPostings(query)):
+		return nil, miss // Regions may differ in what a restore has summarized, and in what has arrived.
 	case !miss.IsFailing:
 		return nil, miss.IgnoreFailure()
-	}
-	if lookups.pending[id] == nil {
-		l.askPeer(id, &wire.KeyQuery{
-			Origin: uint32(key.origin), Hash: key.Hash, Order: key.Order, Start: searched.start.GetClock(), End: searched.end.Clock,
-		})
+	case lookups.pending[id] == nil:
+		l.askPeer(id, query)
 	}
 	return nil, lookups.pending[id]
 }
@@ -80,7 +86,7 @@ func (l *Ledger) askPeer(id peerLookupID, query *wire.KeyQuery) {
 			}
 			lookups.itemCount++
 			entry := segmentEntry{id.hash, storage.MaxIndexValue + lookups.itemCount}
-			items = append(items, evidenceItem{entry, arrival{origin: l.options.Region, offset: posting.Offset}, posting.Record})
+			items = append(items, evidenceItem{entry, arrival{origin: int(query.Origin), offset: posting.Offset}, posting.Record})
 		}
 		if lookups.answers == nil || len(lookups.answers) >= maxPeerAnswers {
 			lookups.answers, lookups.olderAnswers = map[peerLookupID][]evidenceItem{}, lookups.answers
