@@ -21,7 +21,7 @@ func IsDamage(err error) bool {
 
 // readPages passes the verified payload of at most pageCount pages of an object, from its page first, to done.
 func (s *Segment) readPages(store Store, id ObjectID, first, pageCount int, done func(payload []byte, err error)) {
-	size := min(s.getPayloadSize(id)-first*pagePayloadSize, pageCount*pagePayloadSize)
+	size := min(s.GetPayloadSize(id)-first*pagePayloadSize, pageCount*pagePayloadSize)
 	store.GetRange(id.GetName(), first*PageSize, pageCount*PageSize, func(data []byte, err error) {
 		payload, page := make([]byte, 0, size), id.getFirstPage()
 		page.index += uint64(first)
@@ -40,7 +40,7 @@ const scrubPageCount = 8
 
 // ScrubObject verifies a random part of an object.
 func (s *Segment) ScrubObject(store Store, id ObjectID, random *rand.Rand, done func(err error)) {
-	chunk := random.IntN(s.getPayloadSize(id)) / (scrubPageCount * pagePayloadSize)
+	chunk := random.IntN(s.GetPayloadSize(id)) / (scrubPageCount * pagePayloadSize)
 	s.readPages(store, id, chunk*scrubPageCount, scrubPageCount, func(_ []byte, err error) { done(err) })
 }
 
@@ -69,7 +69,7 @@ func StartRepair(store Store, segment Segment, id ObjectID, fetchStreams StreamF
 	r := &Repair{store: store, segment: segment, id: id, fetchStreams: fetchStreams}
 	segment.readPages(store, id, 0, pagesPerObject, func(_ []byte, err error) {
 		if IsDamage(err) {
-			r.addObjects(make([]byte, segment.getPayloadSize(id)), r.listOtherMembers())
+			r.addObjects(make([]byte, segment.GetPayloadSize(id)), r.listOtherMembers())
 		} else {
 			r.finishRepair(err)
 		}
@@ -130,7 +130,7 @@ func (r *Repair) failOnObject(id ObjectID, err error) {
 
 func (r *Repair) fetchFromPeer() {
 	r.readLocalSection(nil, r.segment.Sizes[SectionLocal-1]+checksumSize*r.id.Index, checksumSize, func(checksum []byte) {
-		r.fetchStreams(r.id.Index*objectPayloadSize, r.segment.getPayloadSize(r.id), func(payload []byte, err error) {
+		r.fetchStreams(r.id.Index*objectPayloadSize, r.segment.GetPayloadSize(r.id), func(payload []byte, err error) {
 			if err == nil && crc32.Checksum(payload, castagnoliTable) != binary.LittleEndian.Uint32(checksum) {
 				err = errors.New("the streams of the other region have another checksum")
 			}

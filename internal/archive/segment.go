@@ -75,7 +75,8 @@ func (s *Segment) HasObject(id ObjectID) bool {
 	return id.SelectSection(0) == s.Location && id.Index < countObjects(s.getSectionSize(id.Section))
 }
 
-func (s *Segment) getPayloadSize(id ObjectID) int {
+// GetPayloadSize returns the size of an object without its checksums.
+func (s *Segment) GetPayloadSize(id ObjectID) int {
 	return int(min(s.getSectionSize(id.Section)-id.Index*objectPayloadSize, objectPayloadSize))
 }
 

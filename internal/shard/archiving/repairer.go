@@ -22,8 +22,8 @@ const (
 	repairRetryDelay    = 250 * time.Millisecond
 	maxRetryDelayFactor = 20
 	alarmFailureCount   = 4
-	// maxRunningRepairs bounds the memory and the requests of the repairs.
-	maxRunningRepairs = 4
+	// No repair starts while the running ones have objects of maxRepairSize, which bounds the burst between regions.
+	maxRepairSize = archive.MaxObjectSize
 	// streamChunkSize is the volume of one request to another region.
 	streamChunkSize = 128 << 10
 )
@@ -45,6 +45,7 @@ type repairer struct {
 }
 
 type damagedObject struct {
+	segment      archive.Segment
 	id           archive.ObjectID
 	retryTime    time.Duration
 	failureCount int
@@ -61,20 +62,20 @@ func (r *repairer) addDamage(id archive.ObjectID) {
 	r.turn.RecordFailure(err)
 	if id.Location = segment.SelectSection(id.Section); segment.HasObject(id) &&
 		!slices.ContainsFunc(r.damaged, func(queued *damagedObject) bool { return queued.id == id }) {
-		r.damaged = append(r.damaged, &damagedObject{id: id})
+		r.damaged = append(r.damaged, &damagedObject{segment: segment, id: id})
 	}
 }
 
 func (r *repairer) handleTick() {
-	runningCount := 0
+	runningSize := 0
 	for _, object := range slices.Clone(r.damaged) {
 		if object.repair != nil && r.continueRepair(object) {
-			runningCount++
+			runningSize += object.segment.GetPayloadSize(object.id)
 		}
 	}
 	for _, object := range r.damaged {
-		if object.repair == nil && runningCount < maxRunningRepairs && r.turn.Now >= object.retryTime {
-			runningCount++
+		if object.repair == nil && runningSize < maxRepairSize && r.turn.Now >= object.retryTime {
+			runningSize += object.segment.GetPayloadSize(object.id)
 			r.startRepair(object)
 		}
 	}
@@ -84,14 +85,10 @@ func (r *repairer) handleTick() {
 }
 
 func (r *repairer) startRepair(object *damagedObject) {
-	number := int(object.id.Number)
-	segment, err := r.ledger.DescribeSegment(number)
-	if r.turn.RecordFailure(err); err == nil {
-		object.repair = archive.StartRepair(r.ledger.GetArchive().GetStore(), segment, object.id,
-			func(offset uint64, length int, done func([]byte, error)) {
-				r.fetchStreams(number, offset, length, done)
-			})
-	}
+	object.repair = archive.StartRepair(r.ledger.GetArchive().GetStore(), object.segment, object.id,
+		func(offset uint64, length int, done func([]byte, error)) {
+			r.fetchStreams(int(object.id.Number), offset, length, done)
+		})
 }
 
 // continueRepair moves an object whose repair has failed to the end of the queue.
