@@ -82,6 +82,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.Surge.Duration, "surge-duration", 0, "length of the surge")
 	flags.BoolVar(&options.DeferRetries, "defer-retries", false,
 		"resolve payments that time out after the load, instead of retrying them during it")
+	flags.Float64Var(&options.RandomIDShare, "random-id-share", 0, "share of the payments, 0 to 1, whose ID is a random UUID instead of a time-ordered one")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the accounts and operations (default: random)")
 	flags.StringVar((*string)(&options.Interface), "interface", string(bench.InterfaceSDK), "sdk (batched), grpc (unary) or json (HTTP)")
 	flags.IntVar(&options.Concurrency, "concurrency", 0,

@@ -296,6 +296,15 @@ func (d *dispatcher) refillClosedLoop(pipeline *requestPipeline, elapsed time.Du
 	return 0
 }
 
+// mintID returns a version 4 UUID for RandomIDShare of the calls.
+func (o *Options) mintID(region string, sendTime time.Time) string {
+	if o.RandomIDShare == 0 || rand.Float64() >= o.RandomIDShare {
+		return ids.MintOrdered(region, sendTime, rand.Uint64)
+	}
+	high, low := rand.Uint64(), rand.Uint64()
+	return fmt.Sprintf("%s.%08x-%04x-4%03x-%04x-%012x", region, high>>32, high>>16&0xffff, high&0xfff, low>>50|0x8000, low&(1<<48-1))
+}
+
 // buildRequest converts an operation.
 func (r *run) buildRequest(operation workload.Operation, start time.Duration) *request {
 	item := &request{schedule: operation, write: checker.Write{Account: checker.AccountIndex(operation.Account)}}
@@ -306,7 +315,7 @@ func (r *run) buildRequest(operation workload.Operation, start time.Duration) *r
 		if r.Spec.ClosedLoop {
 			sendTime = time.Now()
 		}
-		item.write.ID = ids.MintOrdered(r.regions[operation.Owner], sendTime, rand.Uint64)
+		item.write.ID = r.mintID(r.regions[operation.Owner], sendTime)
 		item.write.Kind, item.write.Amount = paymentKinds[operation.Kind], operation.Amount
 		item.write.Payee, item.write.LocalOnly = checker.AccountIndex(operation.Payee), operation.IsLocalOnly
 		if write := &item.write; operation.Kind == workload.Hold {

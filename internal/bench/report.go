@@ -51,6 +51,10 @@ type SecondReport struct {
 	Second int `json:"second"`
 	Summary
 	Costs
+	// These are the maxima over the nodes that were polled in the second.
+	MaxDiskUsedBytes uint64 `json:"max_disk_used_bytes"`
+	MaxHeapBytes     uint64 `json:"max_heap_bytes"`
+	MaxResidentBytes uint64 `json:"max_resident_bytes"`
 }
 
 // Report is the result of a run. docs/benchmarking.md defines its fields.
@@ -244,6 +248,8 @@ func (r *Report) addCosts(counters map[string]uint64, countersBySecond map[int]m
 	for index := range r.PerSecond {
 		second := &r.PerSecond[index]
 		second.Costs = computeCosts(countersBySecond[index], second.PaymentCount-second.UnknownCount, 1)
+		gauges := countersBySecond[index]
+		second.MaxDiskUsedBytes, second.MaxHeapBytes, second.MaxResidentBytes = gauges[diskGauge], gauges[heapGauge], gauges[residentGauge]
 	}
 }
 

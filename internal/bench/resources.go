@@ -15,6 +15,7 @@ import (
 const (
 	heapGauge     = "heap_bytes"
 	residentGauge = "resident_bytes"
+	diskGauge     = "disk_used_bytes"
 	// machinePrefix marks the counters that a restart of the process does not reset.
 	machinePrefix = "machine_"
 )
@@ -34,6 +35,8 @@ type NodeUsage struct {
 	LastHeapBytes      uint64 `json:"last_heap_bytes"`
 	FirstResidentBytes uint64 `json:"first_resident_bytes"`
 	LastResidentBytes  uint64 `json:"last_resident_bytes"`
+	FirstDiskUsedBytes uint64 `json:"first_disk_used_bytes"`
+	LastDiskUsedBytes  uint64 `json:"last_disk_used_bytes"`
 
 	firstSampleAt time.Duration
 	// increases holds the increase of each counter.
@@ -64,13 +67,14 @@ func newNodeUsage(status *pb.NodeStatus, now time.Duration) NodeUsage {
 	return NodeUsage{
 		Name: status.GetName(), Region: status.GetRegion(), LedShards: []int{},
 		FirstHeapBytes: status.GetCounters()[heapGauge], FirstResidentBytes: status.GetCounters()[residentGauge],
-		firstSampleAt: now, increases: map[string]uint64{}, leaderSampleCounts: map[int]int{},
+		FirstDiskUsedBytes: status.GetCounters()[diskGauge], firstSampleAt: now, increases: map[string]uint64{}, leaderSampleCounts: map[int]int{},
 	}
 }
 
 // addSample requires that increases includes status.
 func (u *NodeUsage) addSample(status *pb.NodeStatus, now time.Duration) {
 	u.LastHeapBytes, u.LastResidentBytes = status.GetCounters()[heapGauge], status.GetCounters()[residentGauge]
+	u.LastDiskUsedBytes = status.GetCounters()[diskGauge]
 	getRate := func(name string) float64 {
 		return computeRatio(float64(u.increases[name]), (now - u.firstSampleAt).Seconds())
 	}

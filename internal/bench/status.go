@@ -32,6 +32,7 @@ type statusMonitor struct {
 	mutex sync.Mutex
 	nodes map[nodeKey]*monitoredNode
 	// counters and countersBySecond hold increases since each node's first answer, summed over the nodes.
+	// countersBySecond also has the maximum of each gauge.
 	counters         map[string]uint64
 	countersBySecond map[int]map[string]uint64
 	// heals holds the times at which a node stopped reporting an unreachable region, in ascending order.
@@ -198,6 +199,7 @@ func (m *statusMonitor) addCounters(node *monitoredNode, status *pb.NodeStatus, 
 	}
 	for name, increase := range counters {
 		if isGauge(name) {
+			m.countersBySecond[second][name] = max(m.countersBySecond[second][name], increase)
 			continue
 		}
 		if !hasRestarted || strings.HasPrefix(name, machinePrefix) {
