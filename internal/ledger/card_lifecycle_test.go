@@ -234,3 +234,22 @@ func TestSummaryMayHideAnyPartOfAnAdjustedHold(t *testing.T) {
 		}
 	}
 }
+
+// A lookup probes the sequence numbers 1, 2 and 4. The restore's void takes 1, and a surviving capture has 4.
+func TestReplayedCaptureDoesNotExposeAFollowUpBehindASummary(t *testing.T) {
+	c := newHeldCluster(t)
+	c.replicate()
+	summarized := c.executeWrites(newAdjustment("first", 110, 0), newAdjustment("second", 120, 0), newAdjustment("third", 130, 0))
+	c.grantRights(us, payer, 1)
+	c.applyCut(us)
+	ends := c.getStreamLengths()
+	c.requireConfirmed(us, newCapture(payer, "surviving", "hold", 10, true))
+	nets := c.sendAsNetsUntil(ends)
+	lost := newCapture(payer, "lost", "hold", 20, true)
+	lost.Answer = &Answer{Timestamp: c.now + 1}
+	c.restoreFromNets(nets, 0)
+	c.requireReplay(pb.ReplayOutcome_recorded, summarized...)
+	c.requireReplay(pb.ReplayOutcome_applied, lost)
+	c.requireOutcome(us, newCapture(payer, "next", "hold", 1, false), pb.Reason_hold_closed)
+	c.requireBalance(us, payer, 970, 0)
+}

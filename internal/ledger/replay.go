@@ -290,7 +290,10 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 		result = l.checkDrawnAmount(write, next.Drawn)
 	case last.Remaining == 0:
 		result = l.checkWrite(write, write.Account, true)
-		write.Role, next.Drawn = RoleUnreserved, 0
+		if write.Role, next.Drawn = RoleUnreserved, 0; l.IsHoldStateUnknown(&hold) {
+			// The next sequence number may be that of a summarized follow-up, and lead a lookup to a later one that is still open.
+			next.Sequence = 0
+		}
 	case last.Remaining < write.Amount:
 		result.Refusal = pb.Reason_amount_exceeds_hold
 	}
