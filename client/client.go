@@ -94,6 +94,7 @@ func (o *Options) applyDefaults(endpoints *Endpoints) error {
 type Client struct {
 	options   Options
 	endpoints *Endpoints
+	revoked   *revocationSet
 	nodes     atomic.Pointer[[]*node]
 	token     sessionToken
 	retries   retryQueue
@@ -136,6 +137,7 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.rotation.Store(rand.Uint32())
 	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate, Regions: maps.Clone(endpoints.Regions)}
+	c.revoked = newRevocationSet(endpoints.RevokedCertificates)
 	c.nodes.Store(new([]*node))
 	for _, endpoint := range endpoints.Regions[options.Region].Nodes {
 		if _, err := c.addNode(endpoint.Name, endpoint.GRPC); err != nil {

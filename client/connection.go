@@ -2,9 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -33,14 +30,16 @@ type connection struct {
 	pb.LedgerClient
 	channel *grpc.ClientConn
 	socket  atomic.Pointer[net.Conn]
+	// serialNumber is that of the certificate in the last TLS handshake.
+	serialNumber atomic.Pointer[string]
 }
 
-func newConnection(address string, endpoints *Endpoints) (*connection, error) {
-	transport, err := newTransportCredentials(endpoints.usesTLS(address), endpoints.CACertificate)
+func newConnection(address string, endpoints *Endpoints, revoked *revocationSet) (*connection, error) {
+	c := &connection{}
+	transport, err := c.newTransportCredentials(address, endpoints, revoked)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{}
 	c.channel, err = grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(transport),
 		grpc.WithPerRPCCredentials(bearerToken(endpoints.Token)),
@@ -100,18 +99,12 @@ func (e *Endpoints) usesTLS(address string) bool {
 	return anyUsesTLS || !config.IsLoopback(address)
 }
 
-func newTransportCredentials(useTLS bool, caCertificate string) (credentials.TransportCredentials, error) {
-	if !useTLS {
+func (c *connection) newTransportCredentials(address string, endpoints *Endpoints, revoked *revocationSet) (credentials.TransportCredentials, error) {
+	if !endpoints.usesTLS(address) {
 		return insecure.NewCredentials(), nil
 	}
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13}
-	if caCertificate != "" {
-		tlsConfig.RootCAs = x509.NewCertPool()
-		if !tlsConfig.RootCAs.AppendCertsFromPEM([]byte(caCertificate)) {
-			return nil, errors.New("ca_certificate contains no PEM certificate")
-		}
-	}
-	return credentials.NewTLS(tlsConfig), nil
+	tlsConfig, err := endpoints.newTLSConfig(revoked, &c.serialNumber)
+	return credentials.NewTLS(tlsConfig), err
 }
 
 // bearerToken adds the Authorization header to every call.

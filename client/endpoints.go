@@ -22,6 +22,9 @@ type Endpoints struct {
 	// system's roots apply. TLS is used for every address that is not a loopback address, and for a node whose
 	// HTTP URL is https.
 	CACertificate string `json:"ca_certificate,omitempty"`
+	// RevokedCertificates lists the serial numbers of node certificates to refuse. A [Client] that routes to leaders also learns
+	// later revocations from the nodes.
+	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
 }
 
 // RegionEndpoints lists the nodes of one region that serve the API.
@@ -67,6 +70,9 @@ func parseEndpoints(content []byte) (*Endpoints, error) {
 func (e *Endpoints) validate() error {
 	if len(e.Regions) == 0 {
 		return errors.New("regions is empty, expected at least one region")
+	}
+	if err := config.ValidateSerialNumbers(e.RevokedCertificates); err != nil {
+		return err
 	}
 	for _, region := range e.ListRegions() {
 		nodes := e.Regions[region].Nodes

@@ -50,11 +50,11 @@ func TestOnlyLoopbackAddressesSkipTLS(t *testing.T) {
 		"127.0.0.1:1": "insecure", "[::1]:1": "insecure", "localhost:1": "insecure",
 		"192.0.2.1:1": "tls", "localhost.example:1": "tls", "127.0.0.1.example:1": "tls",
 	} {
-		transport, err := newTransportCredentials(new(Endpoints).usesTLS(address), "")
+		transport, err := new(connection).newTransportCredentials(address, new(Endpoints), nil)
 		require.NoError(t, err)
 		require.Equal(t, expected, transport.Info().SecurityProtocol, address)
 	}
-	_, err := newTransportCredentials(true, "not PEM")
+	_, err := (&Endpoints{CACertificate: "not PEM"}).NewTLSConfig()
 	require.ErrorContains(t, err, "ca_certificate")
 }
 

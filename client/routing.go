@@ -82,6 +82,7 @@ func (c *Client) refreshLeaders(source *node, nodesByName map[string]*node) bool
 	ctx, cancel := context.WithTimeout(c.lifetime, leaderRefreshTimeout)
 	defer cancel()
 	status, err := source.connection.GetStatus(ctx, &pb.GetStatusRequest{})
+	c.addRevocations(status.GetRevokedCertificates())
 	c.discoverNodes(status, nodesByName)
 	names := status.GetShardLeaders()
 	if len(names) == 0 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/credentials"
 )
@@ -24,7 +25,7 @@ func newCertificateCommand() *cobra.Command {
 		}, reissueCertificate),
 		newCredentialCommand(&cobra.Command{
 			Use:   "revoke SERIAL_NUMBER",
-			Short: "Make every node refuse a certificate, and close its connections",
+			Short: "Make every node and client refuse a certificate, and close its connections",
 			Long:  "First stop the node that uses the certificate, or restart it with a reissued one.",
 			Args:  requireArgumentCount(1),
 		}, revokeCertificate),
@@ -83,5 +84,14 @@ func revokeCertificate(ctx context.Context, s *adminSession, arguments []string)
 	if !slices.Contains(next.RevokedCertificates, serialNumber) {
 		next.RevokedCertificates = append(next.RevokedCertificates, serialNumber)
 	}
-	return s.applyRevocation(ctx, next, "certificate "+serialNumber)
+	if err := s.applyRevocation(ctx, next, "certificate "+serialNumber); err != nil {
+		return err
+	}
+	s.editEndpointsFiles("revoked certificates", func(endpoints *client.Endpoints) bool {
+		previous := endpoints.RevokedCertificates
+		endpoints.RevokedCertificates = slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous, s.Cluster.RevokedCertificates))))
+		return !slices.Equal(previous, endpoints.RevokedCertificates)
+	})
+	s.logger.Printf("Add it to revoked_certificates in every other endpoints file, so that a client refuses it from its first connection.")
+	return nil
 }

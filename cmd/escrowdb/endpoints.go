@@ -20,37 +20,42 @@ func newNodeEndpoint(node *config.Node) client.NodeEndpoint {
 	return client.NodeEndpoint{Name: node.Name, HTTP: scheme + node.HTTPAddress, GRPC: node.GRPCAddress}
 }
 
-// updateEndpointsFile makes the session's endpoints file, and the applications' file beside it, list the region's
-// current nodes. A dev cluster maintains its own files.
+// updateEndpointsFile makes the endpoints files list the region's current nodes.
 func (s *adminSession) updateEndpointsFile(regionIndex int) {
+	region := &s.Cluster.Regions[regionIndex]
+	s.editEndpointsFiles("nodes of "+region.Name, func(endpoints *client.Endpoints) bool {
+		listed := endpoints.Regions[region.Name].Nodes
+		current := listCurrentEndpoints(listed, region)
+		endpoints.Regions[region.Name] = client.RegionEndpoints{Nodes: current}
+		return !slices.Equal(listed, current)
+	})
+}
+
+// editEndpointsFiles edits the session's endpoints file, and the applications' file beside it. edit reports whether it has changed
+// one. A dev cluster maintains its own files. A failure is only logged, since the cluster has changed already.
+func (s *adminSession) editEndpointsFiles(subject string, edit func(endpoints *client.Endpoints) bool) {
 	if s.dataDirectory != "" {
 		return
 	}
-	path, region := s.getEndpointsPath(), &s.Cluster.Regions[regionIndex]
-	s.updateListedNodes(path, region)
-	applicationPath := provision.GetApplicationEndpointsPath(filepath.Dir(path))
+	paths := []string{s.getEndpointsPath()}
+	applicationPath := provision.GetApplicationEndpointsPath(filepath.Dir(paths[0]))
 	if _, err := os.Stat(applicationPath); !errors.Is(err, fs.ErrNotExist) {
-		s.updateListedNodes(applicationPath, region)
+		paths = append(paths, applicationPath)
 	}
-}
-
-// updateListedNodes only logs a failure, since the cluster has changed already.
-func (s *adminSession) updateListedNodes(path string, region *config.Region) {
-	endpoints, err := client.LoadEndpoints(path)
-	if err == nil {
-		listed := endpoints.Regions[region.Name].Nodes
-		current := listCurrentEndpoints(listed, region)
-		if slices.Equal(listed, current) {
-			return
+	for _, path := range paths {
+		endpoints, err := client.LoadEndpoints(path)
+		if err == nil && !edit(endpoints) {
+			continue
 		}
-		endpoints.Regions[region.Name] = client.RegionEndpoints{Nodes: current}
-		err = endpoints.Save(path)
+		if err == nil {
+			err = endpoints.Save(path)
+		}
+		if err != nil {
+			s.logger.Printf("Warning: the %s in %s are out of date: %v", subject, path, err)
+		} else {
+			s.logger.Printf("Updated the %s in %s.", subject, path)
+		}
 	}
-	if err != nil {
-		s.logger.Printf("Warning: the nodes of %s in %s are out of date: %v", region.Name, path, err)
-		return
-	}
-	s.logger.Printf("Updated the nodes of %s in %s.", region.Name, path)
 }
 
 // listCurrentEndpoints returns listed without the removed nodes of region, and with its other serving nodes. It does

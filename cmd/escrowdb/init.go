@@ -105,6 +105,7 @@ func writeEndpointsFiles(directory string, cluster *config.Cluster, token string
 		return err
 	}
 	endpoints := client.Endpoints{Token: token, CACertificate: string(certificate), Regions: map[string]client.RegionEndpoints{}}
+	endpoints.RevokedCertificates = cluster.RevokedCertificates
 	for _, region := range cluster.Regions {
 		var nodes []client.NodeEndpoint
 		for _, node := range region.Nodes {

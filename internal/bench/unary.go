@@ -3,8 +3,6 @@ package bench
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -48,12 +46,9 @@ type unaryConnection interface {
 }
 
 func (r *run) newUnarySender(ctx context.Context) (*unarySender, error) {
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13}
-	if r.Endpoints.CACertificate != "" {
-		tlsConfig.RootCAs = x509.NewCertPool()
-		if !tlsConfig.RootCAs.AppendCertsFromPEM([]byte(r.Endpoints.CACertificate)) {
-			return nil, errors.New("ca_certificate contains no PEM certificate")
-		}
+	tlsConfig, err := r.Endpoints.NewTLSConfig()
+	if err != nil {
+		return nil, err
 	}
 	dial := dialGRPC
 	if r.Interface == InterfaceJSON {

@@ -56,12 +56,17 @@ func (c *Cluster) Validate() error {
 			return fmt.Errorf("node %q: %w", node.Name, err)
 		}
 	}
-	for index, serialNumber := range c.RevokedCertificates {
+	return cmp.Or(ValidateSerialNumbers(c.RevokedCertificates), c.validateTokens(), c.validateArchive())
+}
+
+// ValidateSerialNumbers checks a list of revoked certificates.
+func ValidateSerialNumbers(serialNumbers []string) error {
+	for index, serialNumber := range serialNumbers {
 		if !serialNumberPattern.MatchString(serialNumber) {
 			return fmt.Errorf("revoked_certificates[%d] is %q, expected 40 lower-case hexadecimal digits", index, serialNumber)
 		}
 	}
-	return cmp.Or(c.validateTokens(), c.validateArchive())
+	return nil
 }
 
 func (c *Cluster) validateNodeNames() error {

@@ -103,10 +103,16 @@ func checkUniqueName(cluster *config.Cluster, name string) error {
 	return nil
 }
 
-// NewAPIConfig returns the configuration of the HTTP and gRPC listeners, or nil (plaintext) if both are on loopback.
+// NewAPIConfig returns the configuration of the HTTP and gRPC listeners, or nil (plaintext) if both are on loopback. Once the
+// node's own certificate is revoked, every handshake fails, since most HTTP and gRPC clients check no revocation.
 func (i *Identity) NewAPIConfig() *tls.Config {
 	if !i.cluster.Load().GetNode(i.node).UsesAPITLS() {
 		return nil
 	}
-	return &tls.Config{Certificates: []tls.Certificate{i.certificate}, MinVersion: tls.VersionTLS12}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{i.certificate},
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			return nil, checkRevocation(i.cluster.Load(), i.certificate.Leaf)
+		},
+	}
 }

@@ -186,6 +186,9 @@ func TestDeploymentWithTLSRotatesCredentials(t *testing.T) {
 	const certificatePath = "credentials/nodes/us-1.pem"
 	secrets := append(listSecrets(t, d.getPath("cluster")), applicationEndpoints.Token)
 	revokeCommand := regexp.MustCompile(`certificate revoke \w+`).FindString(d.requireCLI("certificate reissue us-1 --config cluster/cluster.json"))
+	require.Contains(t, d.requireCLI(revokeCommand), "Updated the revoked certificates in "+d.getPath("cluster", "application-endpoints.json"))
+	requireStatus(0, nodes[0].HTTP+"/healthz", "")
+	require.Contains(t, requireStatus(http.StatusOK, nodes[1].HTTP+"/v1/status", d.endpoints.Token), strings.Fields(revokeCommand)[2])
 	d.stopNode("us-1")
 	require.Contains(t, d.requireCLI(revokeCommand), "us-1 has not confirmed")
 	d.installFile("us-1", certificatePath)

@@ -19,6 +19,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 		Ready:    h.startup.running && h.Err == nil && !h.disk.stalled && !h.stopping,
 		Counters: h.GetCounters(), ShardCount: uint32(h.ShardCount), Closed: h.Cluster.IsClosed(h.Region),
 		ConfigurationVersion: h.Cluster.Version, MembershipVersion: h.getMembershipVersion(), Nodes: h.listServingNodes(),
+		RevokedCertificates: h.Cluster.RevokedCertificates,
 	}
 	status.Version = &pb.NodeVersion{
 		Release: version.GetRelease(), MinVersion: h.supportedVersions.Min, MaxVersion: h.supportedVersions.Max,

@@ -228,7 +228,6 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	p.preloadDueViews(now)
 	p.now, p.scoreEpoch = now, uint8(now/scoreHalfLife)
 	p.busy.dropIdle(now)
-	p.scanPlacements()
 	p.placementChanges.visitDue(now, p.reviewLate)
 	p.urgentReviews.visitDue(now, p.reviewOwnAccount)
 	p.busyReviews.visitDue(now, p.reviewOwnAccount)
@@ -236,6 +235,7 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	if p.Shard.IsFolding() {
 		return // Ordinary accounts are many, and each of them can wait.
 	}
+	p.scanPlacements()
 	p.ordinaryReviews.visitDue(now, p.reviewOwnAccount)
 	p.prefetches.visitDue(now, func(account ledger.AccountKey, home int) { p.returns.add(account, home) })
 	p.returns.visitDue(now, func(account ledger.AccountKey, home int) {

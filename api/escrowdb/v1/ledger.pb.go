@@ -5009,9 +5009,11 @@ type NodeStatus struct {
 	HotAccounts []*HotAccount `protobuf:"bytes,20,rep,name=hot_accounts,json=hotAccounts,proto3" json:"hot_accounts,omitempty"`
 	Version     *NodeVersion  `protobuf:"bytes,25,opt,name=version,proto3" json:"version,omitempty"`
 	// The region was restored, and accepts no write but a replay until `escrowdb open`.
-	Closed        bool `protobuf:"varint,26,opt,name=closed,proto3" json:"closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Closed bool `protobuf:"varint,26,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The serial numbers of the node certificates that a client must refuse.
+	RevokedCertificates []string `protobuf:"bytes,50,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -5154,6 +5156,13 @@ func (x *NodeStatus) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *NodeStatus) GetRevokedCertificates() []string {
+	if x != nil {
+		return x.RevokedCertificates
+	}
+	return nil
 }
 
 type Operation struct {
@@ -6245,7 +6254,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
 	"\x18WitnessWireVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcf\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x82\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -6265,7 +6274,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	" \x03(\tR\fshardLeaders\x12:\n" +
 	"\fhot_accounts\x18\x14 \x03(\v2\x17.escrowdb.v1.HotAccountR\vhotAccounts\x122\n" +
 	"\aversion\x18\x19 \x01(\v2\x18.escrowdb.v1.NodeVersionR\aversion\x12\x16\n" +
-	"\x06closed\x18\x1a \x01(\bR\x06closed\x1a;\n" +
+	"\x06closed\x18\x1a \x01(\bR\x06closed\x121\n" +
+	"\x14revoked_certificates\x182 \x03(\tR\x13revokedCertificates\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\a\n" +
