@@ -31,7 +31,7 @@ func formatPlacement(placement Placement) string {
 	for _, hint := range placement.Hints {
 		amounts[hint.Region] = hint.Amount
 	}
-	return fmt.Sprint(placement.Regions.GetRegions(), amounts)
+	return fmt.Sprintf("%d %v", placement.Regions.GetRegions(), amounts)
 }
 
 // requirePlacement replicates, and checks both regions live, from an account image, and from a replay of the history.
@@ -98,6 +98,19 @@ func TestNetChangeCarriesPlacementsAndAuthors(t *testing.T) {
 	_, err := receiver.FindPayment([]byte(alice), us, []byte("a"), &record)
 	require.NoError(t, err)
 	require.Equal(t, change.Author, record.Author)
+}
+
+func TestReplayedRightsChangeDoesNotUndoALaterOne(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireConfirmed(us, newPlacedOpening())
+	c.replicate()
+	lost := c.loseWrites(newRightsChange("a", us), newRightsChange("b", us, eu))
+	c.requireReplay(pb.ReplayOutcome_applied, lost[0])
+	c.requirePlacement("[0] [<nil> <nil>]")
+	c.requireConfirmed(eu, newRightsChange("c", eu))
+	c.requireReplay(pb.ReplayOutcome_applied, lost[1])
+	c.requireReplay(pb.ReplayOutcome_skipped, lost...)
+	c.requirePlacement("[1] [<nil> <nil>]")
 }
 
 func TestScanFindsSharesOutsideRightsRegions(t *testing.T) {

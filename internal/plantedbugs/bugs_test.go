@@ -137,6 +137,12 @@ var plantedBugs = []plantedBug{
 	{"forget_refusal", "", []substitution{
 		{"ledger/write.go", "		if found && first.HasSameBody(", "		found = found && !first.IsRefused()\n		if found && first.HasSameBody("},
 	}},
+	{"rights_change_by_arrival", "", []substitution{
+		{"ledger/rights_regions.go", "current := t.rightsRegisters[key];", "current := (rightsRegister{});"},
+	}},
+	{"retry_names_its_own_token", "", []substitution{
+		{"ledger/write.go", "		if found && first.HasSameBody(", "		first.Author = write.Author\n		if found && first.HasSameBody("},
+	}},
 	{"read_from_deposed_leader", "partition,pause", []substitution{
 		{"raftgroup/read.go", "g.reads.waiting = append(g.reads.waiting, serve)", "serve()"},
 	}},

@@ -30,6 +30,24 @@ func TestOpeningSharesSumToBalance(t *testing.T) {
 	}
 }
 
+func TestOpeningSharesStayInRightsRegions(t *testing.T) {
+	for _, name := range config.ListRightsPolicies() {
+		m := newModel(name)
+		shares := m.shares[m.openAccount(0, 1_000_001, 3, 1)]
+		require.EqualValues(t, 1_000_001, shares[3]+shares[1], name)
+		require.Greater(t, shares[3], shares[1], name)
+	}
+}
+
+func TestSmallCreditLeavesAnUnlistedRegionAtOnce(t *testing.T) {
+	m := newModel(config.RightsDemand)
+	account := m.openAccount(0, 1_000_000, 1)
+	m.advanceTo(time.Millisecond * 10)
+	m.post(account, 0, 1)
+	m.advanceTo(m.now + 2*ordinaryReviewDelay)
+	require.Equal(t, Amounts{1: 1_000_001}, *m.shares[account])
+}
+
 func TestBorrowCoversShortfallWithinShares(t *testing.T) {
 	view := View{Shares: Amounts{500, 30, 0, 100, 60}}
 	for _, name := range config.ListRightsPolicies() {
