@@ -102,8 +102,11 @@ func (t *Table) FindRoute(region int) (int, bool) {
 // IsUnreachable reports whether a request that has waited for region's postings since startTime may be refused. The
 // silence before startTime does not suffice, since the link may have healed just before the request.
 func (t *Table) IsUnreachable(region int, startTime time.Duration) bool {
+	if t.turn.Now-startTime < UnreachableTimeout {
+		return false
+	}
 	_, found := t.FindRoute(region)
-	return t.turn.Now-startTime >= UnreachableTimeout && t.peers[region].detector.getHealth(t.turn.Now, found) != peerAlive
+	return t.peers[region].detector.getHealth(t.turn.Now, found) != peerAlive
 }
 
 // ObserveCut takes region's component of the applied cut.
