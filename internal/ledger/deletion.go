@@ -138,8 +138,10 @@ func (l *Ledger) setDeletedCount(count int) {
 	l.index.DropRunsBelow(l.countArchivedArrivals(count) + 1)
 }
 
-// NeedsCheckpoint reports whether deleted history still takes disk space.
-func (l *Ledger) NeedsCheckpoint() bool { return l.archive.freedCount < l.archive.deletedCount }
+// NeedsCheckpoint reports whether deleted history, or a merged run of the filter, still takes disk space.
+func (l *Ledger) NeedsCheckpoint() bool {
+	return l.archive.freedCount < l.archive.deletedCount || l.filter.index.HasObsoleteRuns()
+}
 
 // freeDeletedHistory is called once a checkpoint with files is durable.
 func (l *Ledger) freeDeletedHistory(files *wire.LedgerFiles) {

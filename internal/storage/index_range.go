@@ -20,10 +20,10 @@ func (x *Index) DropRunsBelow(limit uint64) {
 	}
 }
 
-// IsFlushing reports whether a memtable is being written.
-func (x *Index) IsFlushing() bool { return len(x.flushing) > 0 }
+// HasObsoleteRuns reports whether a checkpoint would free the space of merged runs.
+func (x *Index) HasObsoleteRuns() bool { return len(x.obsoleteNames) > 0 }
 
-// FlushBelow makes GetCoveredLimit reach limit, which is above all inserted values. IsFlushing must be false.
+// FlushBelow makes GetCoveredLimit reach limit, which is above all inserted values. IsBusy must be false.
 func (x *Index) FlushBelow(limit uint64) {
 	if len(x.active.entries) > 0 {
 		x.flushMemtable(limit)
