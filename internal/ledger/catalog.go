@@ -191,8 +191,8 @@ func (t *segmentTable) readLog(log int, offset uint64, length int) ([]byte, erro
 		return nil, err
 	}
 	data, err := found.readSection(t.getSection(log), found.getSectionOffset(log, offset), int(min(uint64(length), found.end.LogEnds[log]-offset)))
-	if length >= minScanSize && archive.FindMiss(err) != nil {
-		err = archive.SelectError(err, t.prefetchLog(number, log, offset))
+	if length > typicalRecordSize && archive.FindMiss(err) != nil {
+		err = archive.SelectError(err, t.prefetchLog(number, log, offset, min(uint64(length)*scanPrefetchFactor, maxScanPrefetchSize)))
 	}
 	return data, err
 }
@@ -203,14 +203,14 @@ func (s *segment) getSectionOffset(log int, offset uint64) uint64 {
 }
 
 const (
-	// After a miss, a read of minScanSize fetches the next scanPrefetchSize bytes of its log, in at most scanPrefetchCount segments.
-	minScanSize       = 8 << 10
-	scanPrefetchSize  = 1 << 20
-	scanPrefetchCount = 32
+	// After a miss, a read of several records fetches scanPrefetchFactor times its length, of at most scanPrefetchCount segments.
+	scanPrefetchFactor  = 32
+	maxScanPrefetchSize = 1 << 20
+	scanPrefetchCount   = 64
 )
 
-func (t *segmentTable) prefetchLog(first, log int, offset uint64) error {
-	for number, end := first, offset+scanPrefetchSize; number < min(first+scanPrefetchCount, t.deletedCount) && offset < end; number++ {
+func (t *segmentTable) prefetchLog(first, log int, offset, length uint64) error {
+	for number, end := first, offset+length; number < min(first+scanPrefetchCount, t.deletedCount) && offset < end; number++ {
 		next, err := t.readSegment(number)
 		if err != nil {
 			return err
