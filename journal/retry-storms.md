@@ -164,6 +164,19 @@ round, the cores waited 68 s (before) and 14 s (after) for the host, and the gen
 | Its local p99 from 2 s after, ms | 2,396; 1,528 | 854; 524; 2,388 |
 | `bench-faults.sh majority` at 8,000 JSON payments/s, `deadline` violations | 8,099; 0; 0 | 521; 0; 0 |
 
+The 521 were not traced at the time. `majority` at 8,000/s was later repeated with the generator on the cluster's cores, a header with the node's times, and a
+generator that waits 4 s longer. For the attempts above 2.4 s, these are the medians in ms:
+
+| Cores | Wait of the machine's cores for the host, s | Violations | Until the node's socket | In the node | Until the generator has the answer | Above 2.4 s in the node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 | 5; 23 | 0; 1 | | | | 0; 0 |
+| 12 | 63 | 29,157 | 598 | 1,996 | 443 | 23 |
+| 8 | 5; 23 | 21,398; 22,417 | 9; 69 | 1,998; 1,998 | 785; 490 | 1,920; 658 |
+| 8 | 63 | 519,118 | 3,080 | 65 | 740 | 1 |
+
+So this test fails once it lacks CPU time, as in that first round. The node mostly decides at its deadline, and the rest is spent in run queues. A starved
+node is late itself for up to a tenth of those attempts, by at most 0.6 s. Six runs with busy loops on the same cores had over 350,000 violations each.
+
 Three mechanisms stayed:
 
 - **The SDK's window.** With the retry delay alone, `overload.sh 45000` on three shared cores confirmed 44,550/s, against 59,290 with both and 58,062 before (one run each).
