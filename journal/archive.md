@@ -7,30 +7,62 @@ Every replica kept all history. After 12 minutes at peak, a node of the 60-machi
 ## Segments
 
 History is already a few append-only logs with the same bytes on a group's replicas. So a **segment** is the next range of each
-stream, backfill and arrival log, and every offset, link and feed cursor keeps its meaning. Three commands of cluster version 4 move it:
+history log, and every offset, link and feed cursor keeps its meaning. Three commands of cluster version 4 move it:
 
 | Command | Proposed when | Effect |
 | --- | --- | --- |
-| Seal | An eighth of the shard's local history is unsealed, or 64 MiB | Records the logs' applied ends and the shard's clock |
+| Seal | The archive is new, or an eighth of the shard's local history is unsealed, or 64 MiB | Records the logs' applied ends and the shard's clock |
 | Catalog | A follower has uploaded the segment, read it back and compared it | Appends it to the catalog, a history log of fixed-size records |
 | Horizon | Enough newer history is local, and another region has this region's records | The state machine stops reading the segment |
 
 A replica deletes a segment below the horizon once its account image and its filter cover it, and a checkpoint says so. It punches a
 hole in each log, so no file changes its format and old disks need no migration: their history becomes one large first segment.
 
-In the store, a segment is one byte sequence (the log ranges, the filter keys, the sorted index) in objects of 1 MiB, with a checksum
-per page of 16 KiB. Names contain a random upload ID, which the catalog commits. So a late or repeated upload cannot overwrite a
-verified object, and neither can a restored region.
+In the store, a segment has three **sections**, each in objects of 1 MiB with a checksum per page of 16 KiB: the streams; the region's own
+logs and the sorted index; and the filter keys. Names contain a random upload ID, which the catalog commits. So a late or repeated upload cannot
+overwrite a verified object, and neither can a restored region. A follower deletes its upload if the catalog gets another. Listing the
+store for orphans was rejected: a restored region or a child shard would delete objects that a backup or its sibling still needs.
+
+Memory has only the catalog records of local segments. Older ones are found by bisecting the file.
+
+A net change is sealed once its range is backfilled, and deleted once an image includes it. A replica without an image reads it from the store.
 
 ## Finding an archived ID
 
 A time-ordered key is in the index of its segment if its time lies in that segment's period or the one before. A lookup therefore
-searches two segments. All other keys enter the **filter**, a second local index from 48 hash bits to the arrival. Every replica fills
+searches two segments. All other keys enter the **filter**, which maps 47 hash bits to a segment number. Every replica fills
 it from the uploaded keys, so a running replica, a new one and one with a damaged index share one path. Other regions' plain payments
-are in neither, since a region asks the owner for an ID that it lacks.
+stay out of it, since a region asks the owner for an ID that it lacks.
 
-A filter of 4 bytes per key could only say that some segment may have the key. A hit would then search every segment, and a false
-hit would make a new payment wait. Reusing the index costs 15 bytes, names the arrival, and needed no new file format.
+UUIDv7 and ULID are time-ordered in the archive only. The index runs of the releases list them without a time, so a lookup by time would skip those
+runs and pay twice. A time before the shard's first posting counts as none, since some random names parse as a ULID of the past.
+
+| Filter | Bytes per key | Why not |
+| --- | --- | --- |
+| A second ordinary index, to the arrival (the first version) | 15 | Too large, and its runs grow with the logarithm of its size. |
+| Fingerprints only | 4 | A hit would search every segment. |
+| Rice-coded hashes with a segment number (chosen) | 4.29 at 131,072 keys per segment; 4.6 in a run with 8 MiB segments | |
+
+A merge of n runs shortens the distances between hashes by as many bits as it adds to the segment numbers, so the size per key is constant. The
+price is that false hits grow: 7 in 100,000 new random IDs at 10 billion keys on one shard. A false hit costs one read. The merge ratio grows with the cube root of
+the size, which keeps at most 4 runs, and 12 while merges lag. A lookup in 13 million keys and 2 runs took 1.9 µs on a busy machine, and only the leader makes it.
+
+### While the store is down
+
+A segment holds exactly this region's keyed postings between the clocks of two seals. So the leader asks another region for the postings under the key in that
+period. The peer answers only if its history covers the period, which makes "none" final. Every seal records, by origin, a floor below all later arrivals,
+from which the peer knows which of its own segments to search. That is why a segment's index lists all origins' keys. The answers become evidence with
+made-up links, since the state machine uses a link only as an identity. No peer is asked about a period that a restore has summarized.
+
+### Open holds
+
+The postings of an open hold stay in memory and in the image, from the first seal on. They are only a source of evidence, so replicas may differ in them.
+
+| Rejected on reading the code | Reason |
+| --- | --- |
+| Append open holds again before the horizon passes them | A hold of 30 days would be rewritten hundreds of times, and the copies need arrivals that the feed must skip. |
+| Load them from the store at start-up | A restart during an outage would lose them. |
+| Retain a hold only when the horizon reaches it | Less memory, but deletion would wait for a second scan and a later image. |
 
 ## Deciding alike
 
@@ -54,37 +86,26 @@ A read of deleted history goes through a bounded page cache. A miss starts the f
 step when the page has arrived. A reader that does not handle that error suspends its replica, like one that finds damage, so a
 miss can never pass for an absent record.
 
-## New replicas
+### Measurements
 
-A snapshot names its sender's image and deleted segments. A receiver whose logs end before those fetches the image and the local
-suffixes beside its own state, and adopts them with the snapshot. It loads the filter from the store.
+One region, one shard, three nodes with one Go processor each, 64 MiB of local history, a directory as the store, on a busy shared machine:
 
-## Splitting a shard
+| Payments | Disk per node | Filter | Store | Restart | Replacement |
+| --- | --- | --- | --- | --- | --- |
+| 1.4 million | 153 MiB | 1.9 MB | 215 MiB | 0.60 to 0.67 s | 2.19 to 2.25 s |
+| 13.9 million | 167 MiB | 9.0 MB | 2,087 MiB | 0.52 to 0.57 s | 2.40 to 2.41 s |
 
-A catalog record names the shard that uploaded its segment. Two children can each copy the parent's catalog, filter and image, and
-continue its logs from the same offsets. Account keys and links stay valid, since each child keeps the parent's counters and only
-stops serving the other's rows. Index keys hash the account's ID or key, not the shard. No object is rewritten or deleted, so sharing
-needs no reference counts. A child's feed must skip the other child's accounts before the split.
+The times are three runs each, until `cluster wait` returns. At 30,000 payments/s, uploading took about 6% of the follower's core, and the leader's lookups 1% of its own.
 
-## State
+The first sweep of the first version failed 52 of 160 seeds, all on misses that a reader did not handle: a read-ahead past the end of a backfilled range into older,
+deleted records, and the replay at start-up. A planted subtotal of incomplete history survived 84 seeds, so a ledger test covers that rule.
 
-No setting enables the archive, so no node deletes history. Main has the formats, the commands, the cache, the readers' retries and the
-simulator's store. A replica does not run `archiving.Worker` yet, so the simulator's `archive` fault only seals segments. The branch
-`archive-core` adds that and two planted bugs, which have not been run. The branch `store-wiring` adds the settings.
+## Limits
 
-An earlier revision with the worker passed 200 seeds with all faults, half of which archive. Its first sweep failed 52 of 160 seeds, all on
-misses that a reader did not handle: a read-ahead past the end of a backfilled range into older, deleted records, and the replay at start-up.
-Disk use, memory, latency and recovery times were not measured.
-
-What remains:
-
-- Open holds do not stay local. Below the horizon, their captures, voids and expiries need the store.
-- UUIDv7 and ULID enter the filter like random IDs. Its lookups grow with the logarithm of its size.
-- While the store is down, a retry of an archived ID gets a retryable error. It does not ask another region.
-- A damaged object is detected only when it is read, and is not repaired.
-- An account's first statement reads its whole chain, at up to one dependent request per posting.
-- Net change logs and the catalog stay local, and the objects of abandoned uploads stay in the store.
+- Two damaged objects in one parity group of arrivals, index or filter keys cannot be repaired. Neither can the loss of a whole segment or bucket.
+- History from before the first seal has no subtotals, and its open holds need the store. So does a hold with over about 500 partial captures.
+- A new replica loads the whole filter from the store, which grows with history, and cannot lead while the store is down.
+- A replica that starts with a damaged image replays the whole archive.
+- The catalog grows by about 300 bytes per segment. An uploader that crashes leaves one segment's objects in the store.
 - Space is freed only on Linux file systems that can punch holes.
-- `backup` and `restore` read archived streams, but are otherwise unchanged: no encryption, and a restore replays all history.
-- `salvage` of a disk with deleted history has no test.
 - Arrivals hold stream offsets in 43 bits, which limits a stream to 8 TiB.

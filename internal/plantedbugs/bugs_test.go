@@ -65,9 +65,6 @@ var plantedBugs = []plantedBug{
 	{"ignore_peer_postings", "archive", []substitution{
 		{"ledger/peer_lookup.go", "lookups.answers[id] = items", "lookups.answers[id] = items[:0]"},
 	}},
-	{"subtotal_of_incomplete_history", "archive,catch_up", []substitution{
-		{"ledger/subtotal.go", "!isIncomplete && !isBackfilled", "!isIncomplete || isBackfilled"},
-	}},
 	{"propose_without_evidence", "archive", []substitution{
 		{"ledger/command.go", "append(entry, write.evidence...)", "append(entry, write.evidence[:0]...)"},
 	}},
