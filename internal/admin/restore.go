@@ -119,7 +119,9 @@ func (r *Restore) rebuildAndFence(ctx context.Context) (_ *RestoreReport, err er
 	}
 	r.Cluster = next
 	report, err := r.rebuildRegions(gatherer)
-	if err != nil || r.Peers == nil {
+	if err != nil && r.ReadObject != nil {
+		return nil, fmt.Errorf("%w; --full-history restores without the object stores", err)
+	} else if err != nil || r.Peers == nil {
 		return report, err
 	}
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -86,20 +87,26 @@ func (s *simulation) openArchive() (archive *backup.Archive, remove func()) {
 
 // restoreRegion fences a region whose nodes are stopped, rebuilds it from its peers and sources, and starts it.
 func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup.RegionReport, []string) {
-	s.cluster = s.cluster.Clone()
-	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V4)
 	merged, remove := s.openArchive()
 	defer remove()
+	gatherer := s.gatherAndFence(merged, sources, lost)
+	return s.rebuildRegion(merged, lost, gatherer.GetResumeTimestamp(s.cluster, lost)), gatherer.Warnings
+}
+
+// gatherAndFence fills merged with all that survives of the lost regions.
+func (s *simulation) gatherAndFence(merged *backup.Archive, sources []*backup.Archive, lost ...int) *backup.Gatherer {
+	s.cluster = s.cluster.Clone()
+	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V4)
 	gatherer, stopTime := &backup.Gatherer{Archive: merged, Peers: restorePeers{s}, Sources: sources}, epoch.Add(s.now+s.operator.clockError)
 	for region := range s.regions {
-		if region != lost {
+		if !slices.Contains(lost, region) {
 			gatherer.PeerRegions = append(gatherer.PeerRegions, region)
 		}
 	}
-	s.loadRestorePoints(gatherer, lost)
+	s.loadRestorePoints(gatherer, lost...)
 	_, err := gatherer.GatherStreams()
 	requireRestoreStep(err)
-	next := gatherer.NewFence(s.cluster, []int{lost}, stopTime)
+	next := gatherer.NewFence(s.cluster, lost, stopTime)
 	s.cluster = next
 	for _, peer := range s.nodes {
 		if running := peer.process; running != nil {
@@ -110,7 +117,7 @@ func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup
 		s.runFor(10 * statusPollInterval)
 		obstacle, err := gatherer.GatherStreams()
 		if requireRestoreStep(err); obstacle == "" {
-			return s.rebuildRegion(merged, lost, gatherer.GetResumeTimestamp(next, lost)), gatherer.Warnings
+			return gatherer
 		}
 		if s.counters["sim_restore_waits"]++; s.now > deadline {
 			failRun("restore: %v after the fence, %s", recoveryTimeout, obstacle)

@@ -10,12 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/backup"
 )
 
 // forEachArchivingSeed calls test once each shard of region 0 has two restore points.
 func forEachArchivingSeed(t *testing.T, test func(r restoreRun)) {
-	forEachPreparedRestoreSeed(t, func(r restoreRun) { r.enableArchive(16<<10, r.random) }, func(r restoreRun) {
+	runRestoreSeeds(t, 16<<10, func(r restoreRun) {
 		for deadline := r.now + 10*time.Second; r.countRestorePoints() < 2*r.cluster.ShardCount; r.runFor(100 * time.Millisecond) {
 			require.Less(r.t, r.now, deadline, "restore points are missing")
 		}
@@ -79,6 +80,28 @@ func TestRestoreIgnoresReplacedAndEarlierRestorePoints(t *testing.T) {
 		maps.Copy(objects, intact)
 		r.restoreRegion(nil)
 		require.Zero(r.t, r.counters["sim_restore_points_used"])
+		r.requireConsistency()
+	})
+}
+
+func TestRegionIsRestoredAndServesWhileAnotherStaysDown(t *testing.T) {
+	forEachArchivingSeed(t, func(r restoreRun) {
+		const down = 2
+		for _, target := range r.regions[down].nodes {
+			target.cutPower()
+		}
+		r.runFor(2 * time.Second)
+		r.loseRegion()
+		gatherer := r.gatherAndFence(r.newArchive(), nil, 0, down)
+		r.rebuildRegion(gatherer.Archive, 0, gatherer.GetResumeTimestamp(r.cluster, 0))
+		r.openRegion(0)
+		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, budgets: map[string]int64{}}, balances: map[string]int64{}}
+		opening := loss.newOpening(0)
+		loss.runRound([]*replayedWrite{opening})
+		require.Equal(r.t, pb.Status_confirmed, opening.answer.Status)
+
+		r.rebuildRegion(gatherer.Archive, down, gatherer.GetResumeTimestamp(r.cluster, down))
+		r.openRegion(down)
 		r.requireConsistency()
 	})
 }

@@ -24,19 +24,28 @@ type restoreRun struct {
 }
 
 func forEachRestoreSeed(t *testing.T, test func(r restoreRun)) {
-	forEachPreparedRestoreSeed(t, func(restoreRun) {}, test)
+	runRestoreSeeds(t, 0, test)
 }
 
-// forEachPreparedRestoreSeed calls prepare before the nodes start.
-func forEachPreparedRestoreSeed(t *testing.T, prepare, test func(r restoreRun)) {
+// runRestoreSeeds gives the regions object stores unless localHistory is 0. It then runs only the odd seeds, as escrowsim does,
+// with at least three regions.
+func runRestoreSeeds(t *testing.T, localHistory uint64, test func(r restoreRun)) {
 	for seed := range *restoreSeedCount {
+		if localHistory > 0 && seed%2 == 0 {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := restoreRun{newSimulation(Options{Seed: seed}), t}
 			require.NoError(t, r.catchFailure(func() {
 				r.scenario = drawScenario(r.random, r.options)
+				for localHistory > 0 && len(r.scenario.topology.Regions) < 3 {
+					r.scenario = drawScenario(r.random, r.options)
+				}
 				r.startCluster()
-				prepare(r)
+				if localHistory > 0 {
+					r.enableArchive(localHistory, r.random)
+				}
 				traffic := r.newTraffic()
 				r.checker = checker.New(checker.Options{
 					Regions: r.scenario.topology.Regions, GetAccountID: traffic.getAccountID, DeadlineSlack: deadlineSlack, Exclusive: true,
