@@ -4,12 +4,6 @@
 
 [Archived segments](archive.md) need a store that is durable, encrypted, and readable in pages of 16 KiB.
 
-## State
-
-`internal/objectstore` and the key file are on main, without callers. The branch `store-wiring` has the rest: the configuration, the flags,
-`cluster archive`, the node's adapter, the manual and an end-to-end test. It waits for the replicas' part of the core. On the branch
-`archive-full`, that test passed with the data of both releases. The fault suite has not run with it, and no node has run against S3.
-
 ## Choices
 
 | Choice | Rejected without building it | Reason |
@@ -30,7 +24,7 @@ turn an outage into a damage alarm. Its `WriteAll` computes an MD5 hash, and `Up
 The libraries, with the code that uses them, grow the binary from 40.0 to 53.5 MB. Package initialization takes 6.4 to 6.9 ms instead of
 4.8 to 5.2 ms, and allocates 0.5 MB more (`GODEBUG=inittrace=1`, three alternating runs).
 
-One run of `retail` on a shared machine, with those two branches: a dev cluster of two regions and one shard, `--local-history 8MiB`, a
+One run of `retail` on a shared machine, before segments had parity: a dev cluster of two regions and one shard, `--local-history 8MiB`, a
 directory as the store, 10,000 accounts, 15,000/s, time-ordered IDs. It had 1,499,362 payments and no violation.
 
 | After | 20 s | 40 s | 60 s | 80 s | 100 s |

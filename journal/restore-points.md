@@ -16,7 +16,7 @@ its disk space grew with the history, and the restored nodes replayed all of it 
 
 A restore point is a Raft snapshot's state, the image, and the log suffixes that no uploaded segment has. `restore` adopts it with the
 code of a new replica. It needs no command, message or replicated state: the three replicas take turns by the history's size, each in a slot
-of its own, and the leader skips its turn. The interval exceeds two images, so uploads add at most a third to the store's traffic.
+of its own, and the leader skips its turn. The interval exceeds two images, so uploads add up to about a third to the store's traffic.
 
 A slot is overwritten in place. A page's checksum includes the upload ID, so a restore finds a torn slot by reading it, and takes an older
 one, or none. The header names the region's last restore, since a filler has the same running hash as the records that it replaces.
