@@ -97,7 +97,8 @@ func (b *RestorePointBuilder) RunStep() ([]byte, error) {
 		b.fileIndex++
 		return b.metadata, nil
 	}
-	for ; !b.IsFinished() && b.files[b.fileIndex].start == b.files[b.fileIndex].end; b.fileIndex++ {
+	for !b.IsFinished() && b.files[b.fileIndex].start == b.files[b.fileIndex].end {
+		b.fileIndex++
 	}
 	if b.IsFinished() {
 		return nil, nil
