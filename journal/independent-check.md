@@ -578,6 +578,10 @@ The review was independent of the changes, and read each test's history.
 At `af98bb8` all 46 planted bugs of the simulator and all 12 of the scenarios were caught, and the fault suite passed.
 
 `escrowdb demo` passed 24 of 24 runs with two clusters per two cores, and 8 of 24 with six. All 16 failures were timeouts, 11 of them at the start.
+Later, three or four demos at a time shared four cores with other work, at load averages of 55 to 220. 105 runs passed and 6 failed, apart from three while the disk was full.
+None got a wrong answer: each reached a step's 30 s. One demo needs 18 s of CPU. In the failed runs the start took 18 s or more instead of 2, and the
+nodes logged 190 to 450 lost or failed connections, since a peer that is silent for 2 s is dialed again. The one failure of its test on four busy cores left no log, so
+this is its likely cause, not a proven one.
 
 ## The check at `20c9a7c`
 
