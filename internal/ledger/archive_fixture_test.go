@@ -94,9 +94,9 @@ func (c *archivingCluster) archiveHistory(region int) {
 		require.NoError(c.t, err)
 		upload.Append(section, data)
 	}
-	for upload.Close(); c.stores[region].RunRound(); {
+	for upload.Close(); !upload.IsVerified(); {
+		require.True(c.t, c.stores[region].RunRound())
 	}
-	require.True(c.t, upload.IsVerified())
 	c.applyEntry(target, AppendHorizon(AppendCatalog(nil, builder.Objects), number+1))
 	c.finishBackgroundWork(region)
 	require.Equal(c.t, number+1, target.GetArchiveProgress().DeletedCount)
