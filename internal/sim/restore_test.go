@@ -28,7 +28,7 @@ func forEachRestoreSeed(t *testing.T, test func(r restoreRun)) {
 }
 
 // runRestoreSeeds gives the regions object stores unless localHistory is 0. It then runs only the odd seeds, as escrowsim does,
-// with at least three regions.
+// with at least three regions and two shards.
 func runRestoreSeeds(t *testing.T, localHistory uint64, test func(r restoreRun)) {
 	for seed := range *restoreSeedCount {
 		if localHistory > 0 && seed%2 == 0 {
@@ -39,7 +39,7 @@ func runRestoreSeeds(t *testing.T, localHistory uint64, test func(r restoreRun))
 			r := restoreRun{newSimulation(Options{Seed: seed}), t}
 			require.NoError(t, r.catchFailure(func() {
 				r.scenario = drawScenario(r.random, r.options)
-				for localHistory > 0 && len(r.scenario.topology.Regions) < 3 {
+				for localHistory > 0 && (len(r.scenario.topology.Regions) < 3 || r.scenario.cluster.ShardCount < 2) {
 					r.scenario = drawScenario(r.random, r.options)
 				}
 				r.startCluster()
