@@ -98,7 +98,7 @@ def check_scopes() -> None:
     for node, template in itertools.product(list_nodes(*REGIONS), routes):
         path = re.sub(r"\{\w+\}", "us.scoped", template)
         for method in routes[template]:
-            is_admin_route = "configuration" in path or path.endswith("writes:replay")
+            is_admin_route = path.endswith(("/configuration", "writes:replay"))
             required_scope = "admin" if is_admin_route else "read" if method == "get" or "batchGet" in path else "write"
             body: Json | None = None if method == "get" else {}
             for token in ("", "unknown"):
