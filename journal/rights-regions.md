@@ -45,3 +45,13 @@ regions agree on: an unlisted share, or an unmet hint. Claims are rounded down, 
 
 The simulator changes rights regions concurrently and sends hints under all faults, and in the rounds before a restore. It then requires that every region has the list that the feed
 gives, and that no other region keeps a share.
+
+## Cost
+
+A dev cluster on 32 AMD EPYC cores ran `115e351` and the same commit with rights regions, token names, scopes and [retention](rights-bouncing.md), alternately, for 8 s each.
+Neither workload has a placement. The medians differ by less than the runs do. `BenchmarkAccountMemory` gives 77.3 bytes per account with and without.
+
+| `cpu_us_per_payment` | Before | After |
+| --- | --- | --- |
+| `peak`, 60,000/s, 500,000 accounts | 246, 238, 235, 233 | 237, 238, 237, 237 |
+| `card`, 20,000/s, 200,000 accounts | 430, 406, 400, 404 | 407, 411, 407, 405 |
