@@ -207,6 +207,9 @@ var plantedBugs = []plantedBug{
 	{"replay_without_advance", "restore", []substitution{
 		{"ledger/advance.go", "if shortfall <= 0 || ", "if shortfall != 0 || "},
 	}},
+	{"restore_point_hides_tail", "archive,restore", []substitution{
+		{"ledger/rebuild.go", "point.findOwnOffset(r.Floor.Vector[l.options.Region])", "l.GetStreamEnd(l.options.Region).Offset, error(nil)"},
+	}},
 	{"lose_grant", "", []substitution{
 		{"ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
 	}},
