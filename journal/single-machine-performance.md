@@ -151,8 +151,32 @@ Each change's share of the nodes' CPU, from one 10 s profile of all 15 nodes bef
 
 The last variant was also that machine's warm-up, with 460,000/s and a p99 of 2,109 ms.
 
-**Leaders [move for speed](leader-choice.md) between equal nodes under this load**, which costs about 6% and doubles the p99. The likely cause
-is that a replica's cost grows with the lateness of its ticks, which a leader's own long turns also cause. It is not fixed: the rule was
-tuned on one-core machines, and a change needs measurements there.
+**Leaders moved for speed between equal nodes under this load**, which cost about 6% and doubled the p99. [That is fixed](leader-choice.md#the-measure).
 
-Not tried: applying shards on several goroutines, storing remote postings once, and compressing frames of the write-ahead log.
+## With an archive on the same disk
+
+`dev` now archives each region's history to the same disk. `5ea9c98` has 1.06 times the rate of `99caaee`, at 2.0 to 2.2 µs, so **both targets
+are missed by more than before**. Rate times bytes was 1.6 to 1.9 GB/s in all its runs, so 1.5 times the baseline needs about 2,400 bytes per payment.
+
+| Bytes per payment, all 15 replicas | Source of the figure | |
+| --- | --- | --- |
+| Streams | Formats | 1,260 |
+| Write-ahead log; four fifths are remote postings | Formats | 825 |
+| Arrivals; index; images | Formats | 330; 225; 75 |
+| Zeros in new segments of the write-ahead log, once per node | The remainder | about 320 |
+| Archives | `archive_bytes_uploaded` | 270 |
+| Total | Measured | 3,300 |
+
+Storing remote postings once would leave 2,640, which is still too many. It needs Raft entries that refer to the stream logs, and a sync of
+those in every round. Omitting the zeros would only speed up a node's first seconds. Neither was built.
+
+Less CPU did not come from the compiler or the memory system. Each pair ran alternately on one machine, and no change was kept:
+
+| Change to `bulk` | CPU per payment before, µs | After |
+| --- | --- | --- |
+| Profile-guided build | 30.7, 32.7, 30.6, 29.8 | 31.5, 30.8, 30.1, 29.6 |
+| A prefetch instruction for each decoded posting's row, and `MADV_HUGEPAGE` on the heap, which covered only about 25 MB per node | 33.0, 34.3, 34.6 | 32.9, 37.3, 33.7 |
+
+No Go function has over 4.1% of the profile by itself. In one profile, on a busy host, building and storing segments of the archive took about 12%.
+
+Not tried: applying shards on several goroutines, which cannot help while the disk is the limit, and compressing frames of the write-ahead log.
