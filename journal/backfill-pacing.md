@@ -76,3 +76,26 @@ machines was not measured**, nor the rate there; the table at the top is for the
 
 `TestRegionLostDuringBackfillIsRestored` then failed once in two runs, and passed six of six before the change. It needed the oldest deposit to be still
 missing when it cut the link, and the immediate subscription shortened that time. It now uses the newest deposit.
+
+## A budget of its own, idle time, and followers
+
+On 60 one-core machines, the history of a 180 s partition took 162 s. That is about 1.1 MB/s per shard, against a nominal 6.7, and ten minutes in five need 1.9.
+A dev cluster showed the same: 15 nodes, each pinned to a core with `GOMAXPROCS=1`, one shard, 3 million accounts, 15,000/s, `ap` isolated for 90 s.
+
+| One run each, on a shared machine | Before | After |
+| --- | --- | --- |
+| Seconds for 97 MB | 65, the last 20 without load | 20 |
+| CPU of `ap`'s leader in the partition, and during the backfill | 28%, 33% | 35%, 43% |
+
+The first guess was that backfill is too expensive. It is not. At about 7.5 MB/s, applying took 4.7 ns per byte, half of that the cache miss on each posting's account,
+and the whole leader about 11 ns. The rest of the profile is flat, so 1.9 MB/s cost 2% of such a core, and nothing was made cheaper. The likely limit was the shared
+budget, whose tasks take turns by steps: a step of an image or the scrub is charged up to 2 ms, and one of backfill 0.3. These three changes were measured only together,
+with a charge of 14 ns per byte:
+
+- Backfill has its own budget. The charge is now 16 ns, which gives 2.9 MB/s on a saturated core.
+- It also gets idle time. The old test for that, no new postings, counted backfill as activity. The driver now measures the utilization, and the share moves toward
+  60% of it. Only backfill gets this, since the effect of faster images and audits on payments is unknown.
+- A follower sends. The leader forwards each grant with its own time, since the receiver measures the queue by that clock. The sender changes after 2 s without progress,
+  unless the receiver has batches waiting: a paused receiver would otherwise be sent its window again by every replica.
+
+With 10 million accounts, 606 MB took 162 s, on a machine too busy to leave much idle time. One link carries at most about 3 MB/s, by its window.

@@ -282,9 +282,41 @@ The margin is thin, and a slower machine or a longer backlog would exceed 5 s. `
 meanwhile. It was reverted only because its effect on convergence was not measured, and the check and the seeds ran without it. Only stored sums would remove the
 dependence on the backlog.
 
+## Stored sums
+
+Each replica now writes its runs to a file, as an encoded net change, whenever the postings since the last time are four times its size. No checkpoint
+names the file. Its two cursors have the stream's running hashes, and its records their own, so a stale or damaged one is ignored, and needs no repair.
+Faster summing was not built: it would still read the whole backlog, from a cold disk after a power loss.
+
+Fifteen nodes pinned to one core each held 10 million accounts and a backlog of 500 MB. All of `eu` and `ap` were killed 30 s before a heal through `eu` only.
+Balances agreed after 2.9 s. That is one run on an overloaded machine, stopped before its verification, and there is no run of that size without the file.
+
+A follower now reports whether it has its sums and its payee table. That replaced the estimate of the rebuild, and the rule against moves for speed in a partition.
+
+## The first seconds after a heal
+
+With a backlog of 606 MB, the first five seconds had 0.96, 0.55, 0.78, 0.98 and 0.92 on time, at a load average near 50. The transfer was the suspect, but folding was the
+largest cost. The rights policy reviews every account with a recent posting, and reading one folds a block of every run of every net change.
+
+| Seconds of the leader's CPU in the 10 s after the heal, one run each | Before | After |
+| --- | --- | --- |
+| Folding on demand, which falls mostly into the first seconds | 0.76 | 0.38 |
+| Folding in the background | 0.27 | 0.38 |
+
+Reviews of ordinary accounts now wait for the fold, and a block's rows are prefetched. The two were measured together. The machine was too busy for a second
+`on_time_share`. A debit cannot skip the fold when the stored share suffices: runs may cancel each other, so a partly folded share can be too high.
+
+## One budget for recovery
+
+Staging, three kinds of summing and the resends to a new leader each had a rate per tick. They are now steps of one budget of 50%, which keeps its share when ticks are late.
+
+Cuts keep their two paces. One rule for all backlogs, a fixed fraction per cut, would take dozens of cuts after a clock step or an idle hour. A window in bytes would cap
+the throughput of bulk loads. Neither was built.
+
+Lines that define a named duration in the server were 139 at `99caaee` and 189 before this work. These changes removed three, and seven rates per tick, but added two; the re-creation of replicas added four. The aim of halving them is missed.
+
 ## Not done
 
-- Storing the sums, so that a replica which is elected right after its restart has them.
 - Making backfill free on saturated one-core leaders. It is only [paced](backfill-pacing.md).
 - Applying a net change's openings in steps.
 - Refusing entries only for the accounts that a net change touched. A net change omits accounts whose sums are zero, so it cannot tell.
