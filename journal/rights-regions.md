@@ -29,10 +29,13 @@ a placement is not. Two cases needed more:
 ## Hints
 
 The first version dropped a hint when it expired. Its first test failed: a replay of the history revived an older concurrent hint, which
-arrived after the newer one had expired. A partition would do the same to a cancellation. An ended hint now stays until the cut has passed it for every origin.
+arrived after the newer one had expired. A partition would do the same to a cancellation. An expired hint now stays until the cut has passed it for every origin.
 
-The state machine subtracts debits from a hint, or a new leader would claim the whole amount again. A net change hides debits, so after a long
-partition other regions may think a hint unspent until it expires. If its region is not a rights region, the amount can then circle once per scan. That is not fixed.
+The state machine subtracts debits from a hint, or a new leader would claim the whole amount again. Regions differ in that count: a debit can arrive before a
+concurrent hint, or inside a net change. I first ended a hint once it was spent, and thought the difference harmless. Seeds 2049, 2101 and 2199 of `086148a` then showed a
+share outside the rights regions, for a hint that only its own region still listed. The opposite difference would have moved the amount in a circle at every scan.
+Now a hint lasts until its deadline everywhere, the count only limits what others grant, and its region keeps up to the whole amount. Letting that region
+post every hint would also have made the counts equal, but no region could then take a hint for one that is cut off.
 
 A hint has no ID, so a retry posts it twice, and the audit's digest omits it. Cluster version 3 cannot store one. Keeping the old
 mechanism for the hours of an upgrade would have doubled the code, so a hint gets a retryable error there.

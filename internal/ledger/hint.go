@@ -19,17 +19,19 @@ const (
 	MaxHintedAccounts = 1 << 16
 	// maxHintExpiriesPerCut bounds the work of one cut.
 	maxHintExpiriesPerCut = 256
-	// hintRetentionInterval is how often an ended hint is checked while an earlier one may still arrive.
+	// hintRetentionInterval is how often an expired hint is checked while an earlier one may still arrive.
 	hintRetentionInterval = cut.Timestamp(time.Minute)
 )
 
-// Hint announces an account's debits in a region. Hints decide no outcome, so replicas may drop an ended one at different times.
+// Hint announces an account's debits in a region. Hints decide no outcome, so replicas may drop an expired one at different times.
 type Hint struct {
 	Region int
-	// Amount is the expected total of the debits that have yet to arrive, or 0 if that is unknown.
+	// Amount is the expected total of the debits, or 0 if that is unknown.
 	Amount int64
-	// Deadline is 0 once debits have used up Amount.
-	Deadline cut.Timestamp
+	// SpentAmount is the part of Amount that debits have used up. Regions may differ in it, since a debit can arrive before a
+	// concurrent hint, or within a net change.
+	SpentAmount int64
+	Deadline    cut.Timestamp
 	// checkTime is the key in accountTable.hintExpiries.
 	checkTime cut.Timestamp
 	// The highest timestamp and origin of an account's hints for a region holds.
@@ -109,16 +111,15 @@ func (l *Ledger) applyHint(key AccountKey, hint Hint) {
 
 // spendHint counts a debit against its account's hint for the debit's origin.
 func (l *Ledger) spendHint(record *Record) {
-	hint, _ := l.accounts.findHint(record.Account, record.origin)
-	if amount := -record.getShareChange(); amount > 0 && hint.Amount > 0 && record.Timestamp > hint.timestamp {
-		if hint.Amount = max(0, hint.Amount-amount); hint.Amount == 0 {
-			hint.Deadline = 0
+	hints := l.accounts.hints[record.Account]
+	for index := range hints {
+		if hint := &hints[index]; hint.Region == record.origin && record.Timestamp > hint.timestamp {
+			hint.SpentAmount += min(max(0, -record.getShareChange()), hint.Amount-hint.SpentAmount)
 		}
-		l.accounts.setHint(record.Account, hint, hint.Deadline)
 	}
 }
 
-// expireHints drops the hints that have ended. One stays until the cut covers its timestamp for every origin, since it may have
+// expireHints drops the hints that have expired. One stays until the cut covers its timestamp for every origin, since it may have
 // replaced a hint that is yet to arrive.
 func (l *Ledger) expireHints() {
 	for range maxHintExpiriesPerCut {

@@ -11,7 +11,7 @@ import (
 // Placement is what clients have said about where an account's rights should be. It decides no outcome; see package rights.
 type Placement struct {
 	Regions RegionList
-	// Hints holds those that have not ended.
+	// Hints holds those that have not expired.
 	Hints []Hint
 }
 
@@ -87,6 +87,7 @@ func (t *accountTable) appendImagePlacement(block []byte, key AccountKey, accoun
 		block = append(block, byte(len(t.hints[key])))
 		for _, hint := range t.hints[key] {
 			block = binary.AppendUvarint(append(block, byte(hint.Region), byte(hint.origin)), uint64(hint.Amount))
+			block = binary.AppendUvarint(block, uint64(hint.SpentAmount))
 			block = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(block, hint.Deadline), hint.timestamp)
 		}
 	}
@@ -106,7 +107,8 @@ func (l *Ledger) loadImagePlacement(reader *codec.Reader, key AccountKey, accoun
 		for range reader.ReadUvarint(lastRegion + 1) {
 			hint := Hint{
 				Region: int(reader.ReadUvarint(lastRegion)), origin: int(reader.ReadUvarint(lastRegion)),
-				Amount: int64(reader.ReadUvarint(math.MaxInt64)), Deadline: reader.ReadUint64(), timestamp: reader.ReadUint64(),
+				Amount: int64(reader.ReadUvarint(math.MaxInt64)), SpentAmount: int64(reader.ReadUvarint(math.MaxInt64)),
+				Deadline: reader.ReadUint64(), timestamp: reader.ReadUint64(),
 			}
 			l.accounts.setHint(key, hint, hint.Deadline)
 		}

@@ -29,7 +29,7 @@ func newHint(region int, amount int64, durationSeconds uint32) Write {
 func formatPlacement(placement Placement) string {
 	var amounts [testRegionCount]any
 	for _, hint := range placement.Hints {
-		amounts[hint.Region] = hint.Amount
+		amounts[hint.Region] = hint.Amount - hint.SpentAmount
 	}
 	return fmt.Sprintf("%d %v", placement.Regions.GetRegions(), amounts)
 }
@@ -60,7 +60,7 @@ func TestRightsRegionsAreStoredAndConverge(t *testing.T) {
 	c.requireOutcome(us, newWrite(KindRightsChange, "us.unknown", "e", 0, nil), pb.Reason_account_not_found)
 }
 
-func TestHintsAreStoredUntilSpentReplacedOrExpired(t *testing.T) {
+func TestHintsAreStoredUntilReplacedOrExpired(t *testing.T) {
 	c := newTestCluster(t)
 	c.requireConfirmed(us, newPlacedOpening(), newHint(us, 50, 60))
 	c.replicate()
@@ -71,7 +71,7 @@ func TestHintsAreStoredUntilSpentReplacedOrExpired(t *testing.T) {
 	c.requireConfirmed(eu, newWrite(KindWithdrawal, alice, "w2", 30, nil))
 	c.requirePlacement("[] [20 0]")
 	c.requireConfirmed(us, newWrite(KindWithdrawal, alice, "w3", 30, nil), newPlacedOpening())
-	c.requirePlacement("[] [<nil> 0]")
+	c.requirePlacement("[] [0 0]")
 	c.now += cut.Timestamp(time.Minute)
 	c.requirePlacement("[] [<nil> <nil>]")
 	c.replicate()

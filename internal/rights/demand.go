@@ -287,7 +287,10 @@ func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isL
 	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, visited, p.travel.repeatRate.value,
 		candidates[:p.RegionCount])
 	targets := next.findBestSplit(balance - claimed)
-	targets.add(&claims)
+	if targets.add(&claims); !mayKeep {
+		// Another region may have counted fewer debits against the hint, and would grant the rights again.
+		targets[p.Region] = max(targets[p.Region], getHintedAmount(placement.Hints, p.Region))
+	}
 	changes := p.divideSurplus(&shares, &targets, 0)
 	if changes[p.Region] == 0 {
 		return

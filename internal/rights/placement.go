@@ -22,7 +22,7 @@ const (
 func getClaims(hints []ledger.Hint, view *View, balance float64) (claims vector, total float64) {
 	for _, hint := range hints {
 		if view.Reachable[hint.Region] {
-			if claims[hint.Region] = float64(hint.Amount); hint.Amount == 0 {
+			if claims[hint.Region] = float64(hint.Amount - hint.SpentAmount); hint.Amount == 0 {
 				claims[hint.Region] = unknownAmountFraction * balance
 			}
 			total += claims[hint.Region]
@@ -33,6 +33,16 @@ func getClaims(hints []ledger.Hint, view *View, balance float64) (claims vector,
 		claims[hint.Region] = math.Floor(claims[hint.Region] * min(1, balance/max(1, total)))
 	}
 	return claims, min(claims.getSum(), balance)
+}
+
+// getHintedAmount returns the whole amount of the hint for region, or 0.
+func getHintedAmount(hints []ledger.Hint, region int) float64 {
+	for _, hint := range hints {
+		if hint.Region == region {
+			return float64(hint.Amount)
+		}
+	}
+	return 0
 }
 
 func hasUnmetClaim(shares, claims *vector) bool {

@@ -48,6 +48,21 @@ func TestSmallCreditLeavesAnUnlistedRegionAtOnce(t *testing.T) {
 	require.Equal(t, Amounts{1: 1_000_001}, *m.shares[account])
 }
 
+func TestUnlistedRegionKeepsTheAmountOfASpentHint(t *testing.T) {
+	m := newModel(config.RightsDemand)
+	account := m.openAccount(0, 1000, 0)
+	placement := m.placements[account]
+	placement.Hints = []ledger.Hint{{Region: 2, Amount: 300, SpentAmount: 100}}
+	m.placements[account] = placement
+	m.advanceTo(2 * scanInterval)
+	require.Equal(t, Amounts{0: 800, 2: 200}, *m.shares[account])
+
+	placement.Hints[0].SpentAmount = 300
+	m.post(account, 2, 500)
+	m.advanceTo(4 * scanInterval)
+	require.Equal(t, Amounts{0: 1200, 2: 300}, *m.shares[account])
+}
+
 func TestBorrowCoversShortfallWithinShares(t *testing.T) {
 	view := View{Shares: Amounts{500, 30, 0, 100, 60}}
 	for _, name := range config.ListRightsPolicies() {

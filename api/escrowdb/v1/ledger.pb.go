@@ -1818,7 +1818,7 @@ type Account struct {
 	Freezes []*Freeze `protobuf:"bytes,10,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	// The regions that keep the account's rights, its home first. Empty by default.
 	RightsRegions []string `protobuf:"bytes,11,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
-	// The hints in force, each with the amount and the seconds that it has left.
+	// The hints that have not expired, each with the seconds that it has left.
 	PlacementHints []*PlacementHint `protobuf:"bytes,13,rep,name=placement_hints,json=placementHints,proto3" json:"placement_hints,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
