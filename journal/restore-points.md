@@ -31,6 +31,9 @@ The repair needs every posting after the last cut that all shards have. Using on
 likeliest case: a region is cut off, and lost later. So a restore point may be ahead of the peers, and then saves writes that they lack. The
 restore scans its stream from the last segment that was sealed before that cut.
 
+A sweep found a restore that failed on a damaged segment, which the lost replicas had not repaired yet. The restore now rebuilds it
+from its parity, in memory. With two damaged objects in a parity group it fails before the fence, and the operator passes `--full-history`.
+
 ## One machine
 
 The issue asks for a rebuild on each shard's own nodes. That is not built. The repair reads and posts across shards: a credit's currency,

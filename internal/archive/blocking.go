@@ -1,6 +1,9 @@
 package archive
 
-import "cmp"
+import (
+	"cmp"
+	"errors"
+)
 
 // blockingReadAheadSize lets a scan fetch several objects at once.
 const blockingReadAheadSize = 4 * MaxObjectSize
@@ -40,4 +43,20 @@ func (c *Cache) Read(location Location, offset uint64, length int) ([]byte, erro
 		}
 	}
 	return data, err
+}
+
+// ReadSection is Read for a section of the segment that describe returns. A blocking cache first repairs the damaged objects of the
+// range from their parity, since no replica runs that would.
+func (c *Cache) ReadSection(location Location, offset uint64, length int, describe func() Segment) ([]byte, error) {
+	data, err := c.Read(location, offset, length)
+	if c.waitForFetches == nil || !IsDamage(err) {
+		return data, err
+	}
+	for index := offset / objectPayloadSize; index < countObjects(offset+uint64(length)); index++ {
+		StartRepair(c.store, describe(), ObjectID{location, index}, func(_ uint64, _ int, done func([]byte, error)) {
+			done(nil, errors.ErrUnsupported)
+		})
+		_ = c.waitForFetches() // The next read fails if the repair has.
+	}
+	return c.Read(location, offset, length)
 }

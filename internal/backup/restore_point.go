@@ -16,16 +16,28 @@ import (
 // ObjectReader is objectstore.Bucket.GetRange for the object store of region. It may be called concurrently.
 type ObjectReader func(region int, name string, offset, length int) ([]byte, error)
 
-// blockingStore implements the reads of archive.BlockingStore.
+// blockingStore implements archive.BlockingStore without changing the object store: a repaired object stays in memory.
 type blockingStore struct {
-	archive.Store
-	read   ObjectReader
-	region int
+	read     ObjectReader
+	region   int
+	repaired map[string][]byte
 	// completions has, for each request, a function that waits for it and calls its done.
 	completions []func()
 }
 
+func (s *blockingStore) PutObject(name string, data []byte, done func(err error)) {
+	s.repaired[name], s.completions = data, append(s.completions, func() { done(nil) })
+}
+
+func (s *blockingStore) DeleteObject(_ string, done func(err error)) {
+	s.completions = append(s.completions, func() { done(errors.ErrUnsupported) })
+}
+
 func (s *blockingStore) GetRange(name string, offset, length int, done func(data []byte, err error)) {
+	if object, found := s.repaired[name]; found {
+		s.completions = append(s.completions, func() { done(object[min(offset, len(object)):min(offset+length, len(object))], nil) })
+		return
+	}
 	completion := make(chan func(), 1)
 	go func() {
 		data, err := s.read(s.region, name, offset, length)
@@ -45,7 +57,7 @@ func (r ObjectReader) NewCache(region int) *archive.Cache {
 	if r == nil {
 		return nil
 	}
-	return archive.NewBlockingCache(&blockingStore{read: r, region: region})
+	return archive.NewBlockingCache(&blockingStore{read: r, region: region, repaired: map[string][]byte{}})
 }
 
 func newLedgerOptions(cluster *config.Cluster, region, shard int) ledger.Options {

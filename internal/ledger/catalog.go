@@ -177,7 +177,7 @@ func (s *segment) readSection(section archive.Section, offset uint64, length int
 	if s.table.cache == nil {
 		return nil, errNoArchive
 	}
-	return s.table.cache.Read(s.getLocation().SelectSection(section), offset, length)
+	return s.table.cache.ReadSection(s.getLocation().SelectSection(section), offset, length, s.describeObjects)
 }
 
 // readLog returns the part of a range of a deleted log that lies in the segment of its first byte.
@@ -228,11 +228,15 @@ func (l *Ledger) DescribeSegment(number int) (archive.Segment, error) {
 	if err != nil {
 		return archive.Segment{}, err
 	}
-	return archive.Segment{Location: found.getLocation(), Sizes: [...]uint64{
-		found.sumLogSizes(archive.SectionStreams, l.countLogs()),
-		found.getIndexStart() + found.end.Objects.IndexEntryCount*segmentEntrySize,
-		found.end.Objects.FilterKeyCount * filterKeySize,
-	}}, nil
+	return found.describeObjects(), nil
+}
+
+func (s *segment) describeObjects() archive.Segment {
+	return archive.Segment{Location: s.getLocation(), Sizes: [...]uint64{
+		s.sumLogSizes(archive.SectionStreams, len(s.end.LogEnds)),
+		s.getIndexStart() + s.end.Objects.IndexEntryCount*segmentEntrySize,
+		s.end.Objects.FilterKeyCount * filterKeySize,
+	}}
 }
 
 // StreamRange is a part of the stream of an origin, by the offsets that all regions share.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -80,6 +81,22 @@ func TestRestoreIgnoresReplacedAndEarlierRestorePoints(t *testing.T) {
 		maps.Copy(objects, intact)
 		r.restoreRegion(nil)
 		require.Zero(r.t, r.counters["sim_restore_points_used"])
+		r.requireConsistency()
+	})
+}
+
+func TestRestoreRepairsSegmentsFromTheirParity(t *testing.T) {
+	forEachArchivingSeed(t, func(r restoreRun) {
+		r.loseRegion()
+		// The first object of each data section is the only damaged one of its group.
+		objects, pattern := r.regions[0].store.objects, regexp.MustCompile(`/[0-9]{8}-[0-9a-f]{16}-[123]-0$`)
+		intact := maps.Clone(objects)
+		maps.DeleteFunc(objects, func(name string, _ []byte) bool { return pattern.MatchString(name) })
+		require.Less(r.t, len(objects), len(intact))
+		r.restoreRegion(nil)
+		require.EqualValues(r.t, r.cluster.ShardCount, r.counters["sim_restore_points_used"])
+		maps.DeleteFunc(intact, func(name string, _ []byte) bool { return !pattern.MatchString(name) })
+		maps.Copy(objects, intact)
 		r.requireConsistency()
 	})
 }
