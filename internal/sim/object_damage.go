@@ -28,6 +28,8 @@ func splitObjectName(name string) (upload string, section archive.Section) {
 
 // observePut is called before an object is written.
 func (o *objectStore) observePut(name string) {
+	// The content before the damage may be that of an attempt that the store had already damaged.
+	delete(o.damage.originals, name)
 	upload, section := splitObjectName(name)
 	if _, exists := o.objects[name]; exists {
 		o.damage.spared[upload] = true
