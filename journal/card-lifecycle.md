@@ -52,6 +52,21 @@ The late hold stores a second refusal with its body, so a support agent sees its
 The simulator's restore phase draws all of these with tight balances, and compares each open hold's totals after the replay. 700 of 700 seeds passed with
 `--faults restore`; they had 563 late captures, 1,943 late holds and 442 summarized periods. Five planted bugs were caught by seeds 2 to 11.
 
+## Speed
+
+`scripts/bench-dev.sh --accounts 200000 --duration 10s` on 32 AMD EPYC cores that ran nothing else, five alternating runs each. The later commit
+also has the other changes of that day. Each cell is the median and the range.
+
+| Workload | Commit | CPU per payment, µs | `local_p99_ms` | `on_time_share` |
+| --- | --- | --- | --- | --- |
+| `peak`, 60,000/s | `fe186d3` | 234 (228 to 247) | 9.6 (7.9 to 34.1) | 0.9860 (0.9743 to 0.9861) |
+| | `7f31843` | 239 (232 to 239) | 9.6 (9.3 to 9.8) | 0.9859 (0.9858 to 0.9863) |
+| `card`, 30,000/s | `fe186d3` | 278 (274 to 284) | 10.8 (9.0 to 12.8) | 0.9922 (0.9920 to 0.9924) |
+| | `7f31843` | 283 (279 to 284) | 11.1 (10.7 to 17.7) | 0.9923 (0.9887 to 0.9925) |
+
+The CPU medians are 2% higher, within the earlier range, and equally so in `peak`, which has no holds. Four noisier runs at `0d50caa`, before the index read
+only the sequence number, had `card` 5% higher.
+
 ## What failed
 
 A replayed capture of a hold that a summary hides took the next sequence number. That could be a number of the gap, and lead the doubling search
