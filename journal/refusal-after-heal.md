@@ -21,3 +21,18 @@ A refusal in a partition now takes 1.5 s instead of one barrier among the reacha
 With a timeout below 1.5 s, no attempt would wait long enough. The shard already kept the priority of a debit that timed out, for 5 s, and now also keeps its arrival time.
 
 Both allowances of 1 s are gone. The independent check keeps its own only for a region whose nodes restart.
+
+## Cost on a hot account
+
+A depleted account got 3,000 debits/s in `ap`, beside 3,000 other payments/s, and `ap` was cut off for 15 s. About 4,500 debits then wait at a time. The admission
+controller ignores their latency, and counts none that is older than 600 ms. With JSON on a dev cluster, alternately:
+
+| Machine | Refusal | Local p99, ms | Timeouts | Overload rejections |
+| --- | --- | --- | --- | --- |
+| Shared, load average about 40 | At once | 15; 109 | 99; 109 | 0; 203 |
+| The same | After 1.5 s | 19; 31 | 211; 103 | 0; 0 |
+| Beside two other clusters | At once | 128; 38; 36 | 195; 103; 105 | 0; 0; 0 |
+| Beside two other clusters and 13 busy loops | After 1.5 s | 92; 81; 149 | 1,199; 2,398; 16,350 | 0; 0; 0 |
+
+The last two rows are not comparable. But each waiting JSON request holds a connection, and has 0.5 s of its timeout to spare, so a node that lacks CPU time reaches timeouts and retries sooner.
+At a load average of 235, one run had 549,395 unknown attempts and a local p99 of 10 s; the old rule was not run under that load. With the SDK, one run each had 3,977 timeouts before and 489 after.
