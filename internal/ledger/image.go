@@ -50,7 +50,7 @@ const (
 	imageBlockHeaderSize = 4
 	// imageHoldTag starts an open hold, where an account starts with its owner.
 	imageHoldTag = math.MaxUint8
-	// imageRetainedTag starts the retained postings of an open hold.
+	// imageRetainedTag starts an open hold that its retained postings follow.
 	imageRetainedTag = imageHoldTag - 1
 	// maxUnwrittenImageBytes paces an image to the disk.
 	maxUnwrittenImageBytes = 4 << 20
@@ -167,9 +167,10 @@ func (l *Ledger) appendImageHolds(block []byte) ([]byte, bool) {
 	l.openHolds.AscendGreaterOrEqual(l.images.nextHold, func(hold OpenHold) bool {
 		l.images.nextHold = hold
 		if count++; count <= accountsPerStep {
-			block = hold.appendTo(append(block, imageHoldTag))
 			if retained := l.retainedHolds.findByOffset(hold.Offset); retained != nil {
-				block = codec.AppendBytes(append(block, imageRetainedTag), retained)
+				block = codec.AppendBytes(hold.appendTo(append(block, imageRetainedTag)), retained)
+			} else {
+				block = hold.appendTo(append(block, imageHoldTag))
 			}
 		}
 		return count <= accountsPerStep
@@ -181,12 +182,10 @@ func (l *Ledger) loadImageBlock(block []byte) error {
 	reader := codec.NewReader(block)
 	for reader.HasMore() {
 		owner := int(reader.ReadUint8())
-		if owner == imageHoldTag {
-			l.openHolds.ReplaceOrInsert(readOpenHold(&reader))
-			continue
-		}
-		if owner == imageRetainedTag {
-			l.retainedHolds.addHold(reader.ReadBytes())
+		if owner == imageHoldTag || owner == imageRetainedTag {
+			if l.openHolds.ReplaceOrInsert(readOpenHold(&reader)); owner == imageRetainedTag {
+				l.retainedHolds.addHold(reader.ReadBytes())
+			}
 			continue
 		}
 		if owner >= len(l.origins) {

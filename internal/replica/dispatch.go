@@ -12,6 +12,11 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	for _, message := range envelope.RegionMessages {
 		h.receiveRegionMessage(from, message)
 	}
+	for _, message := range envelope.SegmentUploads {
+		if int(message.Shard) < h.ShardCount && h.shards[message.Shard] != nil && (from.Region() == h.Region || message.Chunk != nil) {
+			h.shards[message.Shard].ReceiveSegmentUpload(from, message)
+		}
+	}
 	if from.Region() != h.Region {
 		return
 	}
@@ -52,11 +57,6 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	for _, batch := range envelope.CutBatches {
 		if leader := h.findShardLeader(batch.Shard); leader != nil {
 			leader.ReceiveCuts(batch.Cuts)
-		}
-	}
-	for _, message := range envelope.SegmentUploads {
-		if int(message.Shard) < h.ShardCount && h.shards[message.Shard] != nil {
-			h.shards[message.Shard].ReceiveSegmentUpload(from, message)
 		}
 	}
 	for _, grant := range envelope.BackfillGrants {

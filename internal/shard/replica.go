@@ -139,7 +139,7 @@ func (s *Replica) Tick() {
 	if !s.group.IsTransferring() {
 		s.CancelTransfer()
 	}
-	if s.archiving.Tick(s.leader == nil && s.CountMismatches() == 0); s.NeedsCheckpoint() {
+	if s.archiving.Tick(s.leader != nil, s.leader == nil && s.CountMismatches() == 0); s.NeedsCheckpoint() {
 		s.group.StartCheckpoint()
 	}
 	s.sums.Tick()
@@ -181,7 +181,9 @@ func (s *Replica) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, er
 
 // ReceiveSegmentUpload takes a message from another replica. One that may have diverged uploads nothing.
 func (s *Replica) ReceiveSegmentUpload(from config.NodeID, message *wire.SegmentUpload) {
-	if message.IsReply && s.leader != nil {
+	if message.Chunk != nil {
+		s.archiving.ReceiveChunk(from, message)
+	} else if message.IsReply && s.leader != nil {
 		s.leader.archiving.ReceiveReply(message)
 	} else if !message.IsReply && s.CountMismatches() == 0 {
 		s.archiving.ReceiveRequest(from, message)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -160,25 +159,54 @@ func TestPaymentsAndRetriesContinueWhileTheStoreIsDown(t *testing.T) {
 	require.GreaterOrEqual(t, f.sumCounter(regionUS, "archive_segments_uploaded"), uploadedCount+4)
 }
 
-func TestScrubRepairsObjectsFromParityAndFromAnotherRegion(t *testing.T) {
-	f := startArchiveFixture(t)
-	f.runFor(time.Second)
-	store := f.regions[regionEU].store
-	expected := maps.Clone(store.objects)
+// damageEverySegment leaves only the parity of the sections that no other region has.
+func damageEverySegment(store *objectStore) {
 	for _, name := range store.damage.names {
 		if _, section := splitObjectName(name); section <= archive.SectionStreams.GetParity() {
 			store.damageObject(name)
 		}
 	}
+}
+
+func TestReplicasThatCannotLeadYetRepairTheArchive(t *testing.T) {
+	f := startArchiveFixture(t)
+	f.runFor(time.Second)
+	home := f.regions[regionEU]
+	damageEverySegment(home.store)
+	for _, id := range home.placement[0] {
+		target := home.nodes[id.Index()]
+		target.killProcess()
+		names, err := target.disk.List()
+		require.NoError(t, err)
+		for _, name := range names {
+			if strings.Contains(name, ".image-") {
+				require.NoError(t, target.disk.Remove(name))
+			}
+		}
+		target.startProcess()
+	}
+	f.waitUntilRecovered()
+	require.Positive(t, f.sumCounter(regionEU, "image_rebuilds"))
+	require.Positive(t, f.sumCounter(regionEU, "archive_repairs_from_peers"))
+	f.requireSameEntries(regionEU)
+}
+
+func TestScrubRepairsObjectsFromParityAndFromAnotherRegion(t *testing.T) {
+	f := startArchiveFixture(t)
+	f.runFor(time.Second)
+	store := f.regions[regionEU].store
+	damageEverySegment(store)
 	isRepaired := func() bool {
-		return f.sumCounter(regionEU, "archive_repairs") == uint64(len(store.damage.originals))
+		for name, expected := range store.damage.originals {
+			if !slices.Equal(expected, store.objects[name]) {
+				return false
+			}
+		}
+		return true
 	}
 	for deadline := f.now + time.Minute; !isRepaired(); f.runFor(time.Second) {
 		require.Less(t, f.now, deadline)
 	}
 	require.Positive(t, f.sumCounter(regionEU, "archive_repairs_from_peers"))
-	for name := range store.damage.originals {
-		require.True(t, slices.Equal(expected[name], store.objects[name]), "object %s", name)
-	}
 	f.requireSameEntries(regionEU)
 }

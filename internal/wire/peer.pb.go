@@ -1113,8 +1113,8 @@ type SegmentUpload struct {
 	IsReply bool                   `protobuf:"varint,3,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
 	// Set once the upload is verified.
 	Objects *SegmentObjects `protobuf:"bytes,4,opt,name=objects,proto3" json:"objects,omitempty"`
-	// If set, the message only asks the leader to repair this object of the segment.
-	Damaged       *DamagedObject `protobuf:"bytes,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// If set, the message is between regions, and has only a shard and is_reply besides.
+	Chunk         *StreamChunk `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,36 +1177,38 @@ func (x *SegmentUpload) GetObjects() *SegmentObjects {
 	return nil
 }
 
-func (x *SegmentUpload) GetDamaged() *DamagedObject {
+func (x *SegmentUpload) GetChunk() *StreamChunk {
 	if x != nil {
-		return x.Damaged
+		return x.Chunk
 	}
 	return nil
 }
 
-// DamagedObject identifies an object within a segment.
-type DamagedObject struct {
+// StreamChunk asks any replica for a part of a stream, to repair an archived object. The reply has data instead of a size.
+type StreamChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Section       uint32                 `protobuf:"varint,1,opt,name=section,proto3" json:"section,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Origin        uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DamagedObject) Reset() {
-	*x = DamagedObject{}
+func (x *StreamChunk) Reset() {
+	*x = StreamChunk{}
 	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DamagedObject) String() string {
+func (x *StreamChunk) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DamagedObject) ProtoMessage() {}
+func (*StreamChunk) ProtoMessage() {}
 
-func (x *DamagedObject) ProtoReflect() protoreflect.Message {
+func (x *StreamChunk) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1218,23 +1220,37 @@ func (x *DamagedObject) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DamagedObject.ProtoReflect.Descriptor instead.
-func (*DamagedObject) Descriptor() ([]byte, []int) {
+// Deprecated: Use StreamChunk.ProtoReflect.Descriptor instead.
+func (*StreamChunk) Descriptor() ([]byte, []int) {
 	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *DamagedObject) GetSection() uint32 {
+func (x *StreamChunk) GetOrigin() uint32 {
 	if x != nil {
-		return x.Section
+		return x.Origin
 	}
 	return 0
 }
 
-func (x *DamagedObject) GetIndex() uint64 {
+func (x *StreamChunk) GetOffset() uint64 {
 	if x != nil {
-		return x.Index
+		return x.Offset
 	}
 	return 0
+}
+
+func (x *StreamChunk) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *StreamChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
 }
 
 // BlockRange asks for the blocks between two offsets of a history log's file. A reply has the first of them.
@@ -2969,11 +2985,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bis_reply\x18\x03 \x01(\bR\aisReply\x127\n" +
-	"\aobjects\x18\x04 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x126\n" +
-	"\adamaged\x18\x05 \x01(\v2\x1c.escrowdb.wire.DamagedObjectR\adamaged\"?\n" +
-	"\rDamagedObject\x12\x18\n" +
-	"\asection\x18\x01 \x01(\rR\asection\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x7f\n" +
+	"\aobjects\x18\x04 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x120\n" +
+	"\x05chunk\x18\x06 \x01(\v2\x1a.escrowdb.wire.StreamChunkR\x05chunkJ\x04\b\x05\x10\x06\"e\n" +
+	"\vStreamChunk\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x7f\n" +
 	"\n" +
 	"BlockRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
@@ -3145,7 +3163,7 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*SpeedReport)(nil),     // 7: escrowdb.wire.SpeedReport
 	(*LogChunk)(nil),        // 8: escrowdb.wire.LogChunk
 	(*SegmentUpload)(nil),   // 9: escrowdb.wire.SegmentUpload
-	(*DamagedObject)(nil),   // 10: escrowdb.wire.DamagedObject
+	(*StreamChunk)(nil),     // 10: escrowdb.wire.StreamChunk
 	(*BlockRange)(nil),      // 11: escrowdb.wire.BlockRange
 	(*Call)(nil),            // 12: escrowdb.wire.Call
 	(*Reply)(nil),           // 13: escrowdb.wire.Reply
@@ -3213,7 +3231,7 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	37, // 30: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
 	7,  // 31: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
 	38, // 32: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	10, // 33: escrowdb.wire.SegmentUpload.damaged:type_name -> escrowdb.wire.DamagedObject
+	10, // 33: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
 	39, // 34: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
 	40, // 35: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
 	41, // 36: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor

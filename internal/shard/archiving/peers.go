@@ -36,18 +36,16 @@ type peerCall struct {
 	request  *wire.Request
 	// regions have not been asked yet.
 	regions []int
-	// isAnswer tells the responses that end the call from those that pass it on.
-	isAnswer func(response *wire.Response) bool
-	done     func(response *wire.Response, err error)
+	done    func(response *wire.Response, err error)
 }
 
 // startCall starts at a random region, so that a repeated call does not depend on one copy. It calls done in a later turn.
-func (p *Peers) startCall(request *wire.Request, isAnswer func(response *wire.Response) bool, done func(response *wire.Response, err error)) {
+func (p *Peers) startCall(request *wire.Request, done func(response *wire.Response, err error)) {
 	var regions []int
 	if len(p.calls) < maxPeerCalls {
 		regions = p.turn.Random.Perm(p.turn.RegionCount)
 	}
-	p.sendCall(&peerCall{request: request, regions: regions, isAnswer: isAnswer, done: done})
+	p.sendCall(&peerCall{request: request, regions: regions, done: done})
 }
 
 func (p *Peers) sendCall(pending *peerCall) {
@@ -88,7 +86,7 @@ func (p *Peers) ReceiveReply(reply *wire.Reply) {
 	if !found || reply.Response == nil {
 		return
 	}
-	if pending := p.calls[index]; reply.Response.Code == wire.Code_OK && pending.isAnswer(reply.Response) {
+	if pending := p.calls[index]; reply.Response.Code == wire.Code_OK {
 		p.calls = slices.Delete(p.calls, index, index+1)
 		pending.done(reply.Response, nil)
 	} else {
@@ -99,6 +97,6 @@ func (p *Peers) ReceiveReply(reply *wire.Reply) {
 // FindPostings implements ledger.PeerFinder.
 func (p *Peers) FindPostings(query *wire.KeyQuery, done func(postings []*wire.FoundPosting, err error)) {
 	p.turn.Counters["archive_peer_lookups"]++
-	p.startCall(&wire.Request{Operation: wire.Operation_FIND_POSTINGS, KeyQuery: query}, func(*wire.Response) bool { return true },
+	p.startCall(&wire.Request{Operation: wire.Operation_FIND_POSTINGS, KeyQuery: query},
 		func(response *wire.Response, err error) { done(response.GetFoundPostings(), err) })
 }

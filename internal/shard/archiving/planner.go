@@ -5,7 +5,6 @@ package archiving
 import (
 	"time"
 
-	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/link"
@@ -28,14 +27,13 @@ const (
 	replyTimeout = time.Second
 )
 
-// Planner proposes the commands of the archive, and repairs its objects, during one term of a shard's leader.
+// Planner proposes the commands of the archive during one term of a shard's leader.
 type Planner struct {
 	turn     *turn.Context
 	outbox   *outbox.Outbox
 	ledger   *ledger.Ledger
 	proposer *proposal.Proposer
 	peers    *Peers
-	repairer repairer
 
 	// proposed includes the commands that are not applied yet.
 	proposed ledger.ArchiveProgress
@@ -52,7 +50,7 @@ func NewPlanner(context *turn.Context, messages *outbox.Outbox, state *ledger.Le
 	}
 	return &Planner{
 		turn: context, outbox: messages, ledger: state, proposer: proposer, proposed: state.GetArchiveProgress(),
-		peers: peers, repairer: repairer{turn: context, ledger: state, peers: peers},
+		peers: peers,
 	}
 }
 
@@ -67,8 +65,7 @@ func (p *Planner) Tick(replicatedOffset uint64) {
 	if p.turn.ClusterVersion < version.V4 || p.ledger.GetArchive() == nil {
 		return
 	}
-	p.peers.Tick()
-	if p.repairer.handleTick(); p.turn.Tuning.LocalHistory == 0 {
+	if p.peers.Tick(); p.turn.Tuning.LocalHistory == 0 {
 		return
 	}
 	localSize := p.turn.Tuning.LocalHistory / uint64(max(p.turn.HostedShardCount, 1))
@@ -102,12 +99,8 @@ func (p *Planner) requestUpload() {
 		&wire.SegmentUpload{Shard: uint32(p.ledger.GetShard()), Number: uint64(p.proposed.UploadedCount)})
 }
 
-// ReceiveReply takes a follower's reply, and proposes its upload once that is verified. The reply may instead report damage.
+// ReceiveReply takes a follower's reply, and proposes its upload once that is verified.
 func (p *Planner) ReceiveReply(reply *wire.SegmentUpload) {
-	if damaged := reply.Damaged; damaged != nil {
-		p.repairer.addDamage(archive.ObjectID{Location: archive.Location{Number: reply.Number, Section: archive.Section(damaged.Section)}, Index: damaged.Index})
-		return
-	}
 	if reply.Number != uint64(p.proposed.UploadedCount) {
 		return
 	}

@@ -6,9 +6,10 @@ import (
 	"slices"
 	"time"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/archive"
+	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -26,16 +27,21 @@ const (
 	maxRepairSize = archive.MaxObjectSize
 	// streamChunkSize is the volume of one request to another region.
 	streamChunkSize = 128 << 10
+	// A chunk is requested chunkRequestCount times, at this interval, before its repair fails.
+	chunkRequestInterval = 400 * time.Millisecond
+	chunkRequestCount    = 4
 )
 
-// repairer scrubs the shard's objects, and repairs the damaged ones, during one term of its leader.
+// repairer repairs the objects that its replica finds damaged, and scrubs them while that leads. It needs no leader in any region, since
+// the only replica that can be elected may be waiting for an object. Concurrent repairs write the same bytes.
 type repairer struct {
 	turn   *turn.Context
 	ledger *ledger.Ledger
-	peers  *Peers
+	outbox *outbox.Outbox
 
 	// damaged is in the order of the next attempts.
 	damaged []*damagedObject
+	chunks  []*pendingChunk
 
 	// unscrubbed has the remaining objects of the segment scrubbed.
 	scrubbed      archive.Segment
@@ -53,20 +59,25 @@ type damagedObject struct {
 	repair *archive.Repair
 }
 
-// addDamage ignores the shard and the upload of id.
 func (r *repairer) addDamage(id archive.ObjectID) {
 	if id.Number >= uint64(r.ledger.GetArchiveProgress().UploadedCount) || len(r.damaged) >= maxDamagedObjects {
 		return
 	}
 	segment, err := r.ledger.DescribeSegment(int(id.Number))
 	r.turn.RecordFailure(err)
-	if id.Location = segment.SelectSection(id.Section); segment.HasObject(id) &&
+	if segment.HasObject(id) &&
 		!slices.ContainsFunc(r.damaged, func(queued *damagedObject) bool { return queued.id == id }) {
 		r.damaged = append(r.damaged, &damagedObject{segment: segment, id: id})
 	}
 }
 
-func (r *repairer) handleTick() {
+func (r *repairer) handleTick(isLeader bool) {
+	for _, id := range r.ledger.GetArchive().TakeDamage(r.ledger.GetShard()) {
+		r.addDamage(id)
+	}
+	for _, chunk := range slices.Clone(r.chunks) {
+		r.continueChunk(chunk)
+	}
 	runningSize := 0
 	for _, object := range slices.Clone(r.damaged) {
 		if object.repair != nil && r.continueRepair(object) {
@@ -79,7 +90,7 @@ func (r *repairer) handleTick() {
 			r.startRepair(object)
 		}
 	}
-	if count := r.ledger.GetArchiveProgress().UploadedCount; count > 0 && !r.isScrubActive && r.turn.Now >= r.scrubTime {
+	if count := r.ledger.GetArchiveProgress().UploadedCount; isLeader && count > 0 && !r.isScrubActive && r.turn.Now >= r.scrubTime {
 		r.scrubNextObject(count)
 	}
 }
@@ -137,17 +148,69 @@ func (r *repairer) fetchStreams(number int, offset uint64, length int, done func
 	}
 }
 
-// fetchChunk fills chunk with the stream of origin from offset on.
-func (r *repairer) fetchChunk(origin int, offset uint64, chunk []byte, done func(err error)) {
-	request := &pb.ReadStreamRequest{Shard: uint32(r.ledger.GetShard()), Origin: uint32(origin), Offset: offset}
-	hasData := func(response *wire.Response) bool { return len(response.Stream.GetData()) > 0 }
-	r.peers.startCall(&wire.Request{Operation: wire.Operation_READ_STREAM, Stream: request}, hasData, func(response *wire.Response, err error) {
-		if size := copy(chunk, response.GetStream().GetData()); err == nil && size < len(chunk) {
-			r.fetchChunk(origin, offset+uint64(size), chunk[size:], done)
-		} else {
-			done(err)
+// pendingChunk is a part of a stream that the other regions have been asked for.
+type pendingChunk struct {
+	request *wire.StreamChunk
+	buffer  []byte
+	done    func(err error)
+	// replicaIndex selects the replica in each region. It stays the same, since that replica may have to fetch the bytes first.
+	replicaIndex, requestCount int
+	requestTime                time.Duration
+}
+
+// fetchChunk fills buffer with the stream of origin from offset on.
+func (r *repairer) fetchChunk(origin int, offset uint64, buffer []byte, done func(err error)) {
+	chunk := &pendingChunk{
+		request: &wire.StreamChunk{Origin: uint32(origin), Offset: offset, Size: uint32(len(buffer))},
+		buffer:  buffer, done: done, replicaIndex: r.turn.Random.IntN(config.ReplicaCount),
+	}
+	r.chunks = append(r.chunks, chunk)
+	r.continueChunk(chunk)
+}
+
+func (r *repairer) continueChunk(chunk *pendingChunk) {
+	if r.turn.Now < chunk.requestTime {
+		return
+	}
+	if chunk.requestCount == chunkRequestCount {
+		r.chunks = slices.DeleteFunc(r.chunks, func(other *pendingChunk) bool { return other == chunk })
+		chunk.done(errNoPeerAnswer)
+		return
+	}
+	chunk.requestCount, chunk.requestTime = chunk.requestCount+1, r.turn.Now+chunkRequestInterval
+	for region, groups := range r.turn.Placement {
+		if nodes := groups[r.ledger.GetShard()]; region != r.turn.Region {
+			sendMessage(r.outbox, nodes[chunk.replicaIndex%len(nodes)], &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), Chunk: chunk.request})
 		}
+	}
+}
+
+// serveChunk sends nothing if the replica lacks the bytes, or must fetch them from its own archive.
+func (r *repairer) serveChunk(to config.NodeID, request *wire.StreamChunk) {
+	if int(request.Origin) >= r.turn.RegionCount {
+		return
+	}
+	data, err := r.ledger.ReadStream(int(request.Origin), request.Offset, int(min(request.Size, streamChunkSize)))
+	if r.turn.RecordFailure(archive.IgnoreMiss(err)); len(data) > 0 {
+		envelope, reply := r.outbox.GetEnvelope(to, true), &wire.StreamChunk{Origin: request.Origin, Offset: request.Offset, Data: slices.Clone(data)}
+		envelope.SegmentUploads = append(envelope.SegmentUploads, &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), IsReply: true, Chunk: reply})
+	}
+}
+
+func (r *repairer) receiveChunk(reply *wire.StreamChunk) {
+	index := slices.IndexFunc(r.chunks, func(chunk *pendingChunk) bool {
+		return chunk.request.Origin == reply.Origin && chunk.request.Offset == reply.Offset
 	})
+	if index < 0 || len(reply.Data) == 0 {
+		return
+	}
+	chunk := r.chunks[index]
+	r.chunks = slices.Delete(r.chunks, index, index+1)
+	if size := copy(chunk.buffer, reply.Data); size < len(chunk.buffer) {
+		r.fetchChunk(int(reply.Origin), reply.Offset+uint64(size), chunk.buffer[size:], chunk.done)
+	} else {
+		chunk.done(nil)
+	}
 }
 
 // scrubNextObject goes through the segments in order, from a random one.

@@ -22,7 +22,7 @@ const (
 	unpacedSegmentCount = 3
 )
 
-// Worker does one replica's part: it uploads the segments that the leader asks for, fills the filter, and deletes.
+// Worker does one replica's part: it uploads the segments that the leader asks for, fills the filter, repairs, and deletes.
 type Worker struct {
 	turn   *turn.Context
 	outbox *outbox.Outbox
@@ -37,6 +37,7 @@ type Worker struct {
 	abandoned     []*archive.SegmentUpload
 	pinnedUntil   time.Duration
 	restorePoints restorePointWriter
+	repairer      repairer
 }
 
 type runningUpload struct {
@@ -48,7 +49,10 @@ type runningUpload struct {
 
 // NewWorker returns the idle Worker of a replica.
 func NewWorker(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger) *Worker {
-	return &Worker{turn: context, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: context, ledger: state}}
+	return &Worker{
+		turn: context, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: context, ledger: state},
+		repairer: repairer{turn: context, outbox: messages, ledger: state},
+	}
 }
 
 // PinBase is called for each request of a replica that fetches a snapshot's history.
@@ -96,22 +100,18 @@ func (w *Worker) updateUpload() bool {
 	return true
 }
 
-// reportDamage asks the leader, which may be this replica, to repair the objects that this node has failed to read.
-func (w *Worker) reportDamage() {
-	shard := w.ledger.GetShard()
-	if !w.turn.HasLeader(shard) {
-		return
-	}
-	for _, id := range w.ledger.GetArchive().TakeDamage(shard) {
-		sendMessage(w.outbox, w.turn.Leaders[shard].Node, &wire.SegmentUpload{
-			Shard: uint32(shard), Number: id.Number, IsReply: true, Damaged: &wire.DamagedObject{Section: uint32(id.Section), Index: id.Index},
-		})
+// ReceiveChunk takes a message with a Chunk from another region.
+func (w *Worker) ReceiveChunk(from config.NodeID, message *wire.SegmentUpload) {
+	if message.IsReply {
+		w.repairer.receiveChunk(message.Chunk)
+	} else {
+		w.repairer.serveChunk(from, message.Chunk)
 	}
 }
 
 // Tick offers the steps of the upload and of the filter to the background budget, and deletes what it may.
 // The replica starts a restore point only if it isHealthyFollower.
-func (w *Worker) Tick(isHealthyFollower bool) {
+func (w *Worker) Tick(isLeader, isHealthyFollower bool) {
 	if w.ledger.GetArchive() != nil {
 		w.restorePoints.handleTick(isHealthyFollower)
 	}
@@ -126,7 +126,7 @@ func (w *Worker) Tick(isHealthyFollower bool) {
 		w.continueUpload()
 	}
 	w.abandoned = slices.DeleteFunc(w.abandoned, func(upload *archive.SegmentUpload) bool { return upload.DeleteObjects(w.turn.Now) })
-	w.reportDamage()
+	w.repairer.handleTick(isLeader)
 	if w.ledger.HasFilterStep() {
 		w.turn.Background.OfferStep(w.runFilterStep)
 	}
