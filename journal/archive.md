@@ -86,7 +86,47 @@ A read of deleted history goes through a bounded page cache. A miss starts the f
 step when the page has arrived. A reader that does not handle that error suspends its replica, like one that finds damage, so a
 miss can never pass for an absent record.
 
-### Measurements
+### Statements
+
+An account's chain is a linked list, so reading it costs one dependent request per posting, and its balance at a date needs all of them. After every
+16th posting of an account, the state machine now appends a **subtotal** of 38 bytes: the link, the balance, the shard's clock, and the lowest
+component of its cut. The last two bound the timestamps before and after it. A statement bisects 16 ways at subtotals, and walks all needed pieces at once.
+
+With one segment for each of 3,000 postings, a page of 100 entries takes 19 round trips of at most 32 requests, whatever its period. On a dev cluster with
+a directory as the store, it took 35 to 39 ms for accounts with about 4,000 archived postings, and 264 ms for 1,000 entries.
+
+- Computing subtotals in the uploader needs each account's count at the seal, so a table of all accounts or a scan of the whole backlog per segment.
+- An interval of 32 would halve their share of the filter, but take 35 round trips.
+- While history is incomplete, the balance includes net changes that the chain lacks, so such a subtotal has only its link. The first version
+  read the balance anyway, which folded a net change before its openings had arrived, and failed 2 of 30 seeds.
+- A partition pins the cut's lowest component, so ranges from such a time use the exact, cached block summaries instead.
+
+## Repair
+
+Another region has the same streams, but not the same order of arrival. Arrivals cannot be rebuilt from streams either: each links to the account's previous
+one, which may be in any earlier segment, and no stream records when a backfill arrived. So every eight objects of a section have an XOR parity object, which
+also protects a cluster of one region. Parity comes first, since it is local. If it fails for streams, the replica fetches the ranges by stream offset, and
+checks them against a stored checksum. An index is restored from parity, not rebuilt.
+
+The first version repaired one object at a time, fetched its ranges one after another, and scanned tiny segments at one round trip each. Three seeds then missed the
+5 s limit on convergence after a heal (5.0, 7.7 and 11.8 s). Repairs now overlap up to 1 MiB, and a scan prefetches 32 times its read.
+
+At first only leaders repaired. A seed then left a shard without one for good: the only replica that could be elected had a damaged image, and its replay waited
+for a damaged object. Now every replica repairs what it finds, and asks any replica of the other regions for streams.
+
+## New replicas
+
+A snapshot names its sender's image and deleted segments. A receiver whose logs end before those fetches the image and the local
+suffixes beside its own state, and adopts them with the snapshot. It loads the filter from the store.
+
+## Splitting a shard
+
+A catalog record names the shard that uploaded its segment. Two children can each copy the parent's catalog, filter and image, and
+continue its logs from the same offsets. Account keys and links stay valid, since each child keeps the parent's counters and only
+stops serving the other's rows. Index keys hash the account's ID or key, not the shard. No object is rewritten or deleted, so sharing
+needs no reference counts. A child's feed must skip the other child's accounts before the split.
+
+## Measurements
 
 One region, one shard, three nodes with one Go processor each, 64 MiB of local history, a directory as the store, on a busy shared machine:
 

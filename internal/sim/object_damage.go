@@ -19,11 +19,14 @@ type objectDamage struct {
 	originals map[string][]byte
 }
 
-// splitObjectName returns the part of name that identifies an upload, and the object's section.
+// splitObjectName returns the part of name that identifies an upload, and the object's section, which is 0 outside a segment.
 func splitObjectName(name string) (upload string, section archive.Section) {
-	parts := strings.Split(name, "-")
-	number, _ := strconv.Atoi(parts[max(len(parts)-2, 0)])
-	return strings.Join(parts[:max(len(parts)-2, 0)], "-"), archive.Section(number)
+	parts := strings.Split(name, "-") // "shard", "SHARD/NUMBER", the upload ID, the section and the index
+	if len(parts) != 5 {
+		return name, 0
+	}
+	number, _ := strconv.Atoi(parts[3])
+	return strings.Join(parts[:3], "-"), archive.Section(number)
 }
 
 // observePut is called before an object is written.
