@@ -45,6 +45,9 @@ An account with 100 places a hold of 100, voids it, and pays 100. If only that p
 no order of replays funds the hold. Two transfers that go out and come back do the same. The shard now remembers the reconstructed debits, and
 advances an unfunded replay at most the sum of those after its timestamp. So a missing deposit is still reported for any later write.
 
+The advance was first tried only when a proposal found the share too small. With a credit still pending, that shortfall exceeded the limit, and the leader's
+next proposal was the refusal. A later write then took the money. The simulator found it with late captures, and the advance now also precedes a refusal.
+
 ## Order
 
 Two more cases came from reading the code. The command replayed one region's writes after another's, and a node did not let a debit wait for a

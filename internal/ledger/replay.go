@@ -89,18 +89,26 @@ func (l *Ledger) applyReplay(reader *codec.Reader) error {
 	return nil
 }
 
-// replayWithAdvance is replayWrite, and repeats it if advanceReplay can fund the write.
+// replayWithAdvance is replayWrite, and repeats it if advanceReplay can fund the write. That also precedes a refusal for lack of
+// funds or rights, since a credit that was pending at the first proposal may have left only the reconstructed debits unfunded.
 func (l *Ledger) replayWithAdvance(write Write) (pb.ReplayOutcome, error) {
-	outcome, err := l.replayWrite(new(write))
+	attempt := write
+	isRefusing := write.Refusal == pb.Reason_insufficient_funds || write.Refusal == pb.Reason_rights_unavailable
+	if isRefusing && !write.Answer.ReconcilesHold {
+		attempt.Refusal = pb.Reason_none
+	}
+	outcome, err := l.replayWrite(&attempt)
 	last := len(l.results) - 1
 	if err != nil || l.results[last].Outcome != ShareTooSmall || write.Answer.ReconcilesHold {
 		return outcome, err
 	}
 	isAdvanced, err := l.advanceReplay(l.results[last].Account, write.Amount-l.results[last].PaidAmount, write.Answer.Timestamp)
-	if err != nil || !isAdvanced {
+	if err != nil || (!isAdvanced && !isRefusing) {
 		return outcome, err
 	}
-	l.results, write.Reserve = l.results[:last], 0
+	if l.results = l.results[:last]; isAdvanced {
+		write.Reserve = 0
+	}
 	return l.replayWrite(&write)
 }
 

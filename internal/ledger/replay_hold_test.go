@@ -100,3 +100,13 @@ func TestSummarizedHoldStaysClosedIfItsExpirySurvives(t *testing.T) {
 	c.requireReplay(pb.ReplayOutcome_skipped, newReconciliation(answered[0], 45))
 	c.requireBalance(us, payer, 995, 0)
 }
+
+// The leader's first proposal may precede a credit, and lack more than an advance can cover. Its next one is the refusal.
+func TestReplayGetsAnAdvanceInsteadOfARefusal(t *testing.T) {
+	for _, refusal := range []pb.Reason{pb.Reason_insufficient_funds, pb.Reason_rights_unavailable} {
+		c, answered := loseWritesBeforeTransfer(t, 0, newHold(payer, "hold", farPayee, 1000), newVoid(payer, "void", "hold"))
+		answered[0].Refusal = refusal
+		c.requireReplay(pb.ReplayOutcome_applied, answered...)
+		c.requireBalance(us, payer, 0, 0)
+	}
+}
