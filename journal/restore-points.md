@@ -61,3 +61,14 @@ reaches it, `restore` fails instead of ending the stream early.
 - A restore of all regions can use only the restore points that its backup's cut covers.
 
 ## Results
+
+[performance.md](../docs/performance.md#recovery) has the times. With ten times the history, the medians of a restart, a replaced disk and
+a restore were 1.0, 1.2 and 0.9 times as long. Those histories are small, so the filter's rebuild hardly shows. An earlier pair of runs, at a load
+average above 120 and beside an import of 10 million accounts, restored in 2.6 and 19.8 s. That was not traced.
+
+With 10 million accounts the command took about 25 s, and the region 45 s more to become healthy, although a restart takes 6 s. That was
+not traced either. The earlier restore was not timed at these sizes, nor were the gains of the pipelined fetch and of parallel shards by themselves.
+
+In 400 seeds with the faults `archive`, `restore`, `kill`, `power_loss`, `partition` and `catch_up`, 162 shards started from a restore point.
+Four seeds failed: one without an archive in the replay of a hold, and three on the placement of rights. Leaving out the scan above the
+floor fails 1 of 30 seeds, and is a planted bug.
