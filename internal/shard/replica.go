@@ -181,11 +181,12 @@ func (s *Replica) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, er
 
 // ReceiveSegmentUpload takes a message from another replica. One that may have diverged uploads nothing.
 func (s *Replica) ReceiveSegmentUpload(from config.NodeID, message *wire.SegmentUpload) {
-	if message.Chunk != nil {
+	switch {
+	case message.Chunk != nil:
 		s.archiving.ReceiveChunk(from, message)
-	} else if message.IsReply && s.leader != nil {
+	case message.IsReply && s.leader != nil:
 		s.leader.archiving.ReceiveReply(message)
-	} else if !message.IsReply && s.CountMismatches() == 0 {
+	case !message.IsReply && s.CountMismatches() == 0:
 		s.archiving.ReceiveRequest(from, message)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	// scrubIntervalFactor relates the reads of the archive's scrub to those of the disk's.
 	scrubIntervalFactor = 5
 	// maxDamagedObjects bounds the queue. The scrub and the readers find the others again.
-	maxDamagedObjects = 64
+	maxDamagedObjects = 256
 	// The wait after a failed repair grows by repairRetryDelay, up to maxRetryDelayFactor times that.
 	repairRetryDelay    = 250 * time.Millisecond
 	maxRetryDelayFactor = 20
@@ -59,15 +59,24 @@ type damagedObject struct {
 	repair *archive.Repair
 }
 
+// addDamage queues an object, or ends its back-off, since a reader may be waiting for it. A full queue drops the waiting object that
+// has failed most often.
 func (r *repairer) addDamage(id archive.ObjectID) {
-	if id.Number >= uint64(r.ledger.GetArchiveProgress().UploadedCount) || len(r.damaged) >= maxDamagedObjects {
+	if id.Number >= uint64(r.ledger.GetArchiveProgress().UploadedCount) {
+		return
+	}
+	if index := slices.IndexFunc(r.damaged, func(queued *damagedObject) bool { return queued.id == id }); index >= 0 {
+		r.damaged[index].retryTime = min(r.damaged[index].retryTime, r.turn.Now+repairRetryDelay)
 		return
 	}
 	segment, err := r.ledger.DescribeSegment(int(id.Number))
-	r.turn.RecordFailure(err)
-	if segment.HasObject(id) &&
-		!slices.ContainsFunc(r.damaged, func(queued *damagedObject) bool { return queued.id == id }) {
-		r.damaged = append(r.damaged, &damagedObject{segment: segment, id: id})
+	if r.turn.RecordFailure(err); !segment.HasObject(id) {
+		return
+	}
+	if r.damaged = append(r.damaged, &damagedObject{segment: segment, id: id}); len(r.damaged) > maxDamagedObjects {
+		waiting := slices.DeleteFunc(slices.Clone(r.damaged), func(queued *damagedObject) bool { return queued.repair != nil })
+		dropped := slices.MaxFunc(waiting, func(a, b *damagedObject) int { return cmp.Compare(a.failureCount, b.failureCount) })
+		r.damaged = slices.DeleteFunc(r.damaged, func(queued *damagedObject) bool { return queued == dropped })
 	}
 }
 
