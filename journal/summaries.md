@@ -54,3 +54,9 @@ the others. So every cursor ends.
 
 The restore used to spread an account's held amount over its holds in the order of their deadlines, which was a guess. Each void now
 releases nothing, and one release returns the account's sum. Such a hold has the state `unknown`.
+
+## A gap of only markers
+
+In 2 of 10,000 seeds, backfill had delivered every posting of a net change, and only markers were lost. The filler still got the empty summary that marks a gap,
+dated before the last surviving marker. So the restore saw no period and voided no hold, but every open hold read as `unknown` for good. Voiding those holds
+would have been consistent too, but nothing is hidden. Such a filler is now only padding. Both seeds pass with that change alone.

@@ -271,7 +271,7 @@ func (a *Archive) buildFiller(shard, origin int, net *ledger.Net, nextCut *cut.C
 	if err != nil {
 		return nil, err
 	}
-	return gap.BuildFiller(openings, nextCut)
+	return gap.BuildFiller(openings, &a.Shards[shard].Streams[origin].Marker, nextCut)
 }
 
 // maxMarkerAge bounds the time from the last marker of a healthy region to its fetch.

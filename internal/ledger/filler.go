@@ -100,8 +100,8 @@ func (t OpeningTable) AddRecords(records []byte) error {
 }
 
 // BuildFiller returns the records that replace those of the gap. openings has those of the surviving records of all origins,
-// and receives the gap's. nextCut is the first marker after the gap.
-func (g *Gap) BuildFiller(openings OpeningTable, nextCut *cut.Cut) ([]byte, error) {
+// and receives the gap's. lastCut is the last marker before the gap, and nextCut the first after it.
+func (g *Gap) BuildFiller(openings OpeningTable, lastCut, nextCut *cut.Cut) ([]byte, error) {
 	var kept []keptRecord
 	err := stream.VisitRecords(g.net.Records, func(payload []byte) error {
 		if payload[0] != netPosting {
@@ -117,9 +117,12 @@ func (g *Gap) BuildFiller(openings OpeningTable, nextCut *cut.Cut) ([]byte, erro
 		return nil, err
 	}
 	buildRecords := func(isDense bool) ([]byte, error) {
-		postings, err := g.addTotals(g.listPostings(), openings, nextCut, isDense)
-		if err != nil {
-			return nil, err
+		postings := g.listPostings()
+		// A gap of only markers hides no write. A summary would make the state of every open hold unknown.
+		if g.totals.floor > lastCut.Vector[g.origin] {
+			if postings, err = g.addTotals(postings, openings, nextCut, isDense); err != nil {
+				return nil, err
+			}
 		}
 		layout := fillerLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings, isDense: isDense}
 		return layout.buildRecords(kept, g.net.RangeEnd)

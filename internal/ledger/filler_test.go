@@ -74,7 +74,10 @@ func (c *testCluster) rebuildFromNets(nets [testShardCount]*Net, backfilledCount
 		require.NoError(c.t, openings.AddRecords(slices.Concat(records[:start], c.readStream(eu, shard))))
 		nextCut, _, err := FindFirstMarker(records[net.RangeEnd.Offset:], testRegionCount)
 		require.NoError(c.t, err)
-		filler, err := gap.BuildFiller(openings, &nextCut)
+		var surviving StreamSummary
+		_, err = surviving.Extend(records[:start], testRegionCount)
+		require.NoError(c.t, err)
+		filler, err := gap.BuildFiller(openings, &surviving.Marker, &nextCut)
 		require.NoError(c.t, err)
 		streams[shard] = slices.Concat(records[:start], filler, records[net.RangeEnd.Offset:])
 	}
@@ -188,4 +191,21 @@ func TestReplayedCaptureLeavesASummarizedHoldUnknown(t *testing.T) {
 	_, err := source.FindHold([]byte(payer), us, []byte("hold"), &hold)
 	require.NoError(t, err)
 	require.True(t, source.IsHoldStateUnknown(&hold))
+}
+
+func TestGapOfOnlyMarkersLeavesHoldsOpen(t *testing.T) {
+	c := newOpenedCluster(t)
+	c.replicate()
+	c.requireConfirmed(us, newHold(payer, "hold", farPayee, 50))
+	for range 8 {
+		c.applyCut(us)
+	}
+	require.Empty(t, c.restoreFromNets(c.sendAsNets(), 4))
+
+	var hold Hold
+	source := c.getReplica(us, payer)
+	_, err := source.FindHold([]byte(payer), us, []byte("hold"), &hold)
+	require.NoError(t, err)
+	require.False(t, source.IsHoldStateUnknown(&hold))
+	c.requireConfirmed(us, newCapture(payer, "capture", "hold", 50, false))
 }
