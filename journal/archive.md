@@ -111,7 +111,10 @@ checks them against a stored checksum. An index is restored from parity, not reb
 The first version repaired one object at a time, fetched its ranges one after another, and scanned tiny segments at one round trip each. Three seeds then missed the
 5 s limit on convergence after a heal (5.0, 7.7 and 11.8 s). Repairs now overlap up to 1 MiB, and a scan prefetches 32 times its read.
 
-At first only leaders repaired. A seed then left a shard without one for good: the only replica that could be elected had a damaged image, and its replay waited
+Five of 10,000 seeds still took 5.7 to 7.8 s after long partitions. In four, a backfill waited for a repair's back-off or for room in the queue; a reader's
+report now ends the back-off, and they took 2.3 to 3.0 s. The fifth prefetched too little at segment boundaries, and then took 4.6 s.
+
+At first only leaders repaired. Three of those 10,000 seeds then left a shard without one for good: the only replica that could be elected had a damaged image, and its replay waited
 for a damaged object. Now every replica repairs what it finds, and asks any replica of the other regions for streams.
 
 ## New replicas

@@ -192,7 +192,11 @@ func (t *segmentTable) readLog(log int, offset uint64, length int) ([]byte, erro
 	}
 	data, err := found.readSection(t.getSection(log), found.getSectionOffset(log, offset), int(min(uint64(length), found.end.LogEnds[log]-offset)))
 	if length > typicalRecordSize && archive.FindMiss(err) != nil {
-		err = archive.SelectError(err, t.prefetchLog(number, log, offset, min(uint64(length)*scanPrefetchFactor, maxScanPrefetchSize)))
+		size := min(uint64(length)*scanPrefetchFactor, maxScanPrefetchSize)
+		if offset == getLogEnd(found.start, log) { // A scan has crossed into the segment, and length is only the rest of its read.
+			size = maxScanPrefetchSize
+		}
+		err = archive.SelectError(err, t.prefetchLog(number, log, offset, size))
 	}
 	return data, err
 }
