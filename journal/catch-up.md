@@ -233,7 +233,7 @@ a rolling restart during a partition is ordinary. Three changes, measured togeth
 - Followers sum too. A replica of a connected region then keeps four ranges, as one of the isolated region already did. One function now keeps all ranges.
 - Leadership returns to a restarted preferred leader later, by an estimate of its rebuild.
 
-The command above, with `RESTART` and `RESTART_LEAD`. `4ba55fe` and `e78cd91` alternated on an idle machine, with the four cases side by side on 8 cores each.
+The command above, with `RESTART` and `RESTART_LEAD`. `4ba55fe` and `e78cd91` alternated on an idle AMD EPYC, with the four cases side by side on 8 cores each.
 No run had a violation. The cases tell the changes apart: the first needs the bounds, the second also the followers' sums, and the third only the later handback.
 
 | Heal | Restarted before it | Seconds until the balances agree, before | After | `cpu_us_per_payment`, before | After |
@@ -253,9 +253,9 @@ Two reviews by models that did not write the change found:
 - Not fixed: a stall of 100 ms restarts the handback delay, so a saturated node may not lead again until the heal. A range stays in memory while its origin is down.
   No test covers the pause of a relay's summing while net changes arrive.
 
-On 15 one-core machines, with 4.5 million payments to merge and a power loss of `eu`'s leader 148 s before the heal, **the first run still took 5.8 s**. The sums were ready. But `ap`
+On 15 one-core machines with one shard replica each and 5,000,000 accounts, with 4.5 million payments to merge (7,500/s for 600 s) and a power loss of `eu`'s leader 148 s before the heal, **the first run still took 5.8 s**. The sums were ready. But `ap`
 wrote its net change to a bulk standby that the restarted node no longer had, and resent it only after a timeout. I had noted that loss in transport.md without computing its cost.
-It also affected direct heals. The transport now queues such frames again. One run each, in seconds after the heal:
+It also affected direct heals. The transport now queues such frames again. In the second run the restart came 145 s before the heal. One run each, in seconds after the heal:
 
 | | `bede2be` | `6541b4f` | `6541b4f`, with both leaders restarted 10 to 15 s before |
 | --- | --- | --- | --- |
@@ -278,7 +278,7 @@ Summing 52 MB of debits on 1 million accounts, three times each, not alternately
 | 4,096 | Radix, on a busy machine | 514, 492, 528 | 2.06 | |
 | 32,768 | Radix, on a busy machine | 211, 253, 291 | 2.46 | |
 
-The margin is thin, and a slower machine or a longer backlog would exceed 5 s. `5284199` has the radix sort, and keeps the leader from also summing its ready ranges
+The chosen row is `77f523b`, on 16 cores. The margin is thin, and a slower machine or a longer backlog would exceed 5 s. `5284199` has the radix sort, and keeps the leader from also summing its ready ranges
 meanwhile. It was reverted only because its effect on convergence was not measured, and the check and the seeds ran without it. Only stored sums would remove the
 dependence on the backlog.
 
@@ -289,7 +289,7 @@ names the file. Its two cursors have the stream's running hashes, and its record
 Faster summing was not built: it would still read the whole backlog, from a cold disk after a power loss.
 
 Fifteen nodes pinned to one core each held 10 million accounts and a backlog of 500 MB. All of `eu` and `ap` were killed 30 s before a heal through `eu` only.
-Balances agreed after 2.9 s. That is one run on an overloaded machine, stopped before its verification, and there is no run of that size without the file.
+Balances agreed after 2.9 s. That is one run of `0b82543` on an overloaded machine, stopped before its verification, and there is no run of that size without the file.
 
 A follower now reports whether it has its sums and its payee table. That replaced the estimate of the rebuild, and the rule against moves for speed in a partition.
 
@@ -314,6 +314,89 @@ Cuts keep their two paces. One rule for all backlogs, a fixed fraction per cut, 
 the throughput of bulk loads. Neither was built.
 
 Lines that define a named duration in the server were 139 at `99caaee` and 189 before this work. These changes removed three, and seven rates per tick, but added two; the re-creation of replicas added four. The aim of halving them is missed.
+
+## Ten minutes after the one-commit confirmation
+
+[performance.md](../docs/performance.md#catch-up) has the figures of this run of `cb7e661`, on 60 one-core machines. **Its first 5 s missed the target.** The run predates
+the cheaper fold (`5bd3a4c`) and the budget for recovery (`09244dc`) of the last two sections, whose effect at this size is not measured.
+
+| Second after the heal | Last before | 1st | 2nd | 3rd | 4th | 5th | 6th | 7th |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `on_time_share` | 0.961 | 0.810 | 0.635 | 0.712 | 0.782 | 0.903 | 0.939 | 0.978 |
+| `local_p99_ms` | 52 | 176 | 2,654 | 1,277 | 200 | 173 | 110 | 30 |
+
+The command that healed the links took 0.7 s. Times run from its middle, and compare the clocks of different machines. The nodes' logs show:
+
+| Seconds after the heal | `ap` | The other four regions |
+| --- | --- | --- |
+| Net changes received per shard leader | Four, 23 MB together | One, 4 MB |
+| Its own are encoded | 0.24 to 0.54 | 0.27 to 0.51 |
+| The first bytes arrive | 0.72 to 1.38 | 0.52 to 1.18 |
+| They are received | 1.20 to 2.19 | 0.74 to 2.02 |
+| They are staged | 1.40 to 2.27 | 0.80 to 2.04 |
+| They are applied | 2.35 to 2.39 | 1.59 to 2.08 |
+
+- No shard changed its leader in the first 5 s, and no net change was discarded, relayed or sent twice. `ap`'s coordinator had an election at 0.1 s, and
+  returned to its preferred leader at 4.8 s.
+- `ap` has a fifth of the payments, and had over half of the late ones. In the report's two 5 s windows from 2 s before the heal, its shards had 0.43 to 0.72 and then 0.40 to 0.92
+  on time. One shard of `us` had 0.63 and 0.82; its leader was slow before the heal too, and handed over to a faster replica at 7.9 s. The other 15 had at least 0.82 and 0.94.
+- Two shards of `ap` had their longest gaps of the run while their net changes arrived: 526 ms from 1.0 s, and 318 ms from 1.3 s. Those gaps do not explain latencies of 2.7 s.
+  Retries may: the run had 7,613 overload rejections and 4,646 timeouts, but the report does not say when.
+- The 4th and 5th seconds come after the last net change was applied, so the transfer is not the only cause. They fit the [folding](#the-first-seconds-after-a-heal), but no profile was taken.
+
+The 600 s of the partition had 0.968 on time, and the backfill after the first 5 s had 0.980. After the load, `convergence_seconds` was 12.4, which includes one audit per region.
+
+## Earlier runs
+
+### On a dev cluster
+
+![Convergence time against backlog, for net changes and for replay](../docs/catch-up.svg)
+
+`RATE=50000 PARTITION=60 AFTER=10 scripts/bench-catch-up.sh --accounts 1000000` isolates `ap` under `peak`, and heals it with
+3 million payments to merge while the load continues. Commit `dfce891`, on the [idle machine](../docs/performance.md#method). Balances agree once
+every shard has applied a cut of every other region that is newer than the heal.
+
+| Figure | Three runs | Three groups, one run |
+| --- | --- | --- |
+| Seconds until the balances agree (target 2) | 0.91, 0.84, 0.84 | 0.95 |
+| Seconds until the history is complete; the load ends after 8 | 39, 38, 38 | 35 |
+| `local_p99_ms` of the median second of the partition | 16, 16, 15 | 20 |
+| The same in the first whole second after the heal (target 30: **missed**) | 79, 82, 66 | 90 |
+| The same in the worst later second | 55, 20, 22 | 23 |
+| False refusals in that first second, which starts 0.2 to 0.4 s after the heal | 26, 0, 0 | 0 |
+| Later false refusals, unknown outcomes and violations | 0 | 0 |
+
+Backlogs of 0.2 and 1 million payments took 0.83 and 0.80 s. The plot's replay line is an earlier build with
+`Tuning.NetThreshold` out of reach, on a shared machine, and includes 0.8 s to reconnect. With net changes, that build took 1.8 s
+after 10 minutes of `circular`, and 2.6 s for 0.6 million payments with every link at 250 ms, 1% loss and 200 Mbit/s.
+A heal is noticed in 0.39 to 0.45 s at a 250 ms round trip, or in 0.65 to 0.85 s without a
+[standby connection](transport.md).
+
+### On one-core machines
+
+On 60 one-core machines with 40,000,000 accounts (`976f441`, one run), `ap` was isolated for 180 s at 60,000/s. Every node's lag was under 2 s
+1.0 s after the heal was observed. The first 5 s had 0.944 on time (target 0.95), and the history took 162 s, the last 50 of them without load.
+
+The runs below predate [the one-commit confirmation](one-commit.md), and the followers' summing for relays.
+On [one-core machines](../docs/performance.md#many-machines) with 40,000,000 accounts, one run each, with the load continuing. Times run from the
+first UDP probe that crossed a healed link. No run had a violation or an unknown outcome.
+
+| | 60 nodes, `ap` isolated | 60 nodes, three groups | 245 nodes, `ap` isolated | 485 nodes, `ap` isolated |
+| --- | --- | --- | --- | --- |
+| Commit | `be08ff6` | `be08ff6` | `5fd68c1` | `d35097b` |
+| Load and partition | 60,000/s, 600 s | 60,000/s, 600 s | 300,000/s, 125 s | 400,000/s, 128 s |
+| Packet loss between regions | 0 | 0 | 0.1% | 0.1% |
+| Machines lost during the run | 1 | 1 | 10 | 10 |
+| Seconds until the last link had healed | 0.3 | 0.5 | 1.1 | 2.3 |
+| Seconds until the balances agree (limit: 5 after the last link) | **3.6** | **3.8** | **5.4** | **4.4** |
+| Seconds until the history is complete (target 180: **missed**) | 259 | 291 | 65; the load ends after 23 | 60; the load ends after 28 |
+| False refusals after the first 2 s | 0 | 0 | 0 | 0 |
+| Worst `local_p99_ms` of a second in the next 15 (target 30: **missed**) | 3,026 | 5,562 | 11,116 | 21,151 |
+| `local_p50_ms` of the median second of the partition, and of the backfill | 41, 67 | 37, 126 | 122, 198 | 108, 137 |
+
+The leaders of these machines are saturated before the heal, so the catch-up and the backfill delay payments. The 60-node runs
+lack the [throttling of backfill](backfill-pacing.md). In three pairs of runs on 30 nodes, that lowered the worst p99 from
+0.3 to 3.0 s to 0.2 to 0.4 s, and the history took 1.2 to 2 times as long.
 
 ## Not done
 

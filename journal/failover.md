@@ -71,6 +71,25 @@ was answered 279 ms after the start before, and 131 ms now. The start waits for 
 Of its CPU time, 1.2 s decode the image, 1.2 s index the keys, and 1.1 s replay. But a node replayed 8,192 postings per 5 ms tick, which makes
 6.1 s. It now takes eight such steps per tick while the shard has no leader. A whole region's restart was not timed.
 
+## The runs of 7901c6f
+
+These predate [the one-commit confirmation](one-commit.md), and had an election timeout that was 90 ms longer.
+
+`RATE=60000 scripts/failover.sh` kills and pauses each leader of one region under `peak`, with 100,000 accounts. These are three
+runs of six faults at `7901c6f`, alternating with `8f3ed3a` on the [idle machine](../docs/performance.md#method). Latencies are those of the second
+after each fault. No run had a violation, a false refusal or an unknown outcome.
+
+| Figure | `7901c6f` | `8f3ed3a` | Target |
+| --- | --- | --- | --- |
+| Time until the shards confirm again | 263 to 277 ms | 266 to 290 ms | 500 ms |
+| p99 of local payments on other shards | 13 to 28 ms; **missed** once, with 30.7 | 23 to 107 ms | 30 ms |
+| The slowest of those payments | 20 to 29 ms; twice more, 40 and 58 | 31 to 130 ms | |
+| Their p99 before the fault | 9 to 28 ms | 10 to 33 ms | |
+| p99 in a region without a fault | 10 to 15 ms | 10 to 18 ms | |
+
+At 5,000/s, one run had 263 to 267 ms and a p99 of 6 to 29 ms. The runs came after 40 GiB of the virtual machine's memory had
+been touched once. Without that, the first two faults on a new machine had a p99 of 62 and 58 ms.
+
 ## Open
 
 - A page that the virtual machine has never used costs about 30 µs to touch. In the first run on a new machine, the first two faults had

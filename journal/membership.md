@@ -58,3 +58,7 @@ Real processes, on 32 cores that other work oversubscribed, with no control run,
 | --- | --- | --- |
 | `scripts/bench-membership.sh --rate 2000 --accounts 20000`, 40 s; the changes took 18 s | 0, 0, 0 | 43.6 |
 | `peak` at 20,000/s with one node added and a backup; load average 100, generator too late for a valid run | 0, 0, 0 | 123.8 |
+
+`DURATION=60 scripts/bench-membership.sh --rate 20000 --accounts 1000000` grows a region from 3 to 6 nodes, replaces one and
+restarts all, under `peak`. In three runs of `dfce891` on a busy host, the changes took 23 to 26 s, with no violation, false
+refusal or failed attempt. `local_p99_ms` was 23.4, 17.3 and 17.0 (target 30), but 356, 32 and 195 in the worst 5 s.

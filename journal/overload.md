@@ -171,6 +171,36 @@ more between runs than between versions, and the slow runs are slow before the o
 the slow run. On 16 shared cores, its first four seconds averaged 388,000, 408,000 and 349,000/s before, and 398,000, 345,000 and 372,000/s
 after, and both versions recovered from a stall within 2 s. A loss of a few percent cannot be excluded.
 
+## The runs of 7901c6f
+
+These predate [the one-commit confirmation](one-commit.md). The first three are the last row above.
+
+`CLUSTER_CORES=0-3 taskset -c 8-31 scripts/overload.sh 48000` runs `peak` on a dev cluster that is confined to four cores:
+24,000 payments/s, then 96,000/s for 10 s, then 24,000/s again. Commit `7901c6f`, on the [idle machine](../docs/performance.md#method), after 40 GiB
+of its memory had been touched once. Those cores sustain 48,000/s: 0.2% of the payments time out at that rate and 3% at
+54,000/s (two runs and one).
+
+| Figure | Three runs at twice the sustainable rate |
+| --- | --- |
+| Confirmed per second during the overload | 48,200, 63,600, 66,300 |
+| The same over the highest median below, 61,400 (target 90%: **missed** once) | 79%, 104%, 108% |
+| Worst `local_p99_ms` of a second before it | 296, 126, 131 |
+| The same from 2 s after it | 234, 165, 147 |
+| Resident memory of the largest node, before and after, MiB (at 48,000/s: 104 and 249) | 120 and 256, 111 and 271, 114 and 269 |
+| Elections, false refusals, unknown outcomes and violations | 0 |
+
+Capacity varies between runs, and the first run was slow before its overload too. Five further rounds ran three rates in turn,
+without the final verification. In each, 96,000/s confirmed 90 to 100% of the round's maximum. None had an election.
+
+| Offered/s | Confirmed/s, median and range | Worst p99 before, ms | From 2 s after, ms | Largest node after, MiB |
+| --- | --- | --- | --- | --- |
+| 66,000 | 56,900; 52,500 to 61,700 | 133 to 189 | 123 to 210 | 255 to 271 |
+| 96,000 | 60,500; 53,100 to 64,700 | 108 to 219 | 129 to 210 | 264 to 286 |
+| 128,000 | 61,400; 50,900 to 67,500 | 121 to 237 | 99 to 196 | 261 to 293 |
+
+The generator's lag p99 exceeded its 10 ms limit in one run at 96,000/s (14 ms) and in all at 128,000/s (19 to 47 ms). When
+other work slows the cores, recovery can take over 2 s.
+
 ## Open
 
 - When other work slows the cores, recovery can still take over 2 s.

@@ -115,7 +115,7 @@ escrowdb bench --endpoints cluster/endpoints.json --workload peak --accounts 400
 | 60, 4 | `d35097b` | 60,000 | 58,374 | 0.27 | 48 | 193 | 346 |
 | 60, 4, three runs on other machines | `f4e0086` | 60,000 | 58,395, 58,421, 58,397 | 0.38, 0.38, 0.35 | 37, 37, 40 | 163, 158, 193 | 327, 410, 435 |
 | 60, 4, one leader's machine destroyed in each region | `f4e0086` | 60,000 | 58,373 | 0.36 | 39 | 190 | 473 |
-| 245, 16, the 30 s before [its faults](../docs/performance.md#catch-up) | `5fd68c1` | 300,000 | 291,388 | 0.04 | 149 | 824 | |
+| 245, 16, the 30 s before [its faults](catch-up.md#on-one-core-machines) | `5fd68c1` | 300,000 | 291,388 | 0.04 | 149 | 824 | |
 | 485, 32, the same | `d35097b` | 400,000 | 386,574 | 0.05 | 124 | 2,721 | |
 
 The rest of the offered payments were refused for lack of funds, except for 489 false refusals in the 20 s in which the five

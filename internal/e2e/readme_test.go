@@ -21,18 +21,24 @@ func findInDocument(t *testing.T, path, pattern string) [][]string {
 
 func TestReadmeFiguresAgreeWithPerformancePage(t *testing.T) {
 	const page = "docs/performance.md"
-	secondsPattern, secondsByNodeCount := regexp.MustCompile(`\d+\.\d+`), map[string][]string{}
-	seconds := secondsPattern.FindAllString(findInDocument(t, page, `balances agree \(limit.*`)[0][0], -1)
-	for index, heading := range findInDocument(t, page, "(\\d+) nodes, (?:`ap` isolated|three groups) \\|") {
-		secondsByNodeCount[heading[1]] = append(secondsByNodeCount[heading[1]], seconds[index])
+	// The groups of each pair of patterns match the same digits.
+	for readmePattern, pagePattern := range map[string]string{
+		`in large batches \| ([\d,]+ to [\d,]+) payments/s`: "EscrowDB, `bulk`, with history \\| 15 \\| ([\\d,]+ to [\\d,]+)",
+		`after a partition of (\d+) s`:                      `was isolated for (\d+) s`,
+		`lag is under 2 s after ([\d.]+) s`:                 `lag is under 2 s [^|]*\| ([\d.]+)`,
+		`history complete after (\d+) s`:                    `Seconds until the history is complete \| (\d+)`,
+		`(\d+)\.(\d)% within 30 ms in the first 5 s`:        `of the first 5 s \| 0\.(\d\d)(\d)`,
+	} {
+		expected := findInDocument(t, page, pagePattern)[0][1:]
+		for _, claim := range findInDocument(t, "README.md", readmePattern) {
+			require.Equal(t, expected, claim[1:], claim[0])
+		}
 	}
-	invalidNodeCount := findInDocument(t, page, `(\d+)-node report is marked \*\*invalid`)[0][1]
 
 	// A row that starts with "The same" has the machines of the row above.
+	pageText := findInDocument(t, page, `(?s).+`)[0][0]
 	for _, rows := range findInDocument(t, "README.md", `(?m)^\| (\d+) .*machines.*(?:\n\| The same.*)*`) {
-		for _, claim := range regexp.MustCompile(`(?i)balances agree.*? s\b`).FindAllString(rows[0], -1) {
-			require.Subset(t, secondsByNodeCount[rows[1]], secondsPattern.FindAllString(claim, -1), rows[0])
-		}
-		require.Equal(t, rows[1] == invalidNodeCount, strings.Contains(rows[0], "invalid"), rows[0])
+		isInvalid := strings.Contains(pageText, " "+rows[1]+"-node report is marked **invalid")
+		require.Equal(t, isInvalid, strings.Contains(rows[0], "invalid"), rows[0])
 	}
 }
