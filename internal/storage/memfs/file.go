@@ -1,6 +1,7 @@
 package memfs
 
 import (
+	"bytes"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,8 @@ import (
 )
 
 const sectorSize = 512
+
+var zeroSector [sectorSize]byte
 
 // inode holds a file's current content, and what is needed to undo each change since the last sync.
 type inode struct {
@@ -126,8 +129,14 @@ func (f *file) Truncate(size int64) error {
 	return nil
 }
 
+// PunchHole skips the leading sectors that are zero already. A log punches its whole prefix at every deletion, and is not synced
+// unless it has grown, so undo records of the whole range would accumulate without bound.
 func (f *file) PunchHole(offset, length int64) error {
-	_, err := f.WriteAt(make([]byte, max(0, min(length, int64(len(f.node.data))-offset))), offset)
+	end := min(offset+length, int64(len(f.node.data)))
+	for offset < end && bytes.HasPrefix(zeroSector[:], f.node.data[offset:min(offset+sectorSize, end)]) {
+		offset += sectorSize
+	}
+	_, err := f.WriteAt(make([]byte, max(0, end-offset)), min(offset, end))
 	return err
 }
 

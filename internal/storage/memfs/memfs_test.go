@@ -66,3 +66,17 @@ func TestFullDiskRejectsGrowth(t *testing.T) {
 	_, err = fs.Create("other")
 	require.ErrorIs(t, err, syscall.ENOSPC)
 }
+
+// Undo records of a prefix that was punched again and again once grew a simulator run past 32 GB.
+func TestRepeatedPunchHoleRecordsEachSectorOnce(t *testing.T) {
+	file := createDurableFile(t, New())
+	node := file.GetID().(*inode)
+	for _, length := range []int64{sectorSize, sectorSize, 2 * sectorSize, 2 * sectorSize, 3 * sectorSize} {
+		require.NoError(t, file.PunchHole(0, length))
+	}
+	require.Equal(t, make([]byte, 2*sectorSize), node.data)
+	require.Len(t, node.unsynced, 2)
+	for _, undo := range node.unsynced {
+		require.Equal(t, bytes.Repeat([]byte{1}, sectorSize), undo.oldData)
+	}
+}
