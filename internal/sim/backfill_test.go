@@ -45,6 +45,7 @@ func TestBackfillRunsAtThePaceOfItsBudgetAndInIdleTime(t *testing.T) {
 		minRate, maxRate float64
 	}{
 		"saturated with a slow disk": {40 * time.Millisecond, true, 2.6e6, 3.1e6},
+		"idle with a slow disk":      {40 * time.Millisecond, false, 4e6, 25e6},
 		"idle":                       {time.Millisecond, false, 4e6, 25e6},
 	} {
 		t.Run(name, func(t *testing.T) {
