@@ -116,6 +116,9 @@ func (b *NetBuilder) MoveEnd(offset uint64) error { return b.moveCursor(&b.end, 
 func (b *NetBuilder) MoveStart(offset uint64) error { return b.moveCursor(&b.start, offset, -1) }
 
 func (b *NetBuilder) moveCursor(cursor *stream.Cursor, offset uint64, sign int64) error {
+	if offset == cursor.Offset {
+		return nil // An idle range must not read at each tick: its start may be archived.
+	}
 	moved, err := b.ledger.ReadCursor(b.origin, offset)
 	if err == nil {
 		b.planScans(cursor.Offset, offset, sign)

@@ -33,6 +33,8 @@ type ReadySums struct {
 	// files is indexed like readyNets, and filled on demand.
 	files        [config.MaxRegions][config.MaxRegions]*ledger.SumFile
 	isRebuilding bool
+	// backlogStarts is indexed like readyNets. It saves a read at each tick, which would go to the archive in a long partition.
+	backlogStarts [config.MaxRegions][config.MaxRegions]recordTime
 }
 
 // NewReadySums returns the empty sums of a replica.
@@ -59,6 +61,12 @@ type summedRange struct {
 	isAbandoned bool
 	// hasCaughtUp means that a ready range has once been summed to its end.
 	hasCaughtUp bool
+}
+
+// recordTime is the timestamp of the record at an offset of a stream, or 0 if it is not known.
+type recordTime struct {
+	offset    uint64
+	timestamp cut.Timestamp
 }
 
 // isReusable reports whether moving the range to the offsets from start to limit costs less than summing those.
@@ -127,7 +135,7 @@ func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
 	}
 	file := s.files[peer][origin]
 	switch {
-	case s.ledger.GetNetLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetThreshold || !s.isOld(origin, start):
+	case s.ledger.GetNetLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetThreshold || !s.isOld(peer, origin, start):
 		*ready = summedRange{}
 		file.Remove()
 	case origin != s.turn.Region && start == 0:
@@ -168,8 +176,12 @@ func (s *ReadySums) isCutOff(peer int) bool {
 }
 
 // isOld tells a peer that was cut off at offset from one that only has a window in flight.
-func (s *ReadySums) isOld(origin int, offset uint64) bool {
-	return s.ledger.GetClock() >= s.readTimestamp(origin, offset)+uint64(s.turn.Tuning.NetAge)
+func (s *ReadySums) isOld(peer, origin int, offset uint64) bool {
+	start := &s.backlogStarts[peer][origin]
+	if start.offset != offset || start.timestamp == 0 {
+		*start = recordTime{offset, s.readTimestamp(origin, offset)}
+	}
+	return s.ledger.GetClock() >= start.timestamp+uint64(s.turn.Tuning.NetAge)
 }
 
 // readTimestamp returns the timestamp of the record at offset, or 0 if it cannot be read.

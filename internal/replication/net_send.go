@@ -51,7 +51,7 @@ func (r *Replicator) needsNet(peer, origin int) bool {
 		return true
 	}
 	if !outgoing.isFlowing && !outgoing.net.isAbandoned && limit >= cursor.Offset+r.turn.Tuning.NetThreshold &&
-		r.sums.isOld(origin, cursor.Offset) && !r.isIdleBacklog(origin, cursor.Offset, limit) {
+		r.sums.isOld(peer, origin, cursor.Offset) && !r.isIdleBacklog(origin, cursor.Offset, limit) {
 		return true
 	}
 	outgoing.net, outgoing.isFlowing = outgoingNet{}, true
