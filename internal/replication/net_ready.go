@@ -157,18 +157,19 @@ func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
 }
 
 func (s *ReadySums) offerFileStep(peer, origin int) {
-	file, ready := s.files[peer][origin], &s.readyNets[peer][origin]
-	hasStep := func() bool {
-		return ready.builder != nil && file.HasStep(ready.builder, storedLagFactor*s.turn.Tuning.NetThreshold)
-	}
-	if hasStep() {
+	if s.hasFileStep(peer, origin) {
 		s.turn.Background.OfferStep(func() bool {
-			if hasStep() { // The recovery budget has run meanwhile.
-				file.RunStep(ready.builder)
+			if s.hasFileStep(peer, origin) { // The recovery budget has run meanwhile.
+				s.files[peer][origin].RunStep(s.readyNets[peer][origin].builder)
 			}
 			return false
 		})
 	}
+}
+
+func (s *ReadySums) hasFileStep(peer, origin int) bool {
+	builder := s.readyNets[peer][origin].builder
+	return builder != nil && s.files[peer][origin].HasStep(builder, storedLagFactor*s.turn.Tuning.NetThreshold)
 }
 
 func (s *ReadySums) isCutOff(peer int) bool {
