@@ -30,8 +30,15 @@ type Replica struct {
 	leader *leaderState
 }
 
+// leaderGroup is what the leader uses of its raftgroup.Group, so that a test can step it without Raft.
+type leaderGroup interface {
+	Propose(entry []byte) bool
+	GetTerm() uint64
+}
+
 // leaderState is the volatile state of the coordinator's leader.
 type leaderState struct {
+	group   leaderGroup
 	planner *cut.Planner
 	// reported means that a report has arrived since the last attempt to plan a cut.
 	reported    bool
@@ -58,13 +65,17 @@ func (c *Replica) GetGroup() *raftgroup.Group { return c.group }
 func (c *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
 	c.group, err = startGroup(c, func(leading bool) {
 		if c.leader = nil; leading {
-			c.leader = &leaderState{
-				planner:   cut.NewPlanner(c.turn.Region, c.turn.RegionCount, c.turn.ShardCount, c.turn.Tuning.CutInterval),
-				sendTimes: make([]time.Duration, c.turn.ShardCount),
-			}
+			c.startTerm(c.group)
 		}
 	})
 	return err
+}
+
+func (c *Replica) startTerm(group leaderGroup) {
+	c.leader = &leaderState{
+		group: group, planner: cut.NewPlanner(c.turn.Region, c.turn.RegionCount, c.turn.ShardCount, c.turn.Tuning.CutInterval),
+		sendTimes: make([]time.Duration, c.turn.ShardCount),
+	}
 }
 
 // ReceiveReport takes the report of a shard, which must be in range.
@@ -108,7 +119,7 @@ func (c *Replica) Flush() {
 	if leader == nil {
 		return
 	}
-	c.outbox.AnnounceLeadership(c.turn.GetCoordinatorGroup(), c.group.GetTerm(), &leader.noticeTime)
+	c.outbox.AnnounceLeadership(c.turn.GetCoordinatorGroup(), leader.group.GetTerm(), &leader.noticeTime)
 	elapsed := c.turn.Now - leader.proposeTime
 	if !leader.reported || leader.proposing || elapsed < c.turn.Tuning.CutInterval {
 		return

@@ -28,11 +28,12 @@ func getEntryVersion(entry *wire.Cut) version.Number {
 }
 
 // ProposeEntry reports whether Raft has taken entry. It returns an error if the cluster version does not allow entry.
+// The replica must lead.
 func (c *Replica) ProposeEntry(entry *wire.Cut) (bool, error) {
 	if current := c.turn.ClusterVersion; current < version.Latest {
 		if required := getEntryVersion(entry); required > current {
 			return false, fmt.Errorf("the cluster version is %d, but a coordinator entry needs %d; run escrowdb cluster upgrade", current, required)
 		}
 	}
-	return c.group.Propose(wire.Marshal(entry)), nil
+	return c.leader.group.Propose(wire.Marshal(entry)), nil
 }

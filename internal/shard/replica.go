@@ -66,10 +66,14 @@ func (s *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
 	s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
 	s.group, err = startGroup(s, func(leading bool) {
 		if s.EndTerm(); leading {
-			s.leader = newLeader(s.services, s.Ledger, s.group, &s.clock, s.sums, s.backfill, &s.deferred)
+			s.startTerm(s.group)
 		}
 	})
 	return err
+}
+
+func (s *Replica) startTerm(group leaderGroup) {
+	s.leader = newLeader(s.services, s.Ledger, group, &s.clock, s.sums, s.backfill, &s.deferred)
 }
 
 // EndTerm drops the state of the leader, if this replica is one.

@@ -56,18 +56,23 @@ func (s *Scenario) GetAccountKey(state *ledger.Ledger, accountID string) ledger.
 	return key
 }
 
-func (s *Scenario) replicatePostings(origin, receiver int) {
-	s.applyCut(origin)
+// ReadPostings applies a cut in origin, and returns the part of its stream that receiver lacks.
+func (s *Scenario) ReadPostings(origin, receiver int) stream.Batch {
+	s.ApplyCut(origin)
 	start := s.Ledgers[receiver].GetReceiveCursor(origin)
 	span := s.Ledgers[origin].GetSpan(origin, start.Offset)
 	records, err := stream.ReadRecords(&span, start.Offset, math.MaxInt32)
 	require.NoError(s.T, err)
-	require.NoError(s.T, s.Ledgers[receiver].Apply(ledger.AppendReplicate(nil, origin, stream.Batch{Start: start, Records: records})))
-	s.applyCut(receiver)
+	return stream.Batch{Start: start, Records: records}
 }
 
-// applyCut applies a cut that covers the postings of region, and every marker that it has received.
-func (s *Scenario) applyCut(region int) {
+func (s *Scenario) replicatePostings(origin, receiver int) {
+	require.NoError(s.T, s.Ledgers[receiver].Apply(ledger.AppendReplicate(nil, origin, s.ReadPostings(origin, receiver))))
+	s.ApplyCut(receiver)
+}
+
+// ApplyCut applies a cut that covers the postings of region, and every marker that it has received.
+func (s *Scenario) ApplyCut(region int) {
 	state := s.Ledgers[region]
 	next := *state.GetCut()
 	next.Number++

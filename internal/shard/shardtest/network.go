@@ -45,14 +45,22 @@ func (s *Scenario) configurePeer() {
 
 func (s *Scenario) receiveStatuses() {
 	for _, sender := range s.peers {
-		if sender.isLeaderless {
-			s.Links.ReceiveFollowerAck(sender.leader.Region())
-		} else if !sender.isSilent {
-			s.Links.ReceiveStatus(sender.leader.Region(), &wire.LinkStatus{
+		message := &wire.RegionMessage{FromRegion: uint32(sender.leader.Region()), IsFollowerAck: sender.isLeaderless}
+		if !sender.isLeaderless && !sender.isSilent {
+			message.Status = &wire.LinkStatus{
 				Leader: uint32(sender.leader), Term: sender.term, Sequence: uint64(s.Turn.Now),
 				HeardMask: sender.heardMask, DirectMask: sender.heardMask, Cursors: slices.Repeat([]*wire.Cursor{{}}, len(RegionNames)),
-			})
+			}
 		}
+		s.component.ReceiveRegionMessage(message)
+	}
+}
+
+func (s *Scenario) receiveStatus(message *wire.RegionMessage) {
+	if message.IsFollowerAck {
+		s.Links.ReceiveFollowerAck(int(message.FromRegion))
+	} else if message.Status != nil {
+		s.Links.ReceiveStatus(int(message.FromRegion), message.Status)
 	}
 }
 
@@ -75,6 +83,9 @@ func (s *Scenario) Send(to config.NodeID, _ bool, payload []byte) {
 		}
 		for _, request := range message.BorrowRequests {
 			s.LogEventf("to %s: borrow amount=%d", receiver, request.Amount)
+		}
+		for _, reply := range message.Replies {
+			s.LogEventf("to %s: reply to call %d: %s", receiver, reply.Id, FormatResponse(reply.Response))
 		}
 		for _, sent := range message.Calls {
 			s.LogEventf("to %s: call=%d id=%s timeout=%dms", receiver, s.getAlias(sent.Id), sent.Request.PaymentId, sent.TimeoutMs)

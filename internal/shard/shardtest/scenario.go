@@ -55,6 +55,10 @@ type Scenario struct {
 type Component struct {
 	Commands                               map[string]func()
 	StartTerm, Tick, Flush, ObserveApplied func()
+	// Apply replaces the Fixture's ledger and proposer as the receiver of a committed entry.
+	Apply func(entry []byte) error
+	// ReceiveRegionMessage replaces the Fixture's links as the receiver of the other regions' statuses.
+	ReceiveRegionMessage func(message *wire.RegionMessage)
 }
 
 // RunScenarios runs each file in the directory testdata on a new Scenario.
@@ -66,7 +70,12 @@ func RunScenarios(t *testing.T, shardCount int, newComponent func(s *Scenario) C
 			s.Ledgers, s.peers = append(s.Ledgers, s.OpenLedger(region, 0)), append(s.peers, newPeer(region))
 		}
 		require.NoError(t, s.Ledger.Apply(s.StartEntry()))
-		s.component = newComponent(s)
+		if s.component = newComponent(s); s.component.Apply == nil {
+			s.component.Apply = s.applyEntry
+		}
+		if s.component.ReceiveRegionMessage == nil {
+			s.component.ReceiveRegionMessage = s.receiveStatus
+		}
 		s.startTerm()
 		datadriven.RunTest(t, path, s.runCommand)
 	})
@@ -141,6 +150,12 @@ func (s *Scenario) runTicks(duration time.Duration) {
 	}
 }
 
+// RunBudgets runs the steps of audits and history reads that this tick has offered.
+func (s *Scenario) RunBudgets() {
+	s.Turn.Background.RunSlice(s.Turn.Now, s.Turn.Tuning.BackgroundShare)
+	s.Turn.HistoryReads.RunSlice(s.Turn.Now, s.Turn.Tuning.BackgroundShare)
+}
+
 func (s *Scenario) endTurn() {
 	callIfSet(s.component.Flush)
 	s.Links.Flush()
@@ -156,10 +171,14 @@ func (s *Scenario) commitEntries() {
 		s.LogEventf("no entry is proposed")
 	}
 	for ; len(s.Entries) > 0; s.Entries = s.Entries[1:] {
-		require.NoError(s.T, s.Ledger.Apply(s.Entries[0]), s.Command.Pos)
-		s.Proposer.FinishEntry()
+		require.NoError(s.T, s.component.Apply(s.Entries[0]), s.Command.Pos)
 		callIfSet(s.component.ObserveApplied)
 	}
+}
+
+func (s *Scenario) applyEntry(entry []byte) error {
+	defer s.Proposer.FinishEntry()
+	return s.Ledger.Apply(entry)
 }
 
 // LogEventf adds a line to the output of the command.
