@@ -39,6 +39,8 @@ type flags struct {
 	seedCount, workerCount int
 	workloadName           string
 	printsLog              bool
+	timeout                time.Duration
+	memoryMiB              uint32
 }
 
 func newRootCommand() *cobra.Command {
@@ -62,6 +64,8 @@ func newRootCommand() *cobra.Command {
 	set.Uint64Var(&f.options.Seed, "seed", 1, "first seed")
 	set.IntVar(&f.seedCount, "seeds", 1, "number of consecutive seeds")
 	set.IntVar(&f.workerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run at once")
+	set.DurationVar(&f.timeout, "timeout", 20*time.Minute, "real time after which a run fails; not with --workload")
+	set.Uint32Var(&f.memoryMiB, "memory", 3072, "MiB of live heap per worker, above whose sum the oldest run fails; not with --workload")
 	set.StringSliceVar(&f.options.Faults, "faults", sim.ListFaults(), "kinds of fault that a seed may use; --faults= for none")
 	set.DurationVar(&f.options.Duration, "duration", 0, "simulated length of the load (default: drawn from the seed, or 10s with --workload)")
 	set.StringVar(&f.workloadName, "workload", "", "built-in workload or file to run on the default topology; prints its metrics")
@@ -88,6 +92,10 @@ func (f *flags) completeOptions(output io.Writer) (err error) {
 		return fmt.Errorf("--seeds is %d, expected at least 1", f.seedCount)
 	case f.workerCount < 1:
 		return fmt.Errorf("--workers is %d, expected at least 1", f.workerCount)
+	case f.timeout <= 0:
+		return fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
+	case f.memoryMiB == 0:
+		return errors.New("--memory is 0, expected at least 1")
 	case f.options.Duration < 0:
 		return fmt.Errorf("--duration is %v, expected a positive duration", f.options.Duration)
 	case f.workloadName == "" && (f.options.NodeCount != 0 || f.options.ShardCount != 0):
@@ -136,12 +144,20 @@ func (f *flags) startWorkers() <-chan seedResult {
 	results := make(chan seedResult)
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
-	for range min(f.workerCount, f.seedCount) {
+	workerCount, runSeed := min(f.workerCount, f.seedCount), sim.Run
+	if f.options.Workload == nil {
+		limits := &watchdog{timeout: f.timeout, memoryLimit: uint64(workerCount) * uint64(f.memoryMiB) << 20}
+		if runSeed = limits.runSeed; os.Getenv("GOMEMLIMIT") == "" {
+			// Garbage would otherwise take garbageCollectionPercent of the limit on top.
+			debug.SetMemoryLimit(int64(limits.memoryLimit + limits.memoryLimit/4))
+		}
+	}
+	for range workerCount {
 		workers.Go(func() {
 			for count := startedCount.Add(1); count <= uint64(f.seedCount); count = startedCount.Add(1) {
 				options := f.options
 				options.Seed += count - 1
-				results <- seedResult{sim.Run(options), options.Seed}
+				results <- seedResult{runSeed(options), options.Seed}
 			}
 		})
 	}

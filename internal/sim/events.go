@@ -12,6 +12,8 @@ type eventLoop struct {
 	sequence uint64
 	// heap is a binary min-heap. container/heap would allocate for every event.
 	heap []event
+	// abort is Options.Abort.
+	abort <-chan error
 }
 
 type event struct {
@@ -60,6 +62,9 @@ func (l *eventLoop) runUntil(timeout time.Duration, isDone func() bool) {
 		if len(l.heap) == 0 || l.heap[0].at > deadline {
 			l.now = deadline
 			return
+		}
+		if len(l.abort) > 0 {
+			failRun("%w", <-l.abort)
 		}
 		next := l.popEvent()
 		l.now = next.at

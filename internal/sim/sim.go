@@ -55,6 +55,8 @@ type Options struct {
 	EnvelopeSize int
 	// Log, if set, receives the faults and the nodes' logs, with simulated times.
 	Log io.Writer
+	// Abort, if set, must be buffered. An error in it fails the run before its next event.
+	Abort <-chan error
 	// SkipWitnessCheck is passed to every node. With the rollback fault it is a planted bug.
 	SkipWitnessCheck bool
 }
@@ -110,7 +112,8 @@ func failRun(format string, arguments ...any) { panic(runFailure{fmt.Errorf(form
 
 func newSimulation(options Options) *simulation {
 	s := &simulation{
-		options: options, random: source{rand.New(rand.NewPCG(options.Seed, 0))},
+		eventLoop: eventLoop{abort: options.Abort},
+		options:   options, random: source{rand.New(rand.NewPCG(options.Seed, 0))},
 		counters: map[string]uint64{}, trace: xxhash.New(), termWinners: map[groupTerm]termWinner{},
 	}
 	s.logger, s.clockMonitor.writes = s.newLogger(), map[string]timedWrite{}
