@@ -10,6 +10,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config/configtest"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -17,7 +18,7 @@ var testCluster = configtest.NewCluster(1, 3, 3, "us")
 
 func encodeDeposits(amounts ...int64) (records []byte) {
 	for _, amount := range amounts {
-		deposit := ledger.Posting{Kind: ledger.KindDeposit, Timestamp: uint64(amount), Amount: amount}
+		deposit := postings.Posting{Kind: postings.KindDeposit, Timestamp: uint64(amount), Amount: amount}
 		records = stream.Cursor{}.Advance(records).AppendRecord(records, deposit.AppendTo(nil))
 	}
 	return records

@@ -10,6 +10,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/credentials"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -20,7 +21,7 @@ const testPaymentName = "confidential-payment-name"
 
 // encodeLongStream returns a stream of more than size bytes.
 func encodeLongStream(size int) (records []byte) {
-	deposit := ledger.Posting{Kind: ledger.KindDeposit, Amount: 1, PaymentName: ledger.NewName([]byte(testPaymentName))}
+	deposit := postings.Posting{Kind: postings.KindDeposit, Amount: 1, PaymentName: postings.NewName([]byte(testPaymentName))}
 	for end := (stream.Cursor{}); len(records) <= size; end = end.Advance(records[end.Offset:]) {
 		records = end.AppendRecord(records, deposit.AppendTo(nil))
 	}

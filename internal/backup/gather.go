@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -248,7 +249,7 @@ func (g *Gatherer) fetchMarker(from StreamCopy, offset uint64) (cut.Cut, error) 
 			return cut.Cut{}, errors.Join(err, fmt.Errorf("region %d has no marker after offset %d", from.Region, offset))
 		}
 		records = append(records, data...)
-		if marker, found, err := ledger.FindFirstMarker(records, len(g.Archive.Shards[from.Shard].Streams)); found {
+		if marker, found, err := postings.FindFirstMarker(records, len(g.Archive.Shards[from.Shard].Streams)); found {
 			return marker, err
 		}
 	}

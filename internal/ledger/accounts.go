@@ -9,25 +9,9 @@ import (
 	"github.com/google/btree"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
-
-// AccountKey addresses an account within its shard, identically in every region: the owner region in the low 4 bits,
-// and above them a counter that the owner assigns.
-type AccountKey uint32
-
-const (
-	ownerBits = 4
-	// MaxAccountsPerOwner is the limit on the accounts that one region opens on one shard.
-	MaxAccountsPerOwner = 1 << (32 - ownerBits)
-)
-
-func newAccountKey(owner, counter int) AccountKey { return AccountKey(counter<<ownerBits | owner) }
-
-// GetOwner returns the index of the region that opened the account.
-func (k AccountKey) GetOwner() int { return int(k & (config.MaxRegions - 1)) }
-
-func (k AccountKey) getCounter() int { return int(k >> ownerBits) }
 
 // row is an account's fixed-size state. With five regions it is one cache line.
 //
@@ -58,12 +42,12 @@ const (
 	heldMaskShift        = 48
 )
 
-func (r row) getNewest() link             { return link(r[0] & (1<<48 - 1)) }
+func (r row) getNewest() postings.Link    { return postings.Link(r[0] & (1<<48 - 1)) }
 func (r row) getCurrency() money.Currency { return money.Currency(r[0] >> 48) }
 func (r row) getPostingCount() uint64     { return r[1] & (1<<40 - 1) }
 func (r row) getIDHash() uint32           { return uint32(r[1] >> 40) }
 
-func (r row) setNewest(newest link, postingCount uint64) {
+func (r row) setNewest(newest postings.Link, postingCount uint64) {
 	r[0] = r[0]>>48<<48 | uint64(newest)
 	r[1] = r[1]>>40<<40 | postingCount
 }
@@ -74,7 +58,7 @@ func hashAccountID(accountID []byte) uint32 { return uint32(xxhash.Sum64(account
 func shortenIDHash(hash uint32) uint32 { return hash >> 8 }
 
 type shareKey struct {
-	account AccountKey
+	account postings.AccountKey
 	region  int32
 }
 
@@ -97,15 +81,15 @@ type accountTable struct {
 	wideShares map[shareKey]money.Sum
 	// heldAmounts has no zero values.
 	heldAmounts     map[shareKey]money.Sum
-	freezeRegisters map[AccountKey]freezeRegister
-	freezeLists     map[AccountKey][]byte
-	rightsRegisters map[AccountKey]rightsRegister
-	hints           map[AccountKey][]Hint
+	freezeRegisters map[postings.AccountKey]freezeRegister
+	freezeLists     map[postings.AccountKey][]byte
+	rightsRegisters map[postings.AccountKey]rightsRegister
+	hints           map[postings.AccountKey][]Hint
 	hintExpiries    *btree.BTreeG[hintExpiry]
 	// hasPlacements means that an account has had one of rowPlacementFlags.
 	hasPlacements bool
 	// timeOrderedFreezes is the cache of listTimeOrderedFreezes.
-	timeOrderedFreezes map[AccountKey][]Freeze
+	timeOrderedFreezes map[postings.AccountKey][]postings.Freeze
 	// digestCaches is indexed like rowChunks. Only audits use it.
 	digestCaches [config.MaxRegions][]digestCache
 }
@@ -115,22 +99,22 @@ func newAccountTable(regionCount int) accountTable {
 		rowWords:           rowHeaderWords + regionCount,
 		wideShares:         map[shareKey]money.Sum{},
 		heldAmounts:        map[shareKey]money.Sum{},
-		freezeRegisters:    map[AccountKey]freezeRegister{},
-		freezeLists:        map[AccountKey][]byte{},
-		rightsRegisters:    map[AccountKey]rightsRegister{},
-		hints:              map[AccountKey][]Hint{},
+		freezeRegisters:    map[postings.AccountKey]freezeRegister{},
+		freezeLists:        map[postings.AccountKey][]byte{},
+		rightsRegisters:    map[postings.AccountKey]rightsRegister{},
+		hints:              map[postings.AccountKey][]Hint{},
 		hintExpiries:       newHintExpiries(),
-		timeOrderedFreezes: map[AccountKey][]Freeze{},
+		timeOrderedFreezes: map[postings.AccountKey][]postings.Freeze{},
 	}
 }
 
-func (t *accountTable) contains(key AccountKey) bool {
-	return key.getCounter() < t.counts[key.GetOwner()]
+func (t *accountTable) contains(key postings.AccountKey) bool {
+	return key.GetCounter() < t.counts[key.GetOwner()]
 }
 
-func (t *accountTable) getRow(key AccountKey) row {
-	start := key.getCounter() % rowsPerChunk * t.rowWords
-	return t.rowChunks[key.GetOwner()][key.getCounter()/rowsPerChunk][start : start+t.rowWords]
+func (t *accountTable) getRow(key postings.AccountKey) row {
+	start := key.GetCounter() % rowsPerChunk * t.rowWords
+	return t.rowChunks[key.GetOwner()][key.GetCounter()/rowsPerChunk][start : start+t.rowWords]
 }
 
 func (t *accountTable) getID(account row) []byte {
@@ -139,12 +123,14 @@ func (t *accountTable) getID(account row) []byte {
 	return stored[1 : 1+int(stored[0])]
 }
 
-func (t *accountTable) find(accountID []byte) (AccountKey, bool) {
-	return t.keys.find(hashAccountID(accountID), func(key AccountKey) bool { return bytes.Equal(t.getID(t.getRow(key)), accountID) })
+func (t *accountTable) find(accountID []byte) (postings.AccountKey, bool) {
+	return t.keys.find(hashAccountID(accountID), func(key postings.AccountKey) bool { return bytes.Equal(t.getID(t.getRow(key)), accountID) })
 }
 
 // getNextKey returns the key that add will assign next.
-func (t *accountTable) getNextKey(owner int) AccountKey { return newAccountKey(owner, t.counts[owner]) }
+func (t *accountTable) getNextKey(owner int) postings.AccountKey {
+	return postings.NewAccountKey(owner, t.counts[owner])
+}
 
 // add creates an account with no postings.
 func (t *accountTable) add(owner int, accountID []byte, currency money.Currency) {
@@ -152,12 +138,12 @@ func (t *accountTable) add(owner int, accountID []byte, currency money.Currency)
 }
 
 // addRow is add without making the account findable by ID.
-func (t *accountTable) addRow(owner int, accountID []byte, currency money.Currency) (hash uint32, key AccountKey) {
+func (t *accountTable) addRow(owner int, accountID []byte, currency money.Currency) (hash uint32, key postings.AccountKey) {
 	key = t.getNextKey(owner)
-	if key.getCounter()%rowsPerChunk == 0 {
+	if key.GetCounter()%rowsPerChunk == 0 {
 		t.rowChunks[owner] = append(t.rowChunks[owner], makeChunk[uint64](len(t.rowChunks[owner]), rowsPerChunk*t.rowWords))
 	}
-	rows := &t.rowChunks[owner][key.getCounter()/rowsPerChunk]
+	rows := &t.rowChunks[owner][key.GetCounter()/rowsPerChunk]
 	*rows = append(*rows, make([]uint64, t.rowWords)...)
 	t.counts[owner]++
 
@@ -183,14 +169,14 @@ func (t *accountTable) rebuildKeys() {
 		for first := 0; first < count; first += len(buffer) {
 			hashes, touched := buffer[:min(len(buffer), count-first)], uint64(0)
 			for index := range hashes {
-				hashes[index] = hashAccountID(t.getID(t.getRow(newAccountKey(owner, first+index))))
+				hashes[index] = hashAccountID(t.getID(t.getRow(postings.NewAccountKey(owner, first+index))))
 			}
 			for _, hash := range hashes {
 				touched |= t.keys.loadHomeSlot(hash)
 			}
 			runtime.KeepAlive(touched)
 			for index, hash := range hashes {
-				t.keys.insert(hash, newAccountKey(owner, first+index))
+				t.keys.insert(hash, postings.NewAccountKey(owner, first+index))
 			}
 		}
 	}
@@ -204,14 +190,14 @@ func makeChunk[T any](index, capacity int) []T {
 	return make([]T, 0, capacity)
 }
 
-func (t *accountTable) getShare(key AccountKey, account row, region int) money.Sum {
+func (t *accountTable) getShare(key postings.AccountKey, account row, region int) money.Sum {
 	if word := account[rowHeaderWords+region]; word != wideShare {
 		return money.NewSum(int64(word))
 	}
 	return t.wideShares[shareKey{key, int32(region)}]
 }
 
-func (t *accountTable) setShare(key AccountKey, account row, region int, share money.Sum) {
+func (t *accountTable) setShare(key postings.AccountKey, account row, region int, share money.Sum) {
 	word := &account[rowHeaderWords+region]
 	if !share.FitsInt64() || share.Clamp() == math.MinInt64 {
 		*word = wideShare
@@ -226,14 +212,14 @@ func (t *accountTable) setShare(key AccountKey, account row, region int, share m
 
 func (r row) getHeldMask() uint64 { return r[2] >> heldMaskShift }
 
-func (t *accountTable) getHeld(key AccountKey, account row, region int) money.Sum {
+func (t *accountTable) getHeld(key postings.AccountKey, account row, region int) money.Sum {
 	if account.getHeldMask()&(1<<region) == 0 {
 		return money.Sum{}
 	}
 	return t.heldAmounts[shareKey{key, int32(region)}]
 }
 
-func (t *accountTable) setHeld(key AccountKey, account row, region int, held money.Sum) {
+func (t *accountTable) setHeld(key postings.AccountKey, account row, region int, held money.Sum) {
 	if held == (money.Sum{}) {
 		account[2] &^= 1 << (heldMaskShift + region)
 		delete(t.heldAmounts, shareKey{key, int32(region)})
@@ -244,7 +230,7 @@ func (t *accountTable) setHeld(key AccountKey, account row, region int, held mon
 }
 
 // addChange adds to a region's share and held amount, and reports whether both are still non-negative.
-func (t *accountTable) addChange(key AccountKey, account row, region int, shareChange, heldChange int64) bool {
+func (t *accountTable) addChange(key postings.AccountKey, account row, region int, shareChange, heldChange int64) bool {
 	// A wide share, a negative one and an overflow all have the sign bit set.
 	if word := &account[rowHeaderWords+region]; heldChange == 0 && int64(*word|(*word+uint64(shareChange))) >= 0 {
 		*word += uint64(shareChange)
@@ -265,11 +251,11 @@ func (t *accountTable) countAccounts() int { return t.keys.count }
 // accountIterator visits every account once, and tolerates accounts being added between calls.
 type accountIterator struct{ owner, counter int }
 
-func (i *accountIterator) takeNextKey(table *accountTable) (AccountKey, bool) {
+func (i *accountIterator) takeNextKey(table *accountTable) (postings.AccountKey, bool) {
 	for ; i.owner < len(table.counts); i.owner, i.counter = i.owner+1, 0 {
 		if i.counter < table.counts[i.owner] {
 			i.counter++
-			return newAccountKey(i.owner, i.counter-1), true
+			return postings.NewAccountKey(i.owner, i.counter-1), true
 		}
 	}
 	return 0, false

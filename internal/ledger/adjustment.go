@@ -1,17 +1,6 @@
 package ledger
 
-import (
-	"encoding/binary"
-	"time"
-
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/codec"
-)
-
-// AppendAdjustmentDetail appends the Detail of an adjustment. With a timeout of 0, the hold keeps its deadline.
-func AppendAdjustmentDetail(buffer []byte, holdName string, timeout time.Duration) []byte {
-	return binary.AppendUvarint(codec.AppendBytes(buffer, holdName), uint64(timeout))
-}
+import pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 
 // prepareAdjustment is checkWrite for an adjustment of hold, which is open unless write is a replay. It also sets the Progress.
 //
@@ -25,12 +14,12 @@ func (l *Ledger) prepareAdjustment(write *Write, hold *Hold) Result {
 	} else if write.Amount < captured {
 		return Result{Refusal: pb.Reason_amount_below_captured}
 	}
-	next := last.getNext(0, true)
+	next := last.GetNext(0, true)
 	totals := &next.Totals
 	if !isReplay || confirmedTime > totals.AmountTime {
 		totals.Amount, totals.AmountTime = write.Amount, confirmedTime
 	}
-	setsDeadline := write.getHoldTimeout() != 0 && (!isReplay || confirmedTime > totals.DeadlineTime)
+	setsDeadline := write.GetHoldTimeout() != 0 && (!isReplay || confirmedTime > totals.DeadlineTime)
 	// After a restore, the hold may have expired for lack of a lost adjustment, and later captures may precede this replay.
 	totals.Excess, next.Remaining = max(0, captured-totals.Amount), max(0, totals.Amount-captured)
 	if totals.EarlierReleased > 0 && !setsDeadline {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -15,14 +16,14 @@ import (
 // A restore deposits an advance where a surviving payment's funding is lost. The account repays it as soon as it has a
 // local share again, so that repeating the lost funding does not leave it with that money twice.
 type advanceTable struct {
-	debts map[AccountKey]int64
+	debts map[postings.AccountKey]int64
 	// changed lists the debtors with new postings. It is empty between commands.
-	changed []AccountKey
+	changed []postings.AccountKey
 }
 
-func (t *advanceTable) observePosting(posting *Posting, isOwn bool) {
+func (t *advanceTable) observePosting(posting *postings.Posting, isOwn bool) {
 	debt := t.debts[posting.Account]
-	if isOwn && posting.Role == RoleAdvance {
+	if isOwn && posting.Role == postings.RoleAdvance {
 		debt = money.NewSum(debt).AddAmount(posting.GetBalanceChange()).Clamp()
 		t.setDebt(posting.Account, debt)
 	}
@@ -31,9 +32,9 @@ func (t *advanceTable) observePosting(posting *Posting, isOwn bool) {
 	}
 }
 
-func (t *advanceTable) setDebt(key AccountKey, debt int64) {
+func (t *advanceTable) setDebt(key postings.AccountKey, debt int64) {
 	if t.debts == nil {
-		t.debts = map[AccountKey]int64{}
+		t.debts = map[postings.AccountKey]int64{}
 	}
 	if t.debts[key] = debt; debt <= 0 {
 		delete(t.debts, key)
@@ -50,19 +51,19 @@ func (t *advanceTable) encodeDebts() (debts []*wire.Debt) {
 func (t *advanceTable) decodeDebts(debts []*wire.Debt) {
 	*t = advanceTable{}
 	for _, debt := range debts {
-		t.setDebt(AccountKey(debt.Account), debt.Amount)
+		t.setDebt(postings.AccountKey(debt.Account), debt.Amount)
 	}
 }
 
 // addReconstructedDebit is called with each RolePartial posting of this region that takes its amount from the share.
-func (l *Ledger) addReconstructedDebit(debit *Posting) {
+func (l *Ledger) addReconstructedDebit(debit *postings.Posting) {
 	l.replay.Debits = append(l.replay.Debits, &wire.ReconstructedDebit{Account: uint32(debit.Account), Timestamp: debit.Timestamp, Amount: debit.Amount})
 }
 
 // sumReconstructedDebits returns what restores have taken from an account for writes that follow timestamp.
-func (l *Ledger) sumReconstructedDebits(key AccountKey, timestamp cut.Timestamp) (sum int64) {
+func (l *Ledger) sumReconstructedDebits(key postings.AccountKey, timestamp cut.Timestamp) (sum int64) {
 	for _, debit := range l.replay.GetDebits() {
-		if AccountKey(debit.Account) == key && debit.Timestamp > timestamp {
+		if postings.AccountKey(debit.Account) == key && debit.Timestamp > timestamp {
 			sum = money.AddSaturating(sum, debit.Amount)
 		}
 	}
@@ -71,15 +72,15 @@ func (l *Ledger) sumReconstructedDebits(key AccountKey, timestamp cut.Timestamp)
 
 // advanceReplay deposits what the local share lacks for amount, if reconstructed debits after timestamp have taken that much.
 // Their own funding may in turn depend on the replayed debit, so no order of replays could fund it.
-func (l *Ledger) advanceReplay(key AccountKey, amount int64, timestamp cut.Timestamp) (isAdvanced bool, _ error) {
+func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, timestamp cut.Timestamp) (isAdvanced bool, _ error) {
 	shortfall := amount - l.GetShare(key, l.options.Region)
 	if shortfall <= 0 || shortfall > l.sumReconstructedDebits(key, timestamp)-l.advances.debts[key] {
 		return false, nil
 	}
 	l.clock++
-	return true, l.appendPosting(&Posting{
-		Kind: KindDeposit, Role: RoleAdvance, Timestamp: l.clock, Account: key, Amount: shortfall,
-		PaymentName: NewName(fmt.Appendf(nil, "restore-advance-%d", l.clock)),
+	return true, l.appendPosting(&postings.Posting{
+		Kind: postings.KindDeposit, Role: postings.RoleAdvance, Timestamp: l.clock, Account: key, Amount: shortfall,
+		PaymentName: postings.NewName(fmt.Appendf(nil, "restore-advance-%d", l.clock)),
 	})
 }
 
@@ -92,9 +93,9 @@ func (l *Ledger) repayAdvances() error {
 			continue
 		}
 		l.clock++
-		err := l.appendPosting(&Posting{
-			Kind: KindWithdrawal, Role: RoleAdvance, Timestamp: l.clock, Account: key, Amount: amount,
-			PaymentName: NewName(fmt.Appendf(nil, "restore-repayment-%d", l.clock)),
+		err := l.appendPosting(&postings.Posting{
+			Kind: postings.KindWithdrawal, Role: postings.RoleAdvance, Timestamp: l.clock, Account: key, Amount: amount,
+			PaymentName: postings.NewName(fmt.Appendf(nil, "restore-repayment-%d", l.clock)),
 		})
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/version"
 )
@@ -23,14 +24,6 @@ func (l *Ledger) encodeAmountLimit(write *Write, result *Result) []byte {
 	default:
 		return nil
 	}
-	l.derivedBuffer = (&Progress{Remaining: money.AddSaturating(limit, result.PaidAmount)}).appendTo(l.derivedBuffer[:0])
+	l.derivedBuffer = (&postings.Progress{Remaining: money.AddSaturating(limit, result.PaidAmount)}).AppendTo(l.derivedBuffer[:0])
 	return l.derivedBuffer
-}
-
-// GetAmountLimit returns what the amount of a refused posting exceeded, or nil if p does not store that.
-func (p *Posting) GetAmountLimit() *int64 {
-	if !p.IsRefused() || len(p.Derived) == 0 {
-		return nil
-	}
-	return new(p.GetProgress().Remaining)
 }

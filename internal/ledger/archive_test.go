@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/archive/archivetest"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -28,7 +29,7 @@ func mintTimeOrderedNames(now cut.Timestamp) []string {
 }
 
 func newDeposit(name string, amount int64) Write {
-	return newWrite(KindDeposit, alice, name, amount, nil)
+	return newWrite(postings.KindDeposit, alice, name, amount, nil)
 }
 
 // addDeposits adds about 100 bytes of history each. Only whole blocks of 4 KiB are deleted.
@@ -183,11 +184,11 @@ func TestRestartKeepsOnlyRecentCatalogRecordsInMemory(t *testing.T) {
 func TestArchivedStatementTakesFewRoundTrips(t *testing.T) {
 	c, random := newArchivingCluster(t), rand.New(rand.NewPCG(1, 0))
 	target, key := c.getShard(us), c.getKey(us, alice)
-	var sorted []Record
+	var sorted []postings.Record
 	for round := range 3000 {
 		c.requireConfirmed(round%testRegionCount, newDeposit(fmt.Sprintf("%0128d", round), 1+random.Int64N(9)))
 		c.replicate()
-		var added []Record
+		var added []postings.Record
 		require.NoError(t, c.repeatAfterMisses(func() (err error) {
 			added, err = target.ListPostings(key, uint64(len(sorted)+1), math.MaxInt32)
 			return err
@@ -195,8 +196,8 @@ func TestArchivedStatementTakesFewRoundTrips(t *testing.T) {
 		sorted = append(sorted, added...)
 		c.archiveHistory(us)
 	}
-	sorted = slices.DeleteFunc(sorted, func(record Record) bool { return !record.IsEntry() })
-	slices.SortFunc(sorted, func(a, b Record) int { return a.GetSortKey().compare(b.GetSortKey()) })
+	sorted = slices.DeleteFunc(sorted, func(record postings.Record) bool { return !record.IsEntry() })
+	slices.SortFunc(sorted, func(a, b postings.Record) int { return a.GetSortKey().Compare(b.GetSortKey()) })
 	for attempt := range 20 {
 		first := random.IntN(len(sorted)-500) * min(attempt, 1)
 		period := sorted[first : first+200+random.IntN(len(sorted)-first-200)]
@@ -205,7 +206,7 @@ func TestArchivedStatementTakesFewRoundTrips(t *testing.T) {
 			Limit: 101, NewestFirst: attempt%2 == 1,
 		}
 		var opening, closing money.Sum
-		var expected, actual []SortKey
+		var expected, actual []postings.SortKey
 		for _, record := range sorted {
 			if record.Timestamp < query.End {
 				closing = closing.AddAmount(record.GetBalanceChange())

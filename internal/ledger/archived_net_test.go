@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -29,7 +30,7 @@ func TestReplicaWithoutAnImageReplaysArchivedNetChanges(t *testing.T) {
 	c.replicate()
 	c.addDeposits(50)
 	for index := range 100 { // A net change carries freezes verbatim.
-		c.requireResult(newWrite(KindFreeze, alice, fmt.Sprintf("%064d", index), 0, nil))
+		c.requireResult(newWrite(postings.KindFreeze, alice, fmt.Sprintf("%064d", index), 0, nil))
 	}
 	origin, receiver := c.catchUpByNet()
 	for range 5 * subtotalInterval { // These postings precede the backfill in the chain.
@@ -53,6 +54,6 @@ func TestReplicaWithoutAnImageReplaysArchivedNetChanges(t *testing.T) {
 
 	// The period ends after the deposits of us and before those of eu.
 	key, end := c.getKey(eu, alice), origin.GetLatest(us)+1
-	page := c.readStatement(eu, StatementQuery{Account: key, PostingCount: target.GetPostingCount(key), Start: end, End: end, First: SortKey{Timestamp: end}})
+	page := c.readStatement(eu, StatementQuery{Account: key, PostingCount: target.GetPostingCount(key), Start: end, End: end, First: postings.SortKey{Timestamp: end}})
 	require.Equal(t, money.NewSum(150+50), page.Closing)
 }

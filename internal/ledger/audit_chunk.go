@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -32,7 +33,7 @@ func (t *accountTable) getDigestCache(owner, chunk, rowCount int) *digestCache {
 		*cache = digestCache{balances: make([]uint32, 0, rowCount)}
 	}
 	for len(cache.balances) < rowCount {
-		account := t.getRow(newAccountKey(owner, chunk*rowsPerChunk+len(cache.balances)))
+		account := t.getRow(postings.NewAccountKey(owner, chunk*rowsPerChunk+len(cache.balances)))
 		balance, _ := account.sumShares()
 		cache.balances = append(cache.balances, uint32(balance))
 		cache.digest += hashBalance(xxhash.Sum64(t.getID(account)), account.getCurrency(), money.Sum{Low: uint64(uint32(balance))})
@@ -42,7 +43,7 @@ func (t *accountTable) getDigestCache(owner, chunk, rowCount int) *digestCache {
 
 // hashBalance leaves the shares out of the digest, since rights may move while balances agree.
 func hashBalance(idHash uint64, currency money.Currency, balance money.Sum) uint64 {
-	return mixHash(mixHash(idHash, balance.Low), uint64(balance.High)<<16|uint64(currency))
+	return postings.MixHash(postings.MixHash(idHash, balance.Low), uint64(balance.High)<<16|uint64(currency))
 }
 
 // sumShares returns the wrapping sum and the bitwise OR of the share words.
@@ -82,7 +83,7 @@ func (a *Audit) addChunk(rowCount int) (cost int) {
 	table, owner, first := &a.ledger.accounts, a.next.owner, a.next.counter
 	if cost = rowCount; len(a.ledger.folds) > 0 {
 		for index := range rowCount {
-			a.ledger.foldAccount(newAccountKey(owner, first+index))
+			a.ledger.foldAccount(postings.NewAccountKey(owner, first+index))
 		}
 		cost += rowCount * hashCost
 	}
@@ -108,21 +109,21 @@ func (a *Audit) addChunk(rowCount int) (cost int) {
 	}
 	runtime.KeepAlive(touched)
 	for _, index := range irregular[:irregularCount] {
-		a.addIrregularAccount(newAccountKey(owner, first+int(index)), cache)
+		a.addIrregularAccount(postings.NewAccountKey(owner, first+int(index)), cache)
 	}
 	a.accountCount, a.balanceDigest = a.accountCount+uint64(rowCount), a.balanceDigest+cache.digest
 	return cost + irregularCount*hashCost
 }
 
 // addIrregularAccount adds an account's balance, and corrects its part of cache.digest: in the cache if the balance fits there.
-func (a *Audit) addIrregularAccount(key AccountKey, cache *digestCache) {
+func (a *Audit) addIrregularAccount(key postings.AccountKey, cache *digestCache) {
 	account := a.ledger.accounts.getRow(key)
 	balance, currency := a.ledger.getBalance(key, account), account.getCurrency()
 	if uint64(account.getNewest()) > a.snapshot.Floor {
 		balance = balance.Add(a.corrections[key])
 	}
 	a.addBalance(currency, balance)
-	cached := &cache.balances[key.getCounter()%rowsPerChunk]
+	cached := &cache.balances[key.GetCounter()%rowsPerChunk]
 	if balance == (money.Sum{Low: uint64(*cached)}) {
 		return
 	}

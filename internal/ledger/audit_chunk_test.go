@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -22,7 +23,7 @@ func TestRepeatedAuditsReadEveryStoredBalance(t *testing.T) {
 			if random.IntN(50) == 0 {
 				l.accounts.add(owner, []byte{byte(round), byte(random.Uint32()), byte(random.Uint32())}, currencies[random.IntN(2)])
 			}
-			key := newAccountKey(owner, l.accounts.counts[owner]-1-random.IntN(100))
+			key := postings.NewAccountKey(owner, l.accounts.counts[owner]-1-random.IntN(100))
 			set := l.accounts.setShare
 			if random.IntN(10) == 0 {
 				set = l.accounts.setHeld
@@ -35,11 +36,11 @@ func TestRepeatedAuditsReadEveryStoredBalance(t *testing.T) {
 		sums := map[money.Currency]money.Sum{}
 		for owner, count := range audit.accountCounts {
 			for counter := range count {
-				key := newAccountKey(owner, counter)
+				key := postings.NewAccountKey(owner, counter)
 				account := l.GetAccount(key)
 				balance := account.GetBalance()
 				sums[account.Currency] = sums[account.Currency].Add(balance)
-				digest += mixHash(mixHash(xxhash.Sum64(l.GetAccountID(key)), balance.Low), uint64(balance.High)<<16|uint64(account.Currency))
+				digest += postings.MixHash(postings.MixHash(xxhash.Sum64(l.GetAccountID(key)), balance.Low), uint64(balance.High)<<16|uint64(account.Currency))
 			}
 		}
 		result, err := audit.RunStep(math.MaxInt)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -57,13 +58,13 @@ func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
 		count := 0
 		for count < applyBatchSize && len(records) > 0 {
 			payload, size := stream.SplitRecord(records)
-			if record := &l.recordBatch[count]; len(payload) >= headerSize && (isMarker(payload) || isPadding(payload)) {
-				if isMarker(payload) {
-					log.historyTimestamp = GetTimestamp(payload)
+			if record := &l.recordBatch[count]; len(payload) >= postings.HeaderSize && (postings.IsMarker(payload) || postings.IsPadding(payload)) {
+				if postings.IsMarker(payload) {
+					log.historyTimestamp = postings.GetTimestamp(payload)
 				}
-			} else if err := record.decodeStreamRecord(records); err != nil {
+			} else if err := record.DecodeStreamRecord(records); err != nil {
 				return err
-			} else if record.origin, record.offset = origin, offset; record.isSummable() {
+			} else if record.Origin, record.Offset = origin, offset; record.IsSummable() {
 				count++
 			}
 			records, offset = records[size:], offset+uint64(size)
@@ -76,7 +77,7 @@ func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
 }
 
 // isBackfilled reports whether the effects of record came with a net change.
-func (l *Ledger) isBackfilled(record *Record) bool {
-	_, isNetted := l.origins[record.origin].findRange(record.offset)
+func (l *Ledger) isBackfilled(record *postings.Record) bool {
+	_, isNetted := l.origins[record.Origin].findRange(record.Offset)
 	return isNetted
 }

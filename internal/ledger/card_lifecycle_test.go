@@ -9,27 +9,28 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
 // These tests have one hold of payer for farPayee, named "hold".
 
 func newAdjustment(name string, amount int64, timeout time.Duration) Write {
-	return newWrite(KindAdjustment, payer, name, amount, AppendAdjustmentDetail(nil, "hold", timeout))
+	return newWrite(postings.KindAdjustment, payer, name, amount, postings.AppendAdjustmentDetail(nil, "hold", timeout))
 }
 
-func newExcessCapture(name string, amount int64, options HoldOptions) Write {
-	return newWrite(KindCapture, payer, name, amount, AppendCaptureDetail(nil, "hold", options|AllowExcess, nil))
+func newExcessCapture(name string, amount int64, options postings.HoldOptions) Write {
+	return newWrite(postings.KindCapture, payer, name, amount, postings.AppendCaptureDetail(nil, "hold", options|postings.AllowExcess, nil))
 }
 
 // newSplitCapture pays amount to payeeID, and a fee of 3 to feePayeeID.
-func newSplitCapture(name, payeeID, feePayeeID string, amount int64, options HoldOptions) Write {
+func newSplitCapture(name, payeeID, feePayeeID string, amount int64, options postings.HoldOptions) Write {
 	payees := []*pb.Payee{{To: payeeID, Amount: amount}, {To: feePayeeID, Amount: 3}}
-	return newWrite(KindCapture, payer, name, amount+3, AppendCaptureDetail(nil, "hold", options, payees))
+	return newWrite(postings.KindCapture, payer, name, amount+3, postings.AppendCaptureDetail(nil, "hold", options, payees))
 }
 
 func newEarlyVoid(name string) Write {
-	return newWrite(KindVoid, payer, name, 0, AppendVoidDetail(nil, "hold", AllowMissing))
+	return newWrite(postings.KindVoid, payer, name, 0, postings.AppendVoidDetail(nil, "hold", postings.AllowMissing))
 }
 
 func newHeldCluster(t *testing.T) *testCluster {
@@ -74,7 +75,7 @@ func TestAdjustmentSetsTheTotalIncludingCaptures(t *testing.T) {
 func TestOnlyTheDrawnPartIsADebit(t *testing.T) {
 	for _, newDraw := range []func(name string, amount int64) Write{
 		func(name string, amount int64) Write { return newAdjustment(name, amount, 0) },
-		func(name string, amount int64) Write { return newExcessCapture(name, amount, KeepOpen) },
+		func(name string, amount int64) Write { return newExcessCapture(name, amount, postings.KeepOpen) },
 	} {
 		c := newHeldCluster(t)
 		unfunded := newDraw("unfunded", 1001)
@@ -83,12 +84,12 @@ func TestOnlyTheDrawnPartIsADebit(t *testing.T) {
 		require.EqualValues(t, 100, result.PaidAmount)
 		unfunded.Refusal = pb.Reason_insufficient_funds
 		c.requireOutcome(us, unfunded, pb.Reason_insufficient_funds)
-		var refusal Record
+		var refusal postings.Record
 		_, err := c.getReplica(us, payer).FindPayment([]byte(payer), us, []byte("unfunded"), &refusal)
 		require.NoError(t, err)
 		require.Equal(t, new(int64(1000)), refusal.GetAmountLimit())
 
-		c.requireConfirmed(us, newWrite(KindFreeze, payer, "freeze", 0, nil))
+		c.requireConfirmed(us, newWrite(postings.KindFreeze, payer, "freeze", 0, nil))
 		c.requireOutcome(us, newDraw("frozen", 101), pb.Reason_account_frozen)
 		c.requireBalance(us, payer, 1000, 100)
 		c.requireConfirmed(us, newDraw("covered", 100))
@@ -116,7 +117,7 @@ func TestExcessCaptureFollowsAnExpiryButNoVoidOrFinalCapture(t *testing.T) {
 	c := newHeldCluster(t)
 	c.requireConfirmed(us, newCapture(payer, "first", "hold", 30, true))
 	c.now += cut.Timestamp(2 * testHoldTimeout)
-	c.requireConfirmed(us, newExcessCapture("late", 900, KeepOpen), newExcessCapture("last", 70, 0))
+	c.requireConfirmed(us, newExcessCapture("late", 900, postings.KeepOpen), newExcessCapture("last", 70, 0))
 	c.requireOutcome(us, newExcessCapture("again", 1, 0), pb.Reason_hold_closed)
 	require.Equal(t, []string{payer + ": balance 0, held 0", farPayee + ": balance 1100, held 0"}, c.describeAccounts(payer, farPayee))
 	c.requireHold(eu, "captured: amount 100, captured 1000, excess 970, remaining 0")
@@ -128,7 +129,7 @@ func TestExcessCaptureFollowsAnExpiryButNoVoidOrFinalCapture(t *testing.T) {
 
 func TestSplitCaptureChecksItsPayees(t *testing.T) {
 	c := newHeldCluster(t)
-	euros := newWrite(KindOpening, "us.euros", "", 0, AppendOpeningDetail(nil, 1, nil))
+	euros := newWrite(postings.KindOpening, "us.euros", "", 0, postings.AppendOpeningDetail(nil, 1, nil))
 	c.requireConfirmed(us, euros)
 	c.requireOutcome(us, newSplitCapture("other", nearPayee, "us.euros", 50, 0), pb.Reason_payee_mismatch)
 	c.requireOutcome(us, newSplitCapture("absent", farPayee, "us.absent", 50, 0), pb.Reason_account_not_found)

@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/version"
@@ -46,7 +47,7 @@ const (
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
 type Payee struct {
 	Shard    int
-	Key      AccountKey
+	Key      postings.AccountKey
 	Currency money.Currency
 }
 
@@ -54,7 +55,7 @@ type Payee struct {
 type Write struct {
 	// Posting has an AccountID, but neither Timestamp nor Account. Its Refusal is the reason to record if the write
 	// cannot be executed; with none, such a write leaves no record.
-	Posting
+	postings.Posting
 	// Reserve is the part of the local share that a debit must leave for older debits.
 	Reserve int64
 	// Payees matches the payee list in Detail, or is empty if a payee does not exist.
@@ -84,22 +85,22 @@ func AppendClock(entry []byte, wallTime cut.Timestamp) []byte {
 
 // AppendWrite appends a write command. Applying it adds one Result.
 func AppendWrite(entry []byte, write *Write) []byte {
-	if write.Kind.changesFreezes() && len(write.Derived) == 0 {
-		write.Derived = encodeFreezeList(nil) // Without a list, it would be a command of the first release.
+	if write.Kind.ChangesFreezes() && len(write.Derived) == 0 {
+		write.Derived = postings.EncodeFreezeList(nil) // Without a list, it would be a command of the first release.
 	}
 	if entry = append(entry, write.evidence...); write.Answer != nil {
 		entry = write.Answer.appendTo(entry)
 	} else {
 		entry = append(entry, commandWrite)
 	}
-	entry = write.appendFields(entry, false)
+	entry = write.AppendFields(entry, false)
 	entry = binary.AppendUvarint(binary.AppendUvarint(entry, uint64(write.Reserve)), uint64(len(write.Payees)))
 	for _, payee := range write.Payees {
 		entry = binary.AppendUvarint(entry, uint64(payee.Shard))
 		entry = binary.AppendUvarint(entry, uint64(payee.Key))
 		entry = binary.AppendUvarint(entry, uint64(payee.Currency))
 	}
-	if write.Kind == KindRefund {
+	if write.Kind == postings.KindRefund {
 		entry = binary.AppendUvarint(entry, uint64(write.OriginalAmount))
 	}
 	return entry
@@ -107,15 +108,15 @@ func AppendWrite(entry []byte, write *Write) []byte {
 
 // AppendGrant appends the command to grant amounts, by region, as far as the local share exceeds reserve. Applying
 // it adds one GrantResult.
-func AppendGrant(entry []byte, account AccountKey, amounts []int64, reserve int64) []byte {
+func AppendGrant(entry []byte, account postings.AccountKey, amounts []int64, reserve int64) []byte {
 	entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, commandGrant), uint64(account)), uint64(reserve))
 	var list [64]byte
-	return codec.AppendBytes(entry, appendShareList(list[:0], amounts))
+	return codec.AppendBytes(entry, postings.AppendShareList(list[:0], amounts))
 }
 
 // AppendCredits appends the command to receive a batch of the credit stream from shard.
 func AppendCredits(entry []byte, shard int, batch stream.Batch) []byte {
-	return appendPackedBatch(append(entry, commandCredits), shard, batch)
+	return postings.AppendPackedBatch(append(entry, commandCredits), shard, batch)
 }
 
 // AppendTrimCredits appends the command to drop the credits before offset, which shard has committed.
@@ -125,7 +126,7 @@ func AppendTrimCredits(entry []byte, shard int, offset uint64) []byte {
 
 // AppendReplicate appends the command to receive a batch of the replication stream of origin.
 func AppendReplicate(entry []byte, origin int, batch stream.Batch) []byte {
-	return appendPackedBatch(append(entry, commandReplicate), origin, batch)
+	return postings.AppendPackedBatch(append(entry, commandReplicate), origin, batch)
 }
 
 // AppendCut appends the command to apply the region's next cut.
@@ -139,12 +140,12 @@ func AppendCut(entry []byte, next *cut.Cut, regionCount int) []byte {
 }
 
 func appendBatch(entry []byte, sender int, batch stream.Batch) []byte {
-	return codec.AppendBytes(appendCursor(binary.AppendUvarint(entry, uint64(sender)), batch.Start), batch.Records)
+	return codec.AppendBytes(postings.AppendCursor(binary.AppendUvarint(entry, uint64(sender)), batch.Start), batch.Records)
 }
 
 func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.Batch) {
 	sender = int(reader.ReadUvarint(uint64(senderCount - 1)))
-	batch.Start = readCursor(reader)
+	batch.Start = postings.ReadCursor(reader)
 	batch.Records = reader.ReadBytes()
 	return sender, batch
 }
@@ -167,16 +168,16 @@ func (l *Ledger) Apply(entry []byte) error {
 }
 
 func (l *Ledger) readWrite(reader *codec.Reader, write *Write) {
-	write.readFields(reader, false)
+	write.ReadFields(reader, false)
 	write.Reserve, write.Payees = int64(reader.ReadUvarint(math.MaxInt64)), write.Payees[:0]
 	for range reader.ReadUvarint(math.MaxUint8) {
 		write.Payees = append(write.Payees, Payee{
 			Shard:    int(reader.ReadUvarint(uint64(l.options.ShardCount - 1))),
-			Key:      AccountKey(reader.ReadUvarint(math.MaxUint32)),
+			Key:      postings.AccountKey(reader.ReadUvarint(math.MaxUint32)),
 			Currency: money.Currency(reader.ReadUvarint(math.MaxUint16)),
 		})
 	}
-	if write.Kind == KindRefund {
+	if write.Kind == postings.KindRefund {
 		write.OriginalAmount = int64(reader.ReadUvarint(math.MaxInt64))
 	}
 }
@@ -219,18 +220,18 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 			return l.applyExpire(offset)
 		}
 	case commandGrant:
-		account, reserve := AccountKey(reader.ReadUvarint(math.MaxUint32)), int64(reader.ReadUvarint(math.MaxInt64))
+		account, reserve := postings.AccountKey(reader.ReadUvarint(math.MaxUint32)), int64(reader.ReadUvarint(math.MaxInt64))
 		if list := reader.ReadBytes(); reader.Err() == nil {
 			return l.applyGrant(account, list, reserve)
 		}
 	case commandCredits:
-		if shard, batch := l.readPackedBatch(reader, l.options.ShardCount); reader.Err() == nil {
+		if shard, batch := l.unpacker.ReadPackedBatch(reader, l.options.ShardCount); reader.Err() == nil {
 			return l.receiveCredits(shard, batch)
 		}
 	case commandTrimCredits:
 		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
 	case commandReplicate:
-		if origin, batch := l.readPackedBatch(reader, len(l.origins)); reader.Err() == nil {
+		if origin, batch := l.unpacker.ReadPackedBatch(reader, len(l.origins)); reader.Err() == nil {
 			return l.receivePostings(origin, batch)
 		}
 	case commandNet:
@@ -298,7 +299,7 @@ func (o Outcome) IsDeferred() bool { return o == ShareTooSmall || o == AccountUn
 
 // HashWriteID identifies a write of this region. The value is not stored.
 func HashWriteID(accountID, paymentName string) uint64 {
-	return mixHash(xxhash.Sum64String(accountID), xxhash.Sum64String(paymentName))
+	return postings.MixHash(xxhash.Sum64String(accountID), xxhash.Sum64String(paymentName))
 }
 
 // Result answers one write command.
@@ -316,7 +317,7 @@ type Result struct {
 	// Remaining is the rest of the hold or payment that a refused amount exceeds. Only postWrite reads it.
 	Remaining int64
 	// Account is set for ShareTooSmall.
-	Account AccountKey
+	Account postings.AccountKey
 	// IDHash is the HashWriteID of a deferred write.
 	IDHash uint64
 	// PayeeID is set for a confirmed capture whose request names no payee.

@@ -4,17 +4,18 @@ import (
 	"encoding/binary"
 
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
 // commandLimits holds the highest value of each enumeration that a command can contain.
 type commandLimits struct {
 	command      uint8
-	kind         Kind
-	nameEncoding nameEncoding
+	kind         postings.Kind
+	nameEncoding postings.NameEncoding
 	flags        uint8
-	role         RepairRole
-	reason       storedReason
+	role         postings.RepairRole
+	reason       postings.StoredReason
 }
 
 // earlierVersions lists the limits of each version from version.Oldest to before version.Latest, oldest first. What a
@@ -23,7 +24,7 @@ var earlierVersions = [...]struct {
 	number version.Number
 	limits commandLimits
 }{
-	{version.Negotiated, commandLimits{commandElapsedTime, KindSummaryDebit, nameRecent, flagRole<<1 - 1, RoleAdvance, reasonAmountExceedsPayment}},
+	{version.Negotiated, commandLimits{commandElapsedTime, postings.KindSummaryDebit, postings.NameRecent, postings.FlagRole<<1 - 1, postings.RoleAdvance, postings.ReasonAmountExceedsPayment}},
 }
 
 func (used commandLimits) getVersion() version.Number {
@@ -41,24 +42,24 @@ func GetCommandVersion(command []byte) version.Number {
 	reader := codec.NewReader(command)
 	used := commandLimits{command: reader.ReadUint8()}
 	if used.command == commandWrite {
-		var posting Posting
-		if used.flags = posting.readFields(&reader, false); reader.Err() != nil {
+		var posting postings.Posting
+		if used.flags = posting.ReadFields(&reader, false); reader.Err() != nil {
 			return version.Latest
 		}
 		if len(posting.GetRightsRegions()) > 0 {
 			return version.V4
 		}
-		if posting.hasHoldOption(^KeepOpen) || posting.isSplitCapture() {
+		if posting.HasHoldOption(^postings.KeepOpen) || posting.IsSplitCapture() {
 			return version.V4
 		}
-		used.kind, used.nameEncoding = posting.Kind, nameEncoding(command[1]>>nameEncodingShift)
-		used.role, used.reason = posting.Role, toStoredReason(posting.Refusal)
+		used.kind, used.nameEncoding = posting.Kind, postings.NameEncoding(command[1]>>postings.NameEncodingShift)
+		used.role, used.reason = posting.Role, postings.ToStoredReason(posting.Refusal)
 	}
 	return used.getVersion()
 }
 
-// GetVersion returns the cluster version from which a posting of kind k may be made.
-func (k Kind) GetVersion() version.Number { return commandLimits{kind: k}.getVersion() }
+// GetKindVersion returns the cluster version from which a posting of kind k may be made.
+func GetKindVersion(k postings.Kind) version.Number { return commandLimits{kind: k}.getVersion() }
 
 // AppendVersion appends the command from which the shard applies the rules of number, which is at least version.V4.
 func AppendVersion(entry []byte, number version.Number) []byte {

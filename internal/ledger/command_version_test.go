@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/version"
 )
@@ -17,18 +18,18 @@ func TestCommandVersionCoversEveryEnumeration(t *testing.T) {
 		t.Helper()
 		require.Equal(t, isReleased, GetCommandVersion(command) == version.Negotiated, "command %x", command)
 	}
-	encodeWrite := func(posting Posting) []byte { return AppendWrite(nil, &Write{Posting: posting}) }
+	encodeWrite := func(posting postings.Posting) []byte { return AppendWrite(nil, &Write{Posting: posting}) }
 	for value := uint8(3); value < 64; value++ {
 		requireVersion(value <= 13, []byte{value})
-		requireVersion(value <= 3, encodeWrite(Posting{Kind: KindDeposit, Role: RepairRole(value)}))
-		if Kind(value) != kindEscape {
-			requireVersion(value <= 19, encodeWrite(Posting{Kind: Kind(value)}))
+		requireVersion(value <= 3, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Role: postings.RepairRole(value)}))
+		if postings.Kind(value) != postings.KindEscape {
+			requireVersion(value <= 19, encodeWrite(postings.Posting{Kind: postings.Kind(value)}))
 		}
 	}
 	for reason := range pb.Reason_name {
-		requireVersion(reason <= 11, encodeWrite(Posting{Kind: KindDeposit, Refusal: pb.Reason(reason)}))
+		requireVersion(reason <= 11, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Refusal: pb.Reason(reason)}))
 	}
-	flagged := encodeWrite(Posting{Kind: KindDeposit, LocalOnly: true, OpensFrozen: true})
+	flagged := encodeWrite(postings.Posting{Kind: postings.KindDeposit, LocalOnly: true, OpensFrozen: true})
 	requireVersion(true, flagged)
 	flagged[len(flagged)-3] |= 0x80 // The reserve and the payee count follow the flags.
 	requireVersion(false, flagged)

@@ -9,6 +9,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -27,20 +28,20 @@ type evidence struct {
 type evidenceItem struct {
 	// Both fields of segmentEntry are 0 for a hold that is read by its offset.
 	segmentEntry
-	arrival
+	postings.Arrival
 	// record is the stream record.
 	record []byte
 }
 
 func (i *evidenceItem) appendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, i.hash), i.link), uint64(i.previous))
-	return codec.AppendBytes(binary.AppendUvarint(append(buffer, byte(i.origin)), i.offset), i.record)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, i.hash), i.link), uint64(i.Previous))
+	return codec.AppendBytes(binary.AppendUvarint(append(buffer, byte(i.Origin)), i.Offset), i.record)
 }
 
 func readEvidenceItem(reader *codec.Reader) evidenceItem {
 	return evidenceItem{
 		segmentEntry{reader.ReadUint64(), reader.ReadUvarint(math.MaxUint64)},
-		arrival{link(reader.ReadUvarint(storage.MaxIndexValue)), int(reader.ReadUint8()), reader.ReadUvarint(math.MaxUint64)},
+		postings.Arrival{Previous: postings.Link(reader.ReadUvarint(storage.MaxIndexValue)), Origin: int(reader.ReadUint8()), Offset: reader.ReadUvarint(math.MaxUint64)},
 		reader.ReadBytes(),
 	}
 }
@@ -54,43 +55,43 @@ func (e *evidence) appendLinks(links []uint64, key historyKey) []uint64 {
 	return links
 }
 
-func (r *Record) decodeItem(item *evidenceItem) error {
-	r.arrival = item.arrival
-	return r.decodeStreamRecord(item.record)
+func decodeItem(r *postings.Record, item *evidenceItem) error {
+	r.Arrival = item.Arrival
+	return r.DecodeStreamRecord(item.record)
 }
 
 // readCandidate reads one of l.candidates.
-func (l *Ledger) readCandidate(candidate uint64, record *Record) error {
+func (l *Ledger) readCandidate(candidate uint64, record *postings.Record) error {
 	items := l.archivedItems
 	if l.evidence.isApplying {
 		items = l.evidence.items
 	}
 	if index := slices.IndexFunc(items, func(item evidenceItem) bool { return item.link == candidate }); index >= 0 {
-		return record.decodeItem(&items[index])
+		return decodeItem(record, &items[index])
 	}
-	return l.readRecord(link(candidate), record)
+	return l.readRecord(postings.Link(candidate), record)
 }
 
 // readOwnPosting reads the posting at offset in this region's stream, and collects it if it is below the horizon.
-func (l *Ledger) readOwnPosting(offset uint64, record *Record) (err error) {
-	items, item := l.retainedHolds.current, evidenceItem{arrival: arrival{origin: l.options.Region, offset: offset}}
+func (l *Ledger) readOwnPosting(offset uint64, record *postings.Record) (err error) {
+	items, item := l.retainedHolds.current, evidenceItem{Arrival: postings.Arrival{Origin: l.options.Region, Offset: offset}}
 	if l.evidence.isApplying {
 		items = l.evidence.items
 	}
-	if index := slices.IndexFunc(items, func(other evidenceItem) bool { return other.origin == item.origin && other.offset == offset }); index >= 0 {
+	if index := slices.IndexFunc(items, func(other evidenceItem) bool { return other.Origin == item.Origin && other.Offset == offset }); index >= 0 {
 		item.record = items[index].record
-	} else if offset >= l.origins[item.origin].length {
+	} else if offset >= l.origins[item.Origin].length {
 		return fmt.Errorf("%w: there is no posting at offset %d", ErrInvariant, offset)
-	} else if item.record, err = l.readStreamRecord(item.arrival); err != nil {
+	} else if item.record, err = l.readStreamRecord(item.Arrival); err != nil {
 		return err
 	}
 	if l.evidence.isCollecting && offset < l.GetOwnStreamEnd(l.evidence.horizon) {
 		l.evidence.items = append(l.evidence.items, item)
 	}
-	return record.decodeItem(&item)
+	return decodeItem(record, &item)
 }
 
-func (l *Ledger) readStreamRecord(position arrival) ([]byte, error) {
+func (l *Ledger) readStreamRecord(position postings.Arrival) ([]byte, error) {
 	records, err := l.readStreamRecords(position, typicalRecordSize)
 	_, size := stream.SplitRecord(records)
 	return records[:size], err
@@ -101,8 +102,8 @@ func (l *Ledger) loadItems(hash uint64, links []uint64) (items []evidenceItem, m
 	for _, target := range links {
 		item := evidenceItem{segmentEntry: segmentEntry{hash, target}}
 		var err error
-		if item.arrival, err = l.readArrival(link(target)); err == nil {
-			item.record, err = l.readStreamRecord(item.arrival)
+		if item.Arrival, err = l.readArrival(postings.Link(target)); err == nil {
+			item.record, err = l.readStreamRecord(item.Arrival)
 		}
 		if missErr = archive.SelectError(missErr, err); err == nil {
 			items = append(items, item)
@@ -151,7 +152,7 @@ func (l *Ledger) applyEvidence(reader *codec.Reader) error {
 	l.evidence.items = nil
 	for count := reader.ReadUvarint(math.MaxUint32); count > 0 && reader.Err() == nil; count-- {
 		item := readEvidenceItem(reader)
-		if item.origin >= len(l.origins) {
+		if item.Origin >= len(l.origins) {
 			reader.Fail()
 		}
 		l.evidence.items = append(l.evidence.items, item)
@@ -172,16 +173,16 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 	err := l.findCandidates(newPaymentKey(idHash, region, &write.PaymentName))
 	var relatedErr error
 	switch {
-	case write.Kind == KindOpening && write.OpensFrozen:
+	case write.Kind == postings.KindOpening && write.OpensFrozen:
 		relatedErr = l.findCandidates(newPaymentKey(idHash, region, &openingFreezeName))
-	case write.Kind == KindHold:
+	case write.Kind == postings.KindHold:
 		relatedErr = l.lookUpHold(write, []byte(write.PaymentName.String()))
-	case write.Kind.followsHold():
+	case write.Kind.FollowsHold():
 		relatedErr = l.lookUpHold(write, write.GetRelatedName())
-	case write.Kind == KindRefund:
+	case write.Kind == postings.KindRefund:
 		relatedErr = l.lookUpRefunds(*write)
-	case write.Kind.changesFreezes():
-		var freezes []Freeze
+	case write.Kind.ChangesFreezes():
+		var freezes []postings.Freeze
 		if named, isNamed := write.GetNamedFreeze(); isNamed {
 			freezes = append(freezes, named)
 		}
@@ -189,7 +190,7 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 			freezes = append(freezes, write.Answer.LiftedFreezes...)
 		}
 		for _, freeze := range freezes {
-			relatedErr = cmp.Or(relatedErr, l.findCandidates(newPaymentKey(idHash, freeze.Origin, new(NewName([]byte(freeze.Name))))))
+			relatedErr = cmp.Or(relatedErr, l.findCandidates(newPaymentKey(idHash, freeze.Origin, new(postings.NewName([]byte(freeze.Name))))))
 		}
 	}
 	return cmp.Or(err, relatedErr)
@@ -205,7 +206,7 @@ func (l *Ledger) lookUpHold(write *Write, holdName []byte) error {
 		_, err = l.isVoidedByRestore(&hold)
 	}
 	key, _ := l.accounts.find(write.AccountID)
-	sibling := Posting{Kind: KindVoid, Account: key, Detail: AppendVoidDetail(nil, string(holdName), 0)}
+	sibling := postings.Posting{Kind: postings.KindVoid, Account: key, Detail: postings.AppendVoidDetail(nil, string(holdName), 0)}
 	return cmp.Or(err, l.findCandidates(newExpiryKey(&sibling, l.options.Region)))
 }
 
@@ -214,7 +215,7 @@ func (l *Ledger) lookUpRefunds(refund Write) (err error) {
 	if refund.Account, exists = l.accounts.find(refund.AccountID); !exists {
 		return nil
 	}
-	if _, err = l.findLastFollowUp(&refund.Posting, l.options.Region, 0, new(Record)); err == nil && l.replay != nil {
+	if _, err = l.findLastFollowUp(&refund.Posting, l.options.Region, 0, new(postings.Record)); err == nil && l.replay != nil {
 		_, err = l.sumRefunds(&refund)
 	}
 	return err

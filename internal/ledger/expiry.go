@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/walltime"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -37,7 +38,7 @@ type expiryClock struct {
 	// mayLag is the walltime.Reading.MayLag of the entry that is being applied.
 	mayLag bool
 	// searchStarts is, by findPostponement, at or before its first open hold. It is a cache, and is not replicated.
-	searchStarts [maxPostponements + 1]OpenHold
+	searchStarts [maxPostponements + 1]postings.OpenHold
 }
 
 // AppendTime appends the commands that set the shard's clocks. Their size does not depend on reading.
@@ -101,7 +102,7 @@ func (c *expiryClock) addPostponement(added *wire.Postponement) {
 }
 
 // observeHold is called with each new hold of this region.
-func (c *expiryClock) observeHold(hold OpenHold) {
+func (c *expiryClock) observeHold(hold postings.OpenHold) {
 	if c.pending == nil {
 		return
 	}
@@ -114,9 +115,9 @@ func (c *expiryClock) observeHold(hold OpenHold) {
 // restartLaggingHolds replaces the postponements, which no stream holds, after a restore. It sets the expiry clock back to
 // the oldest open hold whose deadline may lag, so that the next agreed time gives each such hold its whole timeout again.
 func (l *Ledger) restartLaggingHolds() (err error) {
-	var lagging []OpenHold
+	var lagging []postings.OpenHold
 	oldest := l.clock
-	l.openHolds.Ascend(func(open OpenHold) bool {
+	l.openHolds.Ascend(func(open postings.OpenHold) bool {
 		var hold Hold
 		if hold, err = l.readOwnHold(open.Offset); err == nil && !hold.GetProgress().HasAgreedDate {
 			lagging, oldest = append(lagging, open), min(oldest, hold.Timestamp)
@@ -126,7 +127,7 @@ func (l *Ledger) restartLaggingHolds() (err error) {
 	if len(lagging) > 0 {
 		l.expiry = expiryClock{time: oldest, pending: new(wire.Postponement)}
 	}
-	slices.SortFunc(lagging, func(a, b OpenHold) int { return cmp.Compare(a.Offset, b.Offset) })
+	slices.SortFunc(lagging, func(a, b postings.OpenHold) int { return cmp.Compare(a.Offset, b.Offset) })
 	for _, open := range lagging {
 		l.expiry.observeHold(open)
 	}
@@ -134,7 +135,7 @@ func (l *Ledger) restartLaggingHolds() (err error) {
 }
 
 // findPostponement returns the index of the postponement of hold plus 1, or 0 if it has none.
-func (c *expiryClock) findPostponement(hold OpenHold) int {
+func (c *expiryClock) findPostponement(hold postings.OpenHold) int {
 	return 1 + slices.IndexFunc(c.postponements, func(postponement *wire.Postponement) bool {
 		return postponement.StartOffset <= hold.Offset && hold.Offset < postponement.EndOffset
 	})
@@ -148,7 +149,7 @@ func (c *expiryClock) getDelay(number int) uint64 {
 	return c.postponements[number-1].Delay
 }
 
-func (l *Ledger) isHoldDue(hold OpenHold) bool {
+func (l *Ledger) isHoldDue(hold postings.OpenHold) bool {
 	return l.getExpiryTime() >= hold.Deadline+l.expiry.getDelay(l.expiry.findPostponement(hold))
 }
 
@@ -174,7 +175,7 @@ func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horiz
 func (l *Ledger) visitDueHolds(now cut.Timestamp, limit int, visit func(offset uint64) (isAccepted bool)) {
 	for number := 0; number <= len(l.expiry.postponements) && limit > 0; number++ {
 		start, delay, hasVisited, skippedCount := &l.expiry.searchStarts[number], l.expiry.getDelay(number), false, 0
-		l.openHolds.AscendGreaterOrEqual(*start, func(hold OpenHold) bool {
+		l.openHolds.AscendGreaterOrEqual(*start, func(hold postings.OpenHold) bool {
 			if hold.Deadline+delay > now {
 				return false
 			}

@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/walltime"
 )
 
@@ -38,7 +39,7 @@ func TestExpiryIgnoresTheTimestampsOfAnotherRegion(t *testing.T) {
 
 func TestHoldsNeverExpireEarlyWhenTheExpiryClockJumps(t *testing.T) {
 	c, random := newFundedCluster(t), rand.New(rand.NewPCG(1, 0))
-	c.requireConfirmed(us, newWrite(KindDeposit, alice, "funds", 10_000, nil))
+	c.requireConfirmed(us, newWrite(postings.KindDeposit, alice, "funds", 10_000, nil))
 	trueTime, deadlines, mostPostponements := c.now+cut.Timestamp(time.Second), map[string]cut.Timestamp{}, 0
 	for step := range 1000 {
 		reading := walltime.Reading{Elapsed: time.Duration(random.Int64N(int64(time.Second)))}
@@ -57,7 +58,7 @@ func TestHoldsNeverExpireEarlyWhenTheExpiryClockJumps(t *testing.T) {
 		for name, deadline := range deadlines {
 			var hold Hold
 			_, err := target.FindHold([]byte(alice), us, []byte(name), &hold)
-			if require.NoError(t, err); hold.Last.Kind == KindExpiry {
+			if require.NoError(t, err); hold.Last.Kind == postings.KindExpiry {
 				require.GreaterOrEqual(t, trueTime, deadline, "hold %s", name)
 				delete(deadlines, name)
 			} else {
@@ -75,13 +76,13 @@ func TestHoldsNeverExpireEarlyWhenTheExpiryClockJumps(t *testing.T) {
 func TestManyPostponedHoldsDoNotBlockALaterOne(t *testing.T) {
 	const postponedCount = 2*maxSkippedHolds + 1
 	c := newFundedCluster(t)
-	c.requireConfirmed(us, newWrite(KindDeposit, alice, "funds", postponedCount, nil))
+	c.requireConfirmed(us, newWrite(postings.KindDeposit, alice, "funds", postponedCount, nil))
 	c.applyReading(walltime.Reading{Elapsed: time.Second}, 0)
 	for index := range postponedCount {
 		c.requireConfirmed(us, newHold(alice, fmt.Sprint(index), shop, 1))
 	}
 	c.applyReading(walltime.Reading{Agreed: c.now + uint64(time.Hour)}, 0)
-	c.requireConfirmed(us, newWrite(KindHold, alice, "short", 1, AppendHoldDetail(nil, time.Second, []*pb.Payee{{To: shop}})))
+	c.requireConfirmed(us, newWrite(postings.KindHold, alice, "short", 1, postings.AppendHoldDetail(nil, time.Second, []*pb.Payee{{To: shop}})))
 	for range 4 {
 		c.applyReading(walltime.Reading{Agreed: c.now + uint64(time.Second)}, 10)
 	}

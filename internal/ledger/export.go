@@ -3,6 +3,7 @@ package ledger
 import (
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -53,20 +54,20 @@ func (s *StreamSummary) Extend(data []byte, regionCount int) (size int, err erro
 			return size, nil
 		}
 		record := data[size:][:recordSize]
-		if expected = s.End.AppendRecord(expected[:0], payload); string(expected) != string(record) && !hasDeclaredHash(payload) {
+		if expected = s.End.AppendRecord(expected[:0], payload); string(expected) != string(record) && !postings.HasDeclaredHash(payload) {
 			return size, stream.ErrFork
 		}
 		switch {
-		case len(payload) < headerSize:
+		case len(payload) < postings.HeaderSize:
 			return size, codec.ErrMalformed
-		case isMarker(payload):
-			marker, err := decodeMarker(payload, regionCount)
+		case postings.IsMarker(payload):
+			marker, err := postings.DecodeMarker(payload, regionCount)
 			if err != nil {
 				return size, err
 			}
 			s.Marker = marker
 		default:
-			s.Latest = max(s.Latest, GetTimestamp(payload))
+			s.Latest = max(s.Latest, postings.GetTimestamp(payload))
 		}
 		s.End, size = s.End.Advance(record), size+recordSize
 	}
@@ -88,9 +89,9 @@ type StreamTrimmer struct {
 // Trim appends to output what it keeps of the next records.
 func (t *StreamTrimmer) Trim(output, records []byte) ([]byte, error) {
 	err := stream.VisitRecords(records, func(payload []byte) error {
-		isKept := GetTimestamp(payload) <= t.Cut.Vector[t.Origin]
-		if isMarker(payload) {
-			marker, err := decodeMarker(payload, t.RegionCount)
+		isKept := postings.GetTimestamp(payload) <= t.Cut.Vector[t.Origin]
+		if postings.IsMarker(payload) {
+			marker, err := postings.DecodeMarker(payload, t.RegionCount)
 			if err != nil {
 				return err
 			}
@@ -106,7 +107,7 @@ func (t *StreamTrimmer) Trim(output, records []byte) ([]byte, error) {
 
 // Finish returns the last record, which is the marker of the cut.
 func (t *StreamTrimmer) Finish() []byte {
-	return t.appendRecord(nil, appendMarker(nil, &t.Cut, t.Origin, t.RegionCount))
+	return t.appendRecord(nil, postings.AppendMarker(nil, &t.Cut, t.Origin, t.RegionCount))
 }
 
 func (t *StreamTrimmer) appendRecord(output, payload []byte) []byte {

@@ -6,22 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 )
-
-// GetFeedCorrection returns the amount of a feed correction, or 0 if p is none.
-//
-// The feed lists a payment's credits as the payees of its debit, but a summary covers one shard. So it includes credits
-// that a surviving debit lists too, and hides the debits of credits that survive. A feed correction is the difference for one
-// account. It is stored as a grant of nothing, which has no effect at any cluster version, with the amount in Derived.
-func (p *Posting) GetFeedCorrection() int64 {
-	if p.Kind != KindGrant {
-		return 0
-	}
-	amount, _ := binary.Varint(p.Derived)
-	return amount
-}
 
 // postFeedCorrections makes the payees and corrections in the region's streams add up to their credits.
 func (r *Rebuilder) postFeedCorrections() error {
@@ -40,9 +28,9 @@ func (r *Rebuilder) postFeedCorrections() error {
 		if !found {
 			return fmt.Errorf("%w: the payee %q of a debit is unknown", ErrInvariant, accountID)
 		}
-		for _, amount := range splitSum(unlisted[accountID]) {
+		for _, amount := range postings.SplitSum(unlisted[accountID]) {
 			l.clock++
-			if err := l.appendPosting(&Posting{Kind: KindGrant, Timestamp: l.clock, Account: key, Derived: binary.AppendVarint(nil, amount)}); err != nil {
+			if err := l.appendPosting(&postings.Posting{Kind: postings.KindGrant, Timestamp: l.clock, Account: key, Derived: binary.AppendVarint(nil, amount)}); err != nil {
 				return err
 			}
 		}
@@ -62,15 +50,15 @@ func (l *Ledger) addUnlistedCredits(unlisted map[string]money.Sum) error {
 			return err
 		}
 		offset += uint64(len(records))
-		err = VisitStreamPostings(records, func(posting *Posting) {
+		err = postings.VisitStreamPostings(records, func(posting *postings.Posting) {
 			switch {
-			case posting.IsRefused() || posting.Kind == KindHold:
-			case posting.Kind == KindCredit:
+			case posting.IsRefused() || posting.Kind == postings.KindHold:
+			case posting.Kind == postings.KindCredit:
 				addAmount(l.GetAccountID(posting.Account), posting.Amount)
-			case posting.Kind == KindGrant:
+			case posting.Kind == postings.KindGrant:
 				addAmount(l.GetAccountID(posting.Account), -posting.GetFeedCorrection())
 			default:
-				posting.visitPayees(func(payeeID []byte, amount int64) { addAmount(payeeID, -amount) })
+				posting.VisitPayees(func(payeeID []byte, amount int64) { addAmount(payeeID, -amount) })
 			}
 		})
 		if err != nil {

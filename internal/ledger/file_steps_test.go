@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 func TestPacedCheckpointHasTheStateAtItsStart(t *testing.T) {
@@ -22,7 +24,7 @@ func TestPacedCheckpointHasTheStateAtItsStart(t *testing.T) {
 	fillBlocks := func() {
 		for range 500 {
 			depositCount++
-			c.requireConfirmed(us, newWrite(KindDeposit, bob, fmt.Sprint(depositCount), 1, nil))
+			c.requireConfirmed(us, newWrite(postings.KindDeposit, bob, fmt.Sprint(depositCount), 1, nil))
 		}
 		require.NoError(t, target.scheduler.RunAll())
 	}

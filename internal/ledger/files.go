@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -103,13 +104,13 @@ func (l *Ledger) planReplay() {
 	l.indexed = max(l.indexed, l.countArchivedArrivals(l.archive.deletedCount))
 	l.replayed, l.images.imaged = min(l.indexed, l.replayed), imagedPostings{}
 	if (l.images.isLoading || l.CountAccounts() > 0) && l.indexed < l.GetArrivalCount() {
-		l.images.imaged = imagedPostings{counts: map[AccountKey]uint64{}, next: l.indexed, end: l.GetArrivalCount()}
+		l.images.imaged = imagedPostings{counts: map[postings.AccountKey]uint64{}, next: l.indexed, end: l.GetArrivalCount()}
 	}
 }
 
 // imagedPostings counts, for each account with an anchor, the postings that the loaded image includes and the index does not.
 type imagedPostings struct {
-	counts map[AccountKey]uint64
+	counts map[postings.AccountKey]uint64
 	// The arrivals from next to end are not counted yet.
 	next, end uint64
 }
@@ -117,12 +118,12 @@ type imagedPostings struct {
 // countImagedPostings examines at most limit more arrivals.
 func (l *Ledger) countImagedPostings(limit int) error {
 	imaged := &l.images.imaged
-	return l.scanArrivals(imaged.next, min(uint64(limit), imaged.end-imaged.next), func(record *Record) error {
+	return l.scanArrivals(imaged.next, min(uint64(limit), imaged.end-imaged.next), func(record *postings.Record) error {
 		if imaged.next++; record.IsRefused() || !l.HasAccount(record.Account) {
 			return nil
 		}
 		account := l.accounts.getRow(record.Account)
-		if account.getNewest() >= link(imaged.next) && account.getPostingCount() >= anchorInterval {
+		if account.getNewest() >= postings.Link(imaged.next) && account.getPostingCount() >= anchorInterval {
 			imaged.counts[record.Account]++
 		}
 		return nil
@@ -230,19 +231,19 @@ func (l *Ledger) replayArrivals(limit int) error {
 		return err
 	}
 	imagedCounts := l.images.imaged.counts
-	return l.scanArrivals(l.replayed, min(uint64(limit), l.GetArrivalCount()-l.replayed), func(record *Record) error {
+	return l.scanArrivals(l.replayed, min(uint64(limit), l.GetArrivalCount()-l.replayed), func(record *postings.Record) error {
 		account, err := l.resolveAccount(record)
 		switch {
 		case err != nil:
 			return err
 		case account == nil:
 		case uint64(account.getNewest()) <= l.replayed:
-			record.ordinal = account.getPostingCount() + 1
+			record.Ordinal = account.getPostingCount() + 1
 		case l.replayed < l.indexed || account.getPostingCount() < anchorInterval:
-			record.ordinal = 1 // It matters only that no anchor is added.
+			record.Ordinal = 1 // It matters only that no anchor is added.
 		default:
 			imagedCounts[record.Account]--
-			record.ordinal = account.getPostingCount() - imagedCounts[record.Account]
+			record.Ordinal = account.getPostingCount() - imagedCounts[record.Account]
 		}
 		return l.deriveState(record, account)
 	})

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -47,43 +48,28 @@ func NewGap(origin, regionCount int, net *Net) (*Gap, error) {
 // RemoveRecords shortens the gap by surviving records at its start.
 func (g *Gap) RemoveRecords(records []byte) error {
 	g.start = g.start.Advance(records)
-	return VisitStreamPostings(records, func(posting *Posting) {
-		if posting.IsRefused() || !posting.isSummable() {
+	return postings.VisitStreamPostings(records, func(posting *postings.Posting) {
+		if posting.IsRefused() || !posting.IsSummable() {
 			return
 		}
 		first := getFirstCell(posting.Account, 2*g.regionCount)
-		posting.visitChanges(g.origin, func(region int, share, held int64) {
+		posting.VisitChanges(g.origin, func(region int, share, held int64) {
 			shareCell, heldCell := first+cell(region), first+cell(g.regionCount+region)
 			g.sums[shareCell], g.sums[heldCell] = g.sums[shareCell].AddAmount(-share), g.sums[heldCell].AddAmount(-held)
 		})
 		if posting.IsSummary() {
-			g.totals.paymentCount += addSummaryTotals(g.totals.inflows, posting, -1)
-		} else if posting.isPayment() {
+			g.totals.paymentCount += postings.AddSummaryTotals(g.totals.inflows, posting, -1)
+		} else if posting.IsPayment() {
 			g.totals.paymentCount--
 		}
-		if key := accountInflow + inflowKey(posting.Account); posting.isExternal() {
+		if key := accountInflow + inflowKey(posting.Account); posting.IsExternal() {
 			g.totals.inflows[key] = g.totals.inflows[key].AddAmount(-posting.GetBalanceChange())
 		}
 	})
 }
 
-// VisitStreamPostings calls visit with each posting among whole stream records.
-func VisitStreamPostings(records []byte, visit func(posting *Posting)) error {
-	var posting Posting
-	return stream.VisitRecords(records, func(payload []byte) error {
-		if len(payload) >= headerSize && (isMarker(payload) || isPadding(payload)) {
-			return nil
-		}
-		err := posting.Decode(payload)
-		if err == nil {
-			visit(&posting)
-		}
-		return err
-	})
-}
-
 // OpeningTable describes the openings of one shard, by account.
-type OpeningTable map[AccountKey]openingEntry
+type OpeningTable map[postings.AccountKey]openingEntry
 
 type openingEntry struct {
 	timestamp cut.Timestamp
@@ -92,9 +78,9 @@ type openingEntry struct {
 
 // AddRecords adds the openings among whole stream records.
 func (t OpeningTable) AddRecords(records []byte) error {
-	return VisitStreamPostings(records, func(posting *Posting) {
-		if posting.Kind == KindOpening && !posting.IsRefused() {
-			t[posting.Account] = openingEntry{posting.Timestamp, posting.getCurrency()}
+	return postings.VisitStreamPostings(records, func(posting *postings.Posting) {
+		if posting.Kind == postings.KindOpening && !posting.IsRefused() {
+			t[posting.Account] = openingEntry{posting.Timestamp, posting.GetCurrency()}
 		}
 	})
 }
@@ -135,25 +121,27 @@ func (g *Gap) BuildFiller(openings OpeningTable, lastCut, nextCut *cut.Cut) ([]b
 
 // listPostings returns postings with the gap's effect on the accounts. The origin's own accounts come last, in the order of
 // their openings, which may be in the gap.
-func (g *Gap) listPostings() (postings []Posting) {
-	keys := map[AccountKey]bool{}
+func (g *Gap) listPostings() (postingList []postings.Posting) {
+	keys := map[postings.AccountKey]bool{}
 	for target := range g.sums {
 		key, _ := splitCell(target, 2*g.regionCount)
 		keys[key] = true
 	}
-	getRank := func(key AccountKey) int { return (key.GetOwner() + g.regionCount - g.origin - 1) % g.regionCount }
-	for _, key := range slices.SortedFunc(maps.Keys(keys), func(a, b AccountKey) int { return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a, b)) }) {
-		postings = append(postings, g.listAccountPostings(key)...)
+	getRank := func(key postings.AccountKey) int {
+		return (key.GetOwner() + g.regionCount - g.origin - 1) % g.regionCount
 	}
-	return postings
+	for _, key := range slices.SortedFunc(maps.Keys(keys), func(a, b postings.AccountKey) int { return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a, b)) }) {
+		postingList = append(postingList, g.listAccountPostings(key)...)
+	}
+	return postingList
 }
 
 // listAccountPostings puts the postings that raise the origin's share first, so that it is never negative.
-func (g *Gap) listAccountPostings(key AccountKey) []Posting {
-	var raising, lowering []Posting
-	addPosting := func(kind Kind, amount int64, detail []byte, raisesShare bool) {
+func (g *Gap) listAccountPostings(key postings.AccountKey) []postings.Posting {
+	var raising, lowering []postings.Posting
+	addPosting := func(kind postings.Kind, amount int64, detail []byte, raisesShare bool) {
 		// No cut at or past the floor lacks a cause of the lost postings, and no region has adopted one below it.
-		posting := Posting{Kind: kind, Timestamp: g.totals.floor, Account: key, Amount: amount, Detail: detail}
+		posting := postings.Posting{Kind: kind, Timestamp: g.totals.floor, Account: key, Amount: amount, Detail: detail}
 		if raisesShare {
 			raising = append(raising, posting)
 		} else {
@@ -165,7 +153,7 @@ func (g *Gap) listAccountPostings(key AccountKey) []Posting {
 	balance, granted, grantedTotal := held, make([]int64, g.regionCount), int64(0)
 	addGrant := func() {
 		if grantedTotal > 0 {
-			addPosting(KindGrant, grantedTotal, appendShareList(nil, granted), false)
+			addPosting(postings.KindGrant, grantedTotal, postings.AppendShareList(nil, granted), false)
 		}
 		granted, grantedTotal = make([]int64, g.regionCount), 0
 	}
@@ -174,7 +162,7 @@ func (g *Gap) listAccountPostings(key AccountKey) []Posting {
 		if balance = balance.Add(share); region == g.origin {
 			continue
 		}
-		for _, amount := range splitSum(share) {
+		for _, amount := range postings.SplitSum(share) {
 			if amount > math.MaxInt64-grantedTotal {
 				addGrant()
 			}
@@ -182,67 +170,58 @@ func (g *Gap) listAccountPostings(key AccountKey) []Posting {
 		}
 	}
 	addGrant()
-	heldChanges := splitSum(held)
-	for _, amount := range splitSum(balance) {
-		var detail summaryDetail
+	heldChanges := postings.SplitSum(held)
+	for _, amount := range postings.SplitSum(balance) {
+		var detail postings.SummaryDetail
 		// With equal signs, the change of the share cannot overflow.
 		if len(heldChanges) > 0 && (heldChanges[0] < 0) == (amount < 0) {
-			detail.held, heldChanges = heldChanges[0], heldChanges[1:]
+			detail.Held, heldChanges = heldChanges[0], heldChanges[1:]
 		}
 		if amount > 0 {
-			addPosting(KindSummaryCredit, amount, detail.encodeFields(), amount > detail.held)
+			addPosting(postings.KindSummaryCredit, amount, detail.EncodeFields(), amount > detail.Held)
 		} else {
-			addPosting(KindSummaryDebit, -amount, detail.encodeFields(), amount > detail.held)
+			addPosting(postings.KindSummaryDebit, -amount, detail.EncodeFields(), amount > detail.Held)
 		}
 	}
 	for _, amount := range heldChanges {
-		addPosting(KindSummaryCredit, 0, (&summaryDetail{held: amount}).encodeFields(), amount < 0)
+		addPosting(postings.KindSummaryCredit, 0, (&postings.SummaryDetail{Held: amount}).EncodeFields(), amount < 0)
 	}
 	return append(raising, lowering...)
 }
 
-// splitSum returns the fewest amounts that add up to sum.
-func splitSum(sum money.Sum) (amounts []int64) {
-	for sum != (money.Sum{}) {
-		amount := max(sum.Clamp(), -math.MaxInt64)
-		amounts, sum = append(amounts, amount), sum.AddAmount(-amount)
-	}
-	return amounts
-}
-
 // addTotals stores the gap's change of the audit's totals in the first summary. If postings has none, it adds one, which also
 // marks the gap for MayBeSummarized.
-func (g *Gap) addTotals(postings []Posting, openings OpeningTable, nextCut *cut.Cut, isDense bool) ([]Posting, error) {
-	index := slices.IndexFunc(postings, func(posting Posting) bool { return posting.IsSummary() })
+func (g *Gap) addTotals(postingList []postings.Posting, openings OpeningTable, nextCut *cut.Cut, isDense bool) ([]postings.Posting, error) {
+	index := slices.IndexFunc(postingList, func(posting postings.Posting) bool { return posting.IsSummary() })
 	for owner := 0; index < 0 && owner < g.regionCount; owner++ {
-		key := newAccountKey(owner, 0)
+		key := postings.NewAccountKey(owner, 0)
 		opening, found := openings[key]
 		if found && opening.timestamp <= g.totals.floor && (owner == g.origin || opening.timestamp <= nextCut.Vector[owner]) {
-			postings, index = append(postings, Posting{Kind: KindSummaryCredit, Timestamp: g.totals.floor, Account: key}), len(postings)
+			postingList, index = append(postingList, postings.Posting{Kind: postings.KindSummaryCredit, Timestamp: g.totals.floor, Account: key}), len(postingList)
 		}
 	}
 	if index < 0 {
-		return postings, nil // The origin knew no account of the shard.
+		return postingList, nil // The origin knew no account of the shard.
 	}
-	detail := postings[index].getSummaryDetail()
-	detail.paymentCount, detail.inflows = g.totals.paymentCount, map[money.Currency]money.Sum{}
+	detail := postingList[index].GetSummaryDetail()
+	detail.PaymentCount, detail.Inflows = g.totals.paymentCount, map[money.Currency]money.Sum{}
 	for key, inflow := range g.totals.inflows {
 		currency := money.Currency(key)
 		if key >= accountInflow {
-			opening, found := openings[AccountKey(key)]
+			opening, found := openings[postings.AccountKey(key)]
 			if !found {
-				return nil, fmt.Errorf("a net change has an inflow to account %d, whose opening is in no source", AccountKey(key))
+				return nil, fmt.Errorf("a net change has an inflow to account %d, whose opening is in no source", postings.AccountKey(key))
 			}
 			currency = opening.currency
 		}
-		detail.inflows[currency] = detail.inflows[currency].Add(inflow)
+		detail.Inflows[currency] = detail.Inflows[currency].Add(inflow)
 	}
 	if isDense {
-		markExternalSummaries(postings, openings, &detail)
+		markExternalSummaries(postingList, openings, &detail)
 	}
-	maps.DeleteFunc(detail.inflows, func(_ money.Currency, inflow money.Sum) bool { return inflow == money.Sum{} })
-	postings[index].Detail = detail.encodeFields()
-	return postings, nil
+	maps.DeleteFunc(detail.Inflows, func(_ money.Currency, inflow money.Sum) bool { return inflow == money.Sum{} })
+	postingList[index].Detail = detail.EncodeFields()
+	return postingList, nil
 }
 
 // maxSearchedSummaries is the number of summaries of one currency whose subsets markExternalSummaries tries. The rest follow the last.
@@ -250,10 +229,10 @@ const maxSearchedSummaries = 14
 
 // markExternalSummaries changes the kind of the summaries whose amounts best explain the inflows in totals, and subtracts
 // them from totals. A gap with one record per account, which has no spare bytes, then has no inflow left to store.
-func markExternalSummaries(postings []Posting, openings OpeningTable, totals *summaryDetail) {
-	byCurrency := map[money.Currency][]*Posting{}
-	for index := range postings {
-		if posting := &postings[index]; posting.IsSummary() && posting.Amount > 0 && len(posting.Detail) == 0 {
+func markExternalSummaries(postingList []postings.Posting, openings OpeningTable, totals *postings.SummaryDetail) {
+	byCurrency := map[money.Currency][]*postings.Posting{}
+	for index := range postingList {
+		if posting := &postingList[index]; posting.IsSummary() && posting.Amount > 0 && len(posting.Detail) == 0 {
 			currency := openings[posting.Account].currency
 			byCurrency[currency] = append(byCurrency[currency], posting)
 		}
@@ -264,7 +243,7 @@ func markExternalSummaries(postings []Posting, openings OpeningTable, totals *su
 			bit := min(index, len(changes)-1)
 			changes[bit] = changes[bit].AddAmount(-summary.GetBalanceChange())
 		}
-		inflow, bestSubset, bestCost := totals.inflows[currency], 0, math.MaxInt
+		inflow, bestSubset, bestCost := totals.Inflows[currency], 0, math.MaxInt
 		for subset := range 1 << len(changes) {
 			rest := inflow
 			for bit, change := range changes {
@@ -275,29 +254,17 @@ func markExternalSummaries(postings []Posting, openings OpeningTable, totals *su
 			// Among equal sizes, the larger subset explains more of the payment count.
 			cost := -bits.OnesCount(uint(subset))
 			if rest != (money.Sum{}) {
-				cost += len(appendSum(nil, rest)) * maxSearchedSummaries
+				cost += len(postings.AppendSum(nil, rest)) * maxSearchedSummaries
 			}
 			if cost < bestCost {
-				totals.inflows[currency], bestSubset, bestCost = rest, subset, cost
+				totals.Inflows[currency], bestSubset, bestCost = rest, subset, cost
 			}
 		}
 		for index, summary := range summaries {
 			if bestSubset>>min(index, len(changes)-1)&1 == 1 {
-				summary.Kind += KindSummaryDeposit - KindSummaryCredit
-				totals.paymentCount--
+				summary.Kind += postings.KindSummaryDeposit - postings.KindSummaryCredit
+				totals.PaymentCount--
 			}
 		}
 	}
-}
-
-// FindFirstMarker returns the first marker among stream records, the last of which may be incomplete.
-func FindFirstMarker(records []byte, regionCount int) (marker cut.Cut, found bool, err error) {
-	for payload, size := stream.SplitRecord(records); len(payload) >= headerSize; payload, size = stream.SplitRecord(records) {
-		if isMarker(payload) {
-			marker, err = decodeMarker(payload, regionCount)
-			return marker, true, err
-		}
-		records = records[size:]
-	}
-	return marker, false, nil
 }

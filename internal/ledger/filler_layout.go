@@ -6,27 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
-// A padding record has the kind and timestamp 0, and then bytes without meaning. All have a length field of one byte.
-const (
-	shortRecordOverhead    = 1 + stream.HashSize
-	minDeclaredPaddingSize = shortRecordOverhead + headerSize
-	minPaddingSize         = minDeclaredPaddingSize + stream.HashSize
-	maxShortRecordSize     = shortRecordOverhead + 127
-)
-
 var errGapTooShort = errors.New("the lost records are shorter than their summaries")
-
-func isPadding(payload []byte) bool {
-	return len(payload) >= headerSize && payload[0]&^declaredHashBit == 0 && GetTimestamp(payload) == 0
-}
-
-// hasDeclaredHash reports whether payload is that of a well-formed record whose running hash is given, not computed.
-func hasDeclaredHash(payload []byte) bool {
-	return len(payload) >= headerSize && payload[0]&declaredHashBit != 0 && (isPadding(payload) || new(Posting).Decode(payload) == nil)
-}
 
 // keptRecord is a record of a gap that its net change carries verbatim. It keeps its running hash, which the audit's digest
 // covers. It also keeps containing offset, which net changes compare with record boundaries.
@@ -38,7 +22,7 @@ type keptRecord struct {
 // fillerLayout puts postings and padding into the spaces between the kept records of a gap.
 type fillerLayout struct {
 	stream.Backlog
-	pending []Posting
+	pending []postings.Posting
 	// isDense allows records that declare their running hash. They have no checksum, but they need no spare bytes, and a
 	// kept record can start early, which moves the rest of a space to the next one.
 	isDense bool
@@ -67,7 +51,7 @@ func (f *fillerLayout) buildRecords(kept []keptRecord, end stream.Cursor) ([]byt
 			isValid = isValid && f.isDense && f.getFreeSize(start) <= maxLead
 			f.appendWithHash(slices.Clone(payload), stream.GetHash(next.record))
 		}
-		if posting := new(Posting); posting.Decode(payload) == nil && posting.Kind == KindOpening {
+		if posting := new(postings.Posting); posting.Decode(payload) == nil && posting.Kind == postings.KindOpening {
 			delete(f.unopened, posting.Account)
 		}
 	}
@@ -80,7 +64,7 @@ func (f *fillerLayout) buildRecords(kept []keptRecord, end stream.Cursor) ([]byt
 
 // hasEffect is false for the summary that only marks a gap. That one comes last, and may be left out: a gap that is too short
 // for it holds no payment.
-func hasEffect(posting Posting) bool { return posting.Amount != 0 || len(posting.Detail) > 0 }
+func hasEffect(posting postings.Posting) bool { return posting.Amount != 0 || len(posting.Detail) > 0 }
 
 func (f *fillerLayout) getFreeSize(end stream.Cursor) int {
 	return int(int64(end.Offset - f.GetEnd().Offset))
@@ -88,7 +72,7 @@ func (f *fillerLayout) getFreeSize(end stream.Cursor) int {
 
 // appendWithHash appends a record that declares hash. It modifies payload.
 func (f *fillerLayout) appendWithHash(payload []byte, hash uint32) {
-	payload[0] |= declaredHashBit
+	payload[0] |= postings.DeclaredHashBit
 	f.Append(payload)
 	binary.LittleEndian.PutUint32(f.Records[len(f.Records)-stream.HashSize:], hash)
 }
@@ -96,7 +80,7 @@ func (f *fillerLayout) appendWithHash(payload []byte, hash uint32) {
 // fillSpace appends as many pending postings as fit before end, and then padding up to end. If postings remain, it leaves
 // up to maxLead bytes for them.
 func (f *fillerLayout) fillSpace(end stream.Cursor, maxLead int) {
-	var last *Posting
+	var last *postings.Posting
 	for f.selectNext(f.getFreeSize(end)) {
 		last, f.pending = &f.pending[0], f.pending[1:]
 		f.Append(last.AppendTo(nil))
@@ -107,31 +91,31 @@ func (f *fillerLayout) fillSpace(end stream.Cursor, maxLead int) {
 			return
 		}
 		if last == nil {
-			spareSize = max(spareSize, minDeclaredPaddingSize)
+			spareSize = max(spareSize, postings.MinDeclaredPaddingSize)
 		}
 	}
-	if last != nil && spareSize < minPaddingSize {
+	if last != nil && spareSize < postings.MinPaddingSize {
 		// The last posting takes the rest as its name, which a summary or a grant does not use.
 		f.Records = f.Records[:len(f.Records)-getRecordSize(last)]
-		last.PaymentName = Name{text: make([]byte, spareSize)}
-		namePosition := headerSize + 1
-		if last.Kind > kindEscape {
+		last.PaymentName = postings.Name{Text: make([]byte, spareSize)}
+		namePosition := postings.HeaderSize + 1
+		if last.Kind > postings.KindEscape {
 			namePosition++
 		}
 		f.appendReaching(last.AppendTo(nil), namePosition, spareSize, end.Hash)
 		return
 	}
-	for spareSize >= minDeclaredPaddingSize {
+	for spareSize >= postings.MinDeclaredPaddingSize {
 		size := spareSize
-		if size > maxShortRecordSize {
-			size = min(maxShortRecordSize, size-minPaddingSize)
+		if size > postings.MaxShortRecordSize {
+			size = min(postings.MaxShortRecordSize, size-postings.MinPaddingSize)
 		}
-		f.appendReaching(make([]byte, size-shortRecordOverhead), headerSize, size-minDeclaredPaddingSize, end.Hash)
+		f.appendReaching(make([]byte, size-postings.ShortRecordOverhead), postings.HeaderSize, size-postings.MinDeclaredPaddingSize, end.Hash)
 		spareSize -= size
 	}
 }
 
-func getRecordSize(posting *Posting) int {
+func getRecordSize(posting *postings.Posting) int {
 	return len(stream.Cursor{}.AppendRecord(nil, posting.AppendTo(nil)))
 }
 
@@ -158,13 +142,13 @@ func (f *fillerLayout) selectNext(freeSize int) bool {
 }
 
 // canAppend reports whether posting fits into freeSize bytes, so that the rest can be filled.
-func (f *fillerLayout) canAppend(posting *Posting, freeSize int) bool {
+func (f *fillerLayout) canAppend(posting *postings.Posting, freeSize int) bool {
 	_, isUnopened := f.unopened[posting.Account]
 	spareSize := freeSize - getRecordSize(posting)
 	// A longer name must not lengthen the length field.
 	canTakeRest := (spareSize >= stream.HashSize || (f.isDense && spareSize >= 0)) &&
-		(freeSize <= maxShortRecordSize || getRecordSize(posting) > maxShortRecordSize)
-	return !isUnopened && (spareSize >= minPaddingSize || canTakeRest)
+		(freeSize <= postings.MaxShortRecordSize || getRecordSize(posting) > postings.MaxShortRecordSize)
+	return !isUnopened && (spareSize >= postings.MinPaddingSize || canTakeRest)
 }
 
 // appendReaching appends a record that ends with hash. payload has spareSize bytes without meaning at position.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -47,7 +48,7 @@ func TestGapOfOneDepositIsRestored(t *testing.T) {
 	for nameLength := 1; nameLength <= 40; nameLength++ {
 		for _, amount := range []int64{1, 128, math.MaxInt64} {
 			c := newShortIDCluster(t)
-			c.requireConfirmed(us, newWrite(KindDeposit, "us.a", fmt.Sprintf("%0*d", nameLength, 0), amount, nil))
+			c.requireConfirmed(us, newWrite(postings.KindDeposit, "us.a", fmt.Sprintf("%0*d", nameLength, 0), amount, nil))
 			c.requireExactRestore(shortAccountIDs, 0)
 		}
 	}
@@ -69,11 +70,11 @@ func TestGapOfEverySmallSizeIsRestored(t *testing.T) {
 					accountIDs = append(accountIDs[:len(accountIDs):len(accountIDs)], fmt.Sprint("us.", index))
 					c.requireConfirmed(us, newOpening(accountIDs[len(accountIDs)-1], 0, 0))
 				case 1:
-					c.requireConfirmed(us, newWrite(KindFreeze, "us.h", name, 0, nil))
+					c.requireConfirmed(us, newWrite(postings.KindFreeze, "us.h", name, 0, nil))
 				case 2:
-					c.requireConfirmed(us, newWrite(KindDeposit, from, name, amount, nil))
+					c.requireConfirmed(us, newWrite(postings.KindDeposit, from, name, amount, nil))
 				case 3:
-					c.applyWrites(us, newWrite(KindWithdrawal, from, name, amount, nil))
+					c.applyWrites(us, newWrite(postings.KindWithdrawal, from, name, amount, nil))
 				case 4:
 					c.applyWrites(us, newTransfer(from, name, to, amount))
 				case 5:

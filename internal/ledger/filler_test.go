@@ -13,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -72,7 +73,7 @@ func (c *testCluster) rebuildFromNets(nets [testShardCount]*Net, backfilledCount
 		require.NoError(c.t, err)
 		require.NoError(c.t, gap.RemoveRecords(records[net.RangeStart.Offset:start]))
 		require.NoError(c.t, openings.AddRecords(slices.Concat(records[:start], c.readStream(eu, shard))))
-		nextCut, _, err := FindFirstMarker(records[net.RangeEnd.Offset:], testRegionCount)
+		nextCut, _, err := postings.FindFirstMarker(records[net.RangeEnd.Offset:], testRegionCount)
 		require.NoError(c.t, err)
 		var surviving StreamSummary
 		_, err = surviving.Extend(records[:start], testRegionCount)
@@ -92,7 +93,7 @@ func (c *testCluster) restoreFromNets(nets [testShardCount]*Net, backfilledCount
 			continue
 		}
 		batch := stream.Batch{Start: net.RangeStart, Records: c.readStream(us, shard)[net.RangeStart.Offset:net.RangeEnd.Offset]}
-		require.NoError(c.t, ValidateRecords(batch.Records, testRegionCount))
+		require.NoError(c.t, postings.ValidateRecords(batch.Records, testRegionCount))
 		c.applyEntry(c.replicas[eu][shard], AppendBackfill(nil, us, batch))
 		require.Zero(c.t, c.replicas[eu][shard].GetMissingHistory(us).Size)
 	}
@@ -114,7 +115,7 @@ func TestFillerHasTheEffectOfTheLostRecords(t *testing.T) {
 				accountIDs = append(accountIDs, fmt.Sprint("us.new", len(accountIDs)))
 				c.requireConfirmed(us, newOpening(accountIDs[len(accountIDs)-1], amount, 9))
 			case 1:
-				c.requireConfirmed(us, newWrite(KindDeposit, from, c.mintName(), []int64{amount, math.MaxInt64}[seed%2], nil))
+				c.requireConfirmed(us, newWrite(postings.KindDeposit, from, c.mintName(), []int64{amount, math.MaxInt64}[seed%2], nil))
 			case 2:
 				c.grantRights(us, from, amount)
 			case 3:

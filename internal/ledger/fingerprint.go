@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -27,14 +28,14 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 	start := int(window) * fingerprintWindowSize
 	for owner, count := range l.accounts.counts {
 		for counter := start; counter < min(count, start+fingerprintWindowSize); counter++ {
-			key := newAccountKey(owner, counter)
+			key := postings.NewAccountKey(owner, counter)
 			account := l.GetAccount(key)
 			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.accounts.getID(l.accounts.getRow(key))...),
 				uint16(account.Currency))
 			for _, share := range account.Shares[:len(l.origins)] {
-				buffer = appendSum(buffer, share)
+				buffer = postings.AppendSum(buffer, share)
 			}
-			if buffer = appendSum(buffer, account.Held); account.Frozen {
+			if buffer = postings.AppendSum(buffer, account.Held); account.Frozen {
 				buffer = append(buffer, 1)
 			}
 			_, _ = digest.Write(buffer)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -26,7 +27,7 @@ func TestFingerprintsCoverEveryAccount(t *testing.T) {
 		_, healthy[round] = l.ComputeFingerprint(uint64(round))
 	}
 	for _, counter := range []int{0, fingerprintWindowSize - 1, fingerprintWindowSize, windowCount*fingerprintWindowSize - 2} {
-		key := newAccountKey(4, counter)
+		key := postings.NewAccountKey(4, counter)
 		l.accounts.setShare(key, l.accounts.getRow(key), 3, money.NewSum(1))
 		for round := range uint64(2 * windowCount) {
 			window, hash := l.ComputeFingerprint(round)

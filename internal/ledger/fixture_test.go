@@ -13,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -73,7 +74,7 @@ func (c *testCluster) getReplica(region int, accountID string) *testReplica {
 	return c.replicas[region][ids.GetShard(accountID, testShardCount)]
 }
 
-func (c *testCluster) getKey(region int, accountID string) AccountKey {
+func (c *testCluster) getKey(region int, accountID string) postings.AccountKey {
 	key, found := c.getReplica(region, accountID).FindAccount([]byte(accountID))
 	require.True(c.t, found, "account %s in region %d", accountID, region)
 	return key
@@ -135,7 +136,7 @@ func (c *testCluster) applyWrites(region int, writes ...Write) []Result {
 }
 
 func listNamedPayees(w *Write) []*pb.Payee {
-	if !w.Kind.namesPayees() && !w.isSplitCapture() {
+	if !w.Kind.NamesPayees() && !w.IsSplitCapture() {
 		return nil
 	}
 	return w.GetPayees()
@@ -200,7 +201,7 @@ func (c *testCluster) replicate() {
 			span := c.replicas[origin][shard].GetSpan(origin, start.Offset)
 			records, err := stream.ReadRecords(&span, start.Offset, math.MaxInt32)
 			require.NoError(c.t, err)
-			require.NoError(c.t, ValidateRecords(records, testRegionCount))
+			require.NoError(c.t, postings.ValidateRecords(records, testRegionCount))
 			c.applyEntry(target, AppendReplicate(nil, origin, stream.Batch{Start: start, Records: records}))
 		}
 		c.applyCut(1 - origin)
@@ -262,8 +263,8 @@ func (c *testCluster) auditRegion(region int, vector cut.Vector) string {
 	return fmt.Sprintf("%d accounts, %d payments, digests %x %x", accountCount, paymentCount, balanceDigest, historyDigest)
 }
 
-func newWrite(kind Kind, accountID, name string, amount int64, detail []byte) Write {
-	return Write{Posting: Posting{Kind: kind, AccountID: []byte(accountID), PaymentName: NewName([]byte(name)), Amount: amount, Detail: detail}}
+func newWrite(kind postings.Kind, accountID, name string, amount int64, detail []byte) Write {
+	return Write{Posting: postings.Posting{Kind: kind, AccountID: []byte(accountID), PaymentName: postings.NewName([]byte(name)), Amount: amount, Detail: detail}}
 }
 
 // newOpening opens an account in USD, with a share for each region.
@@ -272,31 +273,36 @@ func newOpening(accountID string, shares ...int64) Write {
 	for _, share := range shares {
 		amount += share
 	}
-	return newWrite(KindOpening, accountID, "", amount, AppendOpeningDetail(nil, money.PackCurrency("USD"), shares))
+	return newWrite(postings.KindOpening, accountID, "", amount, postings.AppendOpeningDetail(nil, money.PackCurrency("USD"), shares))
 }
 
 func newTransfer(payerID, name, payeeID string, amount int64) Write {
-	return newWrite(KindDebit, payerID, name, amount, AppendPayeeList(nil, []*pb.Payee{{To: payeeID}}))
+	return newWrite(postings.KindDebit, payerID, name, amount, postings.AppendPayeeList(nil, []*pb.Payee{{To: payeeID}}))
 }
 
 func newHold(payerID, name, payeeID string, amount int64) Write {
-	return newWrite(KindHold, payerID, name, amount, AppendHoldDetail(nil, testHoldTimeout, []*pb.Payee{{To: payeeID}}))
+	return newWrite(postings.KindHold, payerID, name, amount, postings.AppendHoldDetail(nil, testHoldTimeout, []*pb.Payee{{To: payeeID}}))
 }
 
 func newCapture(payerID, name, holdName string, amount int64, keepOpen bool) Write {
-	var options HoldOptions
+	var options postings.HoldOptions
 	if keepOpen {
-		options = KeepOpen
+		options = postings.KeepOpen
 	}
-	return newWrite(KindCapture, payerID, name, amount, AppendCaptureDetail(nil, holdName, options, nil))
+	return newWrite(postings.KindCapture, payerID, name, amount, postings.AppendCaptureDetail(nil, holdName, options, nil))
 }
 
 func newVoid(payerID, name, holdName string) Write {
-	return newWrite(KindVoid, payerID, name, 0, AppendVoidDetail(nil, holdName, 0))
+	return newWrite(postings.KindVoid, payerID, name, 0, postings.AppendVoidDetail(nil, holdName, 0))
 }
 
 func newRefund(payeeID, name, payerID, originalName string, originalAmount, amount int64) Write {
-	write := newWrite(KindRefund, payeeID, name, amount, AppendRefundDetail(nil, originalName, []*pb.Payee{{To: payerID}}))
+	write := newWrite(postings.KindRefund, payeeID, name, amount, postings.AppendRefundDetail(nil, originalName, []*pb.Payee{{To: payerID}}))
 	write.OriginalAmount = originalAmount
 	return write
+}
+
+func mintName(timestamp cut.Timestamp, random uint64) string {
+	_, name := ids.Split(ids.MintOrdered("us", time.Unix(0, int64(timestamp)), func() uint64 { return random }))
+	return name
 }

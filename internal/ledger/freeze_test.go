@@ -8,30 +8,33 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 func newNamedUnfreeze(name string, freezeOrigin int, freezeName string) Write {
-	return newWrite(KindUnfreeze, alice, name, 0, AppendUnfreezeDetail(nil, freezeOrigin, freezeName))
+	return newWrite(postings.KindUnfreeze, alice, name, 0, postings.AppendUnfreezeDetail(nil, freezeOrigin, freezeName))
 }
 
-func newUnfreezeAll(name string) Write { return newWrite(KindUnfreezeAll, alice, name, 0, nil) }
-func newFreeze(name string) Write      { return newWrite(KindFreeze, alice, name, 0, nil) }
-func newUnfreeze(name string) Write    { return newWrite(KindUnfreeze, alice, name, 0, nil) }
+func newUnfreezeAll(name string) Write {
+	return newWrite(postings.KindUnfreezeAll, alice, name, 0, nil)
+}
+func newFreeze(name string) Write   { return newWrite(postings.KindFreeze, alice, name, 0, nil) }
+func newUnfreeze(name string) Write { return newWrite(postings.KindUnfreeze, alice, name, 0, nil) }
 
 // applyTimeOrdered commits write as the first release encoded it, and requires the posting that it made.
 func (c *testCluster) applyTimeOrdered(region int, write Write) {
 	target := c.getReplica(region, alice)
-	c.applyEntry(target, append(write.appendFields(append(c.startEntry(), commandWrite), false), 0, 0))
-	var record Record
+	c.applyEntry(target, append(write.AppendFields(append(c.startEntry(), commandWrite), false), 0, 0))
+	var record postings.Record
 	require.NoError(c.t, target.ReadArrival(target.GetArrivalCount()-1, &record))
-	expected := Posting{Kind: write.Kind, Timestamp: target.GetClock(), Account: c.getKey(region, alice), PaymentName: write.PaymentName}
+	expected := postings.Posting{Kind: write.Kind, Timestamp: target.GetClock(), Account: c.getKey(region, alice), PaymentName: write.PaymentName}
 	require.Equal(c.t, expected.AppendTo(nil), record.AppendTo(nil))
 }
 
 // visitRecoveredStates replicates, and calls check for both regions live, from an account image, and from a replay of the history.
 func (c *testCluster) visitRecoveredStates(check func(region int)) {
 	for index := range 25 {
-		c.requireConfirmed(us, newWrite(KindDeposit, alice, fmt.Sprint(c.now, index), 1, nil))
+		c.requireConfirmed(us, newWrite(postings.KindDeposit, alice, fmt.Sprint(c.now, index), 1, nil))
 	}
 	c.replicate()
 	writeImage := func(region, shard int) {
@@ -98,7 +101,7 @@ func TestFreezesOfTheFirstReleaseKeepTheirMeaning(t *testing.T) {
 		c.applyTimeOrdered(1-laterRegion, newUnfreezeAll("u3"))
 		c.applyTimeOrdered(laterRegion, newFreeze("f2"))
 		for index := range 2 * blockSize {
-			c.requireConfirmed(us, newWrite(KindDeposit, alice, fmt.Sprint(index), 1, nil))
+			c.requireConfirmed(us, newWrite(postings.KindDeposit, alice, fmt.Sprint(index), 1, nil))
 		}
 		c.requireFreezes("new", "f2")
 
@@ -114,8 +117,8 @@ func TestFreezeOfVersion3ReplacesTheNewestAtTheLimit(t *testing.T) {
 	c, expected := newFundedCluster(t), []string{"remote", "last"}
 	c.requireConfirmed(eu, newFreeze("remote"))
 	c.replicate()
-	for index := range 2 * maxFreezesPerOrigin {
-		if c.requireConfirmed(us, newFreeze(fmt.Sprint(index))); index < maxFreezesPerOrigin-1 {
+	for index := range 2 * postings.MaxFreezesPerOrigin {
+		if c.requireConfirmed(us, newFreeze(fmt.Sprint(index))); index < postings.MaxFreezesPerOrigin-1 {
 			expected = append(expected, fmt.Sprint(index))
 		}
 	}
@@ -160,7 +163,7 @@ func TestUnfreezeOfVersion3StillLiftsEarlierFreezesOfTheFirstRelease(t *testing.
 	c.applyTimeOrdered(us, newFreeze("earlier"))
 	c.applyTimeOrdered(us, newFreeze("latest"))
 	c.requireConfirmed(us, newFreeze("listed"), newUnfreezeAll("u"))
-	var record Record
+	var record postings.Record
 	_, err := c.getReplica(us, alice).FindPayment([]byte(alice), us, []byte("u"), &record)
 	require.NoError(t, err)
 	lifted := record.GetLiftedFreezes()
@@ -197,9 +200,9 @@ func TestUnfreezeLiftsOnlyTheNamedFreeze(t *testing.T) {
 
 func TestFreezeAtTheLimitIsRefusedAndLiftsNothing(t *testing.T) {
 	c, expected := newFundedCluster(t), []string(nil)
-	for index := range maxFreezesPerOrigin + 1 {
+	for index := range postings.MaxFreezesPerOrigin + 1 {
 		freeze := newFreeze(fmt.Sprint(index))
-		if freeze.RefuseAtFreezeLimit(); index == maxFreezesPerOrigin {
+		if freeze.RefuseAtFreezeLimit(); index == postings.MaxFreezesPerOrigin {
 			c.requireOutcome(us, freeze, pb.Reason_too_many_freezes)
 		} else {
 			c.requireConfirmed(us, freeze)

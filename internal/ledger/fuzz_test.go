@@ -7,6 +7,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -21,8 +22,8 @@ func newFuzzOptions(region int) Options {
 }
 
 func appendFuzzOpening(entry []byte, accountID string) []byte {
-	return AppendWrite(entry, &Write{Posting: Posting{
-		Kind: KindOpening, AccountID: []byte(accountID), Amount: 100, Detail: AppendOpeningDetail(nil, fuzzCurrency, []int64{70, 30}),
+	return AppendWrite(entry, &Write{Posting: postings.Posting{
+		Kind: postings.KindOpening, AccountID: []byte(accountID), Amount: 100, Detail: postings.AppendOpeningDetail(nil, fuzzCurrency, []int64{70, 30}),
 	}})
 }
 
@@ -37,15 +38,15 @@ func openFuzzLedger(t testing.TB, entries ...[]byte) *Ledger {
 }
 
 func listSeedEntries() [][]byte {
-	payees := AppendPayeeList(nil, []*pb.Payee{{To: "us.b", Amount: 5}})
+	payees := postings.AppendPayeeList(nil, []*pb.Payee{{To: "us.b", Amount: 5}})
 	return [][]byte{
 		appendFuzzOpening(AppendClock(nil, 1000), "us.b"),
 		AppendWrite(nil, &Write{
-			Posting: Posting{Kind: KindDebit, AccountID: []byte("us.a"), PaymentName: NewName([]byte("p")), Amount: 5, Detail: payees},
+			Posting: postings.Posting{Kind: postings.KindDebit, AccountID: []byte("us.a"), PaymentName: postings.NewName([]byte("p")), Amount: 5, Detail: payees},
 			Payees:  []Payee{{Shard: 1, Currency: fuzzCurrency}},
 		}),
 		AppendWrite(nil, &Write{
-			Posting: Posting{Kind: KindWithdrawal, AccountID: []byte("us.a"), PaymentName: NewName([]byte("q")), Amount: 500, LocalOnly: true},
+			Posting: postings.Posting{Kind: postings.KindWithdrawal, AccountID: []byte("us.a"), PaymentName: postings.NewName([]byte("q")), Amount: 500, LocalOnly: true},
 		}),
 		AppendGrant(nil, 0, []int64{0, 10}, 0),
 		AppendCut(nil, &cut.Cut{Number: 1, Vector: cut.Vector{2000}}, fuzzRegionCount),
@@ -65,7 +66,7 @@ func FuzzDecodePosting(f *testing.F) {
 		return nil
 	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		var posting, decoded Posting
+		var posting, decoded postings.Posting
 		if posting.Decode(payload) != nil {
 			return
 		}
@@ -82,7 +83,7 @@ func FuzzApplyEntry(f *testing.F) {
 	for _, entry := range listSeedEntries() {
 		f.Add(entry)
 	}
-	credit := Posting{Kind: KindCredit, Timestamp: 5, Amount: 1}
+	credit := postings.Posting{Kind: postings.KindCredit, Timestamp: 5, Amount: 1}
 	f.Add(AppendTrimCredits(AppendCredits(nil, 1, stream.Batch{Records: stream.Cursor{}.AppendRecord(nil, credit.AppendTo(nil))}), 1, 9))
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		fuzzed := openFuzzLedger(t)
@@ -98,7 +99,7 @@ func FuzzApplyEntry(f *testing.F) {
 func FuzzReplicateRecords(f *testing.F) {
 	f.Add(readSeedStream(f))
 	f.Fuzz(func(t *testing.T, records []byte) {
-		if ValidateRecords(records, fuzzRegionCount) != nil {
+		if postings.ValidateRecords(records, fuzzRegionCount) != nil {
 			return
 		}
 		receiver, err := Open(newFuzzOptions(1), nil, nil)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 const (
@@ -39,22 +39,17 @@ type Hint struct {
 	origin    int
 }
 
-// AppendHintDetail appends the Detail of a hint.
-func AppendHintDetail(buffer []byte, region int, durationSeconds uint32) []byte {
-	return binary.AppendUvarint(append(buffer, byte(region)), uint64(durationSeconds))
-}
-
-func (r *Record) getHint() Hint {
+func decodeHint(r *postings.Record) Hint {
 	reader := codec.NewReader(r.Detail)
 	return Hint{
 		Region: int(reader.ReadUvarint(config.MaxRegions - 1)), Amount: r.Amount,
-		Deadline: r.Timestamp + reader.ReadUvarint(math.MaxUint32)*uint64(time.Second), timestamp: r.Timestamp, origin: r.origin,
+		Deadline: r.Timestamp + reader.ReadUvarint(math.MaxUint32)*uint64(time.Second), timestamp: r.Timestamp, origin: r.Origin,
 	}
 }
 
 type hintExpiry struct {
 	checkTime cut.Timestamp
-	account   AccountKey
+	account   postings.AccountKey
 	region    int
 }
 
@@ -65,7 +60,7 @@ func newHintExpiries() *btree.BTreeG[hintExpiry] {
 	})
 }
 
-func (t *accountTable) findHint(key AccountKey, region int) (Hint, bool) {
+func (t *accountTable) findHint(key postings.AccountKey, region int) (Hint, bool) {
 	for _, hint := range t.hints[key] {
 		if hint.Region == region {
 			return hint, true
@@ -75,7 +70,7 @@ func (t *accountTable) findHint(key AccountKey, region int) (Hint, bool) {
 }
 
 // setHint replaces the account's hint for hint.Region, and has it checked at checkTime.
-func (t *accountTable) setHint(key AccountKey, hint Hint, checkTime cut.Timestamp) {
+func (t *accountTable) setHint(key postings.AccountKey, hint Hint, checkTime cut.Timestamp) {
 	t.removeHint(key, hint.Region)
 	t.getRow(key)[2] |= rowHasHints
 	hint.checkTime, t.hasPlacements = checkTime, true
@@ -83,7 +78,7 @@ func (t *accountTable) setHint(key AccountKey, hint Hint, checkTime cut.Timestam
 	t.hintExpiries.ReplaceOrInsert(hintExpiry{checkTime, key, hint.Region})
 }
 
-func (t *accountTable) removeHint(key AccountKey, region int) {
+func (t *accountTable) removeHint(key postings.AccountKey, region int) {
 	if hint, found := t.findHint(key, region); found {
 		t.hintExpiries.Delete(hintExpiry{hint.checkTime, key, region})
 		t.hints[key] = slices.DeleteFunc(t.hints[key], func(other Hint) bool { return other == hint })
@@ -102,7 +97,7 @@ func (l *Ledger) postHint(write *Write, exists bool) error {
 	return l.postWrite(write, Result{})
 }
 
-func (l *Ledger) applyHint(key AccountKey, hint Hint) {
+func (l *Ledger) applyHint(key postings.AccountKey, hint Hint) {
 	earlier, _ := l.accounts.findHint(key, hint.Region)
 	if cmp.Or(cmp.Compare(hint.timestamp, earlier.timestamp), cmp.Compare(hint.origin, earlier.origin)) >= 0 && hint.Region < len(l.origins) {
 		l.accounts.setHint(key, hint, hint.Deadline)
@@ -110,11 +105,11 @@ func (l *Ledger) applyHint(key AccountKey, hint Hint) {
 }
 
 // spendHint counts a debit against its account's hint for the debit's origin.
-func (l *Ledger) spendHint(record *Record) {
+func (l *Ledger) spendHint(record *postings.Record) {
 	hints := l.accounts.hints[record.Account]
 	for index := range hints {
-		if hint := &hints[index]; hint.Region == record.origin && record.Timestamp > hint.timestamp {
-			hint.SpentAmount += min(max(0, -record.getShareChange()), hint.Amount-hint.SpentAmount)
+		if hint := &hints[index]; hint.Region == record.Origin && record.Timestamp > hint.timestamp {
+			hint.SpentAmount += min(max(0, -record.GetShareChange()), hint.Amount-hint.SpentAmount)
 		}
 	}
 }
@@ -140,6 +135,6 @@ func (l *Ledger) expireHints() {
 }
 
 // HasRoomForHint reports whether a hint for an account keeps the shard within MaxHintedAccounts.
-func (l *Ledger) HasRoomForHint(key AccountKey) bool {
+func (l *Ledger) HasRoomForHint(key postings.AccountKey) bool {
 	return len(l.accounts.hints) < MaxHintedAccounts || l.accounts.hints[key] != nil
 }

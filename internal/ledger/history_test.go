@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 // Each restart loses the index's memtable, so it must restore the anchors of postings that the image already includes.
@@ -14,7 +16,7 @@ func TestPostingsAreListedByOrdinalAfterRestarts(t *testing.T) {
 		c.requireConfirmed(us, newOpening("us.a", 1))
 		const postingCount = 5*anchorInterval + 3
 		for ordinal := int64(2); ordinal <= postingCount; ordinal++ {
-			c.requireConfirmed(us, newWrite(KindDeposit, "us.a", fmt.Sprint(ordinal), ordinal, nil))
+			c.requireConfirmed(us, newWrite(postings.KindDeposit, "us.a", fmt.Sprint(ordinal), ordinal, nil))
 			replica := c.getReplica(us, "us.a")
 			require.NoError(t, replica.RunBackgroundWork())
 			require.NoError(t, replica.scheduler.RunAll())

@@ -2,82 +2,24 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
-	"math"
-	"time"
 
 	"github.com/google/btree"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
-	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
-
-// OpenHold is all that memory holds of an open hold: when it expires, and where the hold or adjustment that set that deadline is
-// in its origin's stream.
-type OpenHold struct {
-	Deadline cut.Timestamp
-	Offset   uint64
-}
-
-func (h OpenHold) appendTo(buffer []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, h.Deadline), h.Offset)
-}
-
-func readOpenHold(reader *codec.Reader) OpenHold {
-	return OpenHold{Deadline: reader.ReadUvarint(math.MaxUint64), Offset: reader.ReadUvarint(math.MaxUint64)}
-}
 
 // openHoldsDegree puts 63 to 127 holds in a node, so the garbage collector sees few pointers.
 const openHoldsDegree = 64
 
-func newOpenHolds() *btree.BTreeG[OpenHold] {
-	return btree.NewG(openHoldsDegree, func(a, b OpenHold) bool {
+func newOpenHolds() *btree.BTreeG[postings.OpenHold] {
+	return btree.NewG(openHoldsDegree, func(a, b postings.OpenHold) bool {
 		return a.Deadline < b.Deadline || (a.Deadline == b.Deadline && a.Offset < b.Offset)
 	})
-}
-
-// AppendHoldDetail appends the Detail of a hold for one payee.
-func AppendHoldDetail(buffer []byte, timeout time.Duration, payees []*pb.Payee) []byte {
-	return AppendPayeeList(binary.AppendUvarint(buffer, uint64(timeout)), payees)
-}
-
-// AppendVoidDetail appends the Detail of a void.
-func AppendVoidDetail(buffer []byte, holdName string, options HoldOptions) []byte {
-	if buffer = codec.AppendBytes(buffer, holdName); options == 0 {
-		return buffer
-	}
-	return append(buffer, byte(options))
-}
-
-// getHoldTimeout returns the timeout of a hold or adjustment.
-func (p *Posting) getHoldTimeout() uint64 {
-	reader := codec.NewReader(p.Detail)
-	if p.Kind == KindAdjustment {
-		reader.ReadBytes()
-	}
-	return reader.ReadUvarint(math.MaxUint64)
-}
-
-// GetReleased returns what a capture, void or expiry moves from the held amount to the share.
-func (p *Posting) GetReleased() int64 {
-	if p.Role == RoleUnreserved {
-		return -p.Amount
-	}
-	progress := p.GetProgress()
-	return progress.Released - min(0, progress.Drawn)
-}
-
-// getNetReleased returns what an adjustment, capture, void or expiry adds to the share.
-func (p *Posting) getNetReleased() int64 {
-	if p.Role == RoleUnreserved {
-		return -p.Amount
-	}
-	progress := p.GetProgress()
-	return progress.Released - progress.Drawn
 }
 
 // CountOpenHolds returns the number of this region's open holds.
@@ -85,9 +27,9 @@ func (l *Ledger) CountOpenHolds() int { return l.openHolds.Len() }
 
 // Hold is a confirmed hold, and the posting that last changed it.
 type Hold struct {
-	Record
+	postings.Record
 	// Last is the hold itself if it has no follow-up.
-	Last Record
+	Last postings.Record
 }
 
 // GetAmount returns the hold's total after its adjustments.
@@ -104,9 +46,9 @@ func (h *Hold) GetState() pb.HoldState {
 	switch last := h.Last.GetProgress(); {
 	case last.Remaining > 0:
 		return pb.HoldState_open
-	case h.Last.Kind == KindVoid:
+	case h.Last.Kind == postings.KindVoid:
 		return pb.HoldState_voided
-	case h.Last.Kind == KindExpiry || (h.Last.Kind == KindAdjustment && last.Totals.EarlierReleased > 0):
+	case h.Last.Kind == postings.KindExpiry || (h.Last.Kind == postings.KindAdjustment && last.Totals.EarlierReleased > 0):
 		return pb.HoldState_expired
 	default:
 		return pb.HoldState_captured
@@ -114,7 +56,7 @@ func (h *Hold) GetState() pb.HoldState {
 }
 
 func (h *Hold) getPayeeID() (payeeID []byte) {
-	h.visitPayees(func(accountID []byte, _ int64) { payeeID = accountID })
+	h.VisitPayees(func(accountID []byte, _ int64) { payeeID = accountID })
 	return payeeID
 }
 
@@ -123,7 +65,7 @@ func (l *Ledger) FindHold(accountID []byte, origin int, holdName []byte, hold *H
 	l.selectRetainedHold(accountID, origin, holdName)
 	defer l.deselectRetainedHold()
 	found, err := l.FindPayment(accountID, origin, holdName, &hold.Record)
-	if !found || hold.Kind != KindHold || hold.IsRefused() {
+	if !found || hold.Kind != postings.KindHold || hold.IsRefused() {
 		return false, err
 	}
 	return true, l.loadLastChange(hold)
@@ -131,12 +73,12 @@ func (l *Ledger) FindHold(accountID []byte, origin int, holdName []byte, hold *H
 
 func (l *Ledger) loadLastChange(hold *Hold) error {
 	var detail [1 + ids.MaxNameLength]byte
-	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName.String())}
-	if hold.Last = hold.Record; hold.Role == RoleRecorded {
+	sibling := postings.Posting{Kind: postings.KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName.String())}
+	if hold.Last = hold.Record; hold.Role == postings.RoleRecorded {
 		return nil // The restore has released it, whatever its surviving follow-ups say.
 	}
 	// After a restore, a part of a hold can be newer than its captures.
-	_, err := l.findLastFollowUp(&sibling, hold.origin, hold.getSequence(), &hold.Last)
+	_, err := l.findLastFollowUp(&sibling, hold.Origin, hold.GetSequence(), &hold.Last)
 	return err
 }
 
@@ -145,7 +87,7 @@ func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 	result := l.checkWrite(write, write.Account, exists)
 	if result.isConfirmed() {
 		open := l.newOpenHold(write)
-		l.setProgress(&write.Posting, &Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
+		l.setProgress(&write.Posting, &postings.Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
 		l.expiry.observeHold(open)
 	}
 	return result
@@ -155,9 +97,9 @@ func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	var hold Hold
 	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
-	options, _ := write.getHoldOptions()
+	options, _ := write.GetHoldOptions()
 	switch {
-	case err == nil && !found && options&AllowMissing != 0:
+	case err == nil && !found && options&postings.AllowMissing != 0:
 		return l.prepareMissingVoid(write, exists)
 	case err != nil || !found || !exists:
 		return Result{Refusal: pb.Reason_hold_not_found}, err
@@ -171,20 +113,20 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	switch {
 	case err != nil:
 		return Result{}, err
-	case options&AllowExcess != 0 && !l.isEnded(&hold):
+	case options&postings.AllowExcess != 0 && !l.isEnded(&hold):
 		return l.prepareCapture(write, &hold, &last), nil
 	case last.Remaining == 0 && hold.GetState() == pb.HoldState_expired:
 		return Result{Refusal: pb.Reason_hold_expired}, nil
 	case last.Remaining == 0:
 		return Result{Refusal: pb.Reason_hold_closed}, nil
-	case write.Kind == KindAdjustment:
+	case write.Kind == postings.KindAdjustment:
 		return l.prepareAdjustment(write, &hold), nil
 	case write.Amount > last.Remaining:
 		return Result{Refusal: pb.Reason_amount_exceeds_hold, Remaining: last.Remaining}, nil
-	case write.Kind == KindCapture:
+	case write.Kind == postings.KindCapture:
 		return l.prepareCapture(write, &hold, &last), nil
 	}
-	l.setProgress(&write.Posting, new(last.getNext(0, false)))
+	l.setProgress(&write.Posting, new(last.GetNext(0, false)))
 	return Result{}, nil
 }
 
@@ -192,7 +134,7 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 func (l *Ledger) isEnded(hold *Hold) bool {
 	last := &hold.Last
 	return last.GetProgress().Remaining == 0 &&
-		(last.Kind == KindHold || last.Kind == KindVoid || (last.Kind == KindCapture && !last.keepsHoldOpen()) || l.IsHoldStateUnknown(hold))
+		(last.Kind == postings.KindHold || last.Kind == postings.KindVoid || (last.Kind == postings.KindCapture && !last.KeepsHoldOpen()) || l.IsHoldStateUnknown(hold))
 }
 
 // readOwnHold returns the hold at offset in this region's stream. If an adjustment is there, the Record is that adjustment under
@@ -205,11 +147,11 @@ func (l *Ledger) readOwnHold(offset uint64) (hold Hold, err error) {
 	if err := l.readOwnPosting(offset, &hold.Record); err != nil {
 		return hold, err
 	}
-	if (hold.Kind != KindHold && hold.Kind != KindAdjustment) || hold.IsRefused() {
+	if (hold.Kind != postings.KindHold && hold.Kind != postings.KindAdjustment) || hold.IsRefused() {
 		return hold, fmt.Errorf("%w: there is no hold at offset %d", ErrInvariant, offset)
 	}
-	if hold.Kind == KindAdjustment {
-		hold.PaymentName = NewName(hold.GetRelatedName())
+	if hold.Kind == postings.KindAdjustment {
+		hold.PaymentName = postings.NewName(hold.GetRelatedName())
 	}
 	err = l.loadLastChange(&hold)
 	return hold, err
@@ -237,9 +179,9 @@ func (l *Ledger) expireHold(hold *Hold) error {
 	l.clock++
 	progress := hold.Last.GetProgress()
 	var detail [1 + ids.MaxNameLength]byte
-	expiry := Posting{Kind: KindExpiry, Timestamp: l.clock, Account: hold.Account}
+	expiry := postings.Posting{Kind: postings.KindExpiry, Timestamp: l.clock, Account: hold.Account}
 	expiry.Detail = codec.AppendBytes(detail[:0], hold.PaymentName.String())
-	next := progress.getNext(0, false)
+	next := progress.GetNext(0, false)
 	l.setProgress(&expiry, &next)
 	return l.appendPosting(&expiry)
 }

@@ -9,6 +9,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 )
 
@@ -80,7 +81,7 @@ func TestExpiryRacesWithCaptures(t *testing.T) {
 func TestManyHoldsSurviveAFuzzyImageAndExpireInBatches(t *testing.T) {
 	const holdCount, batchSize = 3*accountsPerStep + 10, 1000
 	c := newFundedCluster(t)
-	c.requireConfirmed(us, newWrite(KindDeposit, bob, "d", holdCount, nil))
+	c.requireConfirmed(us, newWrite(postings.KindDeposit, bob, "d", holdCount, nil))
 	holds := make([]Write, holdCount)
 	for index := range holds {
 		holds[index] = newHold(bob, fmt.Sprint(index), shop, 1)

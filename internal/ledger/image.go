@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -42,7 +43,7 @@ type imageState struct {
 	netCounts []uint64
 	iterator  accountIterator
 	// nextHold is the first open hold to copy once all accounts are copied.
-	nextHold OpenHold
+	nextHold postings.OpenHold
 	syncing  bool
 }
 
@@ -81,7 +82,7 @@ func (l *Ledger) continueImage() error {
 		if err != nil {
 			return err
 		}
-		images.file, images.start, images.iterator, images.nextHold = file, l.replayed, accountIterator{}, OpenHold{}
+		images.file, images.start, images.iterator, images.nextHold = file, l.replayed, accountIterator{}, postings.OpenHold{}
 		images.digest.Reset()
 		images.netCounts = make([]uint64, len(l.origins))
 		for origin := range l.origins {
@@ -133,7 +134,7 @@ func (s *imageState) replaceImage(image *wire.AccountImage, file *storage.Log) {
 	s.current, s.currentFile = image, file
 }
 
-func (l *Ledger) appendImageAccount(block []byte, key AccountKey) []byte {
+func (l *Ledger) appendImageAccount(block []byte, key postings.AccountKey) []byte {
 	account := l.accounts.getRow(key)
 	block = codec.AppendBytes(append(block, byte(key.GetOwner())), l.accounts.getID(account))
 	block = binary.AppendUvarint(block, uint64(account.getCurrency()))
@@ -141,36 +142,28 @@ func (l *Ledger) appendImageAccount(block []byte, key AccountKey) []byte {
 	for region := range l.origins {
 		word := account[rowHeaderWords+region]
 		if block = binary.AppendUvarint(block, word); word == wideShare {
-			block = appendSum(block, l.accounts.getShare(key, account, region))
+			block = postings.AppendSum(block, l.accounts.getShare(key, account, region))
 		}
 	}
 	block = binary.AppendUvarint(block, account[2]/rowAnnotated)
 	for region := range l.origins {
 		if account.getHeldMask()&(1<<region) != 0 {
-			block = appendSum(block, l.accounts.getHeld(key, account, region))
+			block = postings.AppendSum(block, l.accounts.getHeld(key, account, region))
 		}
 	}
 	return l.accounts.appendImagePlacement(l.accounts.appendImageFreezes(block, key, account), key, account)
 }
 
-func appendSum(block []byte, sum money.Sum) []byte {
-	return binary.AppendUvarint(binary.AppendVarint(block, sum.High), sum.Low)
-}
-
-func readSum(reader *codec.Reader) money.Sum {
-	return money.Sum{High: reader.ReadVarint(), Low: reader.ReadUvarint(math.MaxUint64)}
-}
-
 // appendImageHolds appends the next open holds, and reports whether they were the last.
 func (l *Ledger) appendImageHolds(block []byte) ([]byte, bool) {
 	count := 0
-	l.openHolds.AscendGreaterOrEqual(l.images.nextHold, func(hold OpenHold) bool {
+	l.openHolds.AscendGreaterOrEqual(l.images.nextHold, func(hold postings.OpenHold) bool {
 		l.images.nextHold = hold
 		if count++; count <= accountsPerStep {
 			if retained := l.retainedHolds.findByOffset(hold.Offset); retained != nil {
-				block = codec.AppendBytes(hold.appendTo(append(block, imageRetainedTag)), retained)
+				block = codec.AppendBytes(hold.AppendTo(append(block, imageRetainedTag)), retained)
 			} else {
-				block = hold.appendTo(append(block, imageHoldTag))
+				block = hold.AppendTo(append(block, imageHoldTag))
 			}
 		}
 		return count <= accountsPerStep
@@ -183,7 +176,7 @@ func (l *Ledger) loadImageBlock(block []byte) error {
 	for reader.HasMore() {
 		owner := int(reader.ReadUint8())
 		if owner == imageHoldTag || owner == imageRetainedTag {
-			if l.openHolds.ReplaceOrInsert(readOpenHold(&reader)); owner == imageRetainedTag {
+			if l.openHolds.ReplaceOrInsert(postings.ReadOpenHold(&reader)); owner == imageRetainedTag {
 				l.retainedHolds.addHold(reader.ReadBytes())
 			}
 			continue
@@ -197,16 +190,16 @@ func (l *Ledger) loadImageBlock(block []byte) error {
 		}
 		l.accounts.addRow(owner, accountID, money.Currency(reader.ReadUvarint(math.MaxUint16)))
 		account := l.accounts.getRow(key)
-		account.setNewest(link(reader.ReadUvarint(l.GetArrivalCount())), reader.ReadUvarint(l.GetArrivalCount()))
+		account.setNewest(postings.Link(reader.ReadUvarint(l.GetArrivalCount())), reader.ReadUvarint(l.GetArrivalCount()))
 		for region := range l.origins {
 			if account[rowHeaderWords+region] = reader.ReadUvarint(wideShare); account[rowHeaderWords+region] == wideShare {
-				l.accounts.setShare(key, account, region, readSum(&reader))
+				l.accounts.setShare(key, account, region, postings.ReadSum(&reader))
 			}
 		}
 		account[2] |= reader.ReadUvarint(math.MaxUint64/rowAnnotated) * rowAnnotated
 		for region := range l.origins {
 			if account.getHeldMask()&(1<<region) != 0 {
-				l.accounts.setHeld(key, account, region, readSum(&reader))
+				l.accounts.setHeld(key, account, region, postings.ReadSum(&reader))
 			}
 		}
 		l.accounts.loadImageFreezes(&reader, key, account)

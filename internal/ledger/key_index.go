@@ -1,6 +1,10 @@
 package ledger
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"woodhaven.example/escrowdb/internal/ledger/postings"
+)
 
 const (
 	keyPartitionBits = 8
@@ -42,15 +46,15 @@ func (p *keyPartition) getNextIndex(index int) int {
 }
 
 // find returns the first key that was inserted under hash and satisfies matches, which may also see other keys.
-func (x *keyIndex) find(hash uint32, matches func(key AccountKey) bool) (AccountKey, bool) {
+func (x *keyIndex) find(hash uint32, matches func(key postings.AccountKey) bool) (postings.AccountKey, bool) {
 	tag := getKeyTag(hash)
 	partition := x.getPartition(tag)
 	if partition.count == 0 {
 		return 0, false
 	}
 	for index := partition.getHomeIndex(tag); partition.slots[index] != 0; index = partition.getNextIndex(index) {
-		if slot := partition.slots[index]; uint32(slot>>32) == tag && matches(AccountKey(slot)) {
-			return AccountKey(slot), true
+		if slot := partition.slots[index]; uint32(slot>>32) == tag && matches(postings.AccountKey(slot)) {
+			return postings.AccountKey(slot), true
 		}
 	}
 	return 0, false
@@ -79,7 +83,7 @@ func makeKeySlots(count int) []uint64 {
 	return slots
 }
 
-func (x *keyIndex) insert(hash uint32, key AccountKey) {
+func (x *keyIndex) insert(hash uint32, key postings.AccountKey) {
 	tag := getKeyTag(hash)
 	partition := x.getPartition(tag)
 	if previous := partition.slots; 5*(partition.count+1) > 4*len(previous) {

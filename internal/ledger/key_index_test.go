@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 func TestKeyIndexFindsEveryKeyAcrossGrowthAndCollisions(t *testing.T) {
@@ -17,14 +19,14 @@ func TestKeyIndexFindsEveryKeyAcrossGrowthAndCollisions(t *testing.T) {
 		if hashes[key] = random.Uint32(); key%100 == 0 {
 			hashes[key] = uint32(key % 3)
 		}
-		index.insert(hashes[key], AccountKey(key))
+		index.insert(hashes[key], postings.AccountKey(key))
 	}
 	require.Equal(t, keyCount, index.count)
 	for expected, hash := range hashes {
-		key, found := index.find(hash, func(key AccountKey) bool { return key == AccountKey(expected) })
+		key, found := index.find(hash, func(key postings.AccountKey) bool { return key == postings.AccountKey(expected) })
 		require.True(t, found)
-		require.Equal(t, AccountKey(expected), key)
-		_, found = index.find(hash, func(AccountKey) bool { return false })
+		require.Equal(t, postings.AccountKey(expected), key)
+		_, found = index.find(hash, func(postings.AccountKey) bool { return false })
 		require.False(t, found)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -64,7 +65,7 @@ type Ledger struct {
 	accounts accountTable
 	index    *storage.Index
 	// openHolds lists this region's open holds. Like the account table, it is a function of the history.
-	openHolds    *btree.BTreeG[OpenHold]
+	openHolds    *btree.BTreeG[postings.OpenHold]
 	images       imageState
 	steps        fileSteps
 	folds        []fold
@@ -98,13 +99,13 @@ type Ledger struct {
 	archivedItems []evidenceItem
 	covered       []stagedPosting
 	stagedChunks  [][]byte
-	recordBatch   [applyBatchSize]Record
+	recordBatch   [applyBatchSize]postings.Record
 	writeBatch    [applyBatchSize]Write
-	batchBuffer   []byte
+	unpacker      postings.BatchUnpacker
 	payloadBuffer []byte
 	recordBuffer  []byte
 	derivedBuffer []byte
-	arrivalBuffer [arrivalSize]byte
+	arrivalBuffer [postings.ArrivalSize]byte
 }
 
 // creditStream is both directions between this shard and one other shard of the region.
@@ -122,33 +123,22 @@ type totals struct {
 }
 
 // add includes record in the totals if sign is 1, and excludes it if sign is -1.
-func (t *totals) add(record *Record, currency money.Currency, sign int64) {
-	if record.isExternal() {
+func (t *totals) add(record *postings.Record, currency money.Currency, sign int64) {
+	if record.IsExternal() {
 		t.inflows[currency] = t.inflows[currency].AddAmount(sign * record.GetBalanceChange())
 	}
-	if record.isPayment() {
+	if record.IsPayment() {
 		t.paymentCount += uint64(sign)
 	} else if record.IsSummary() {
-		t.paymentCount += uint64(addSummaryTotals(t.inflows, &record.Posting, sign))
+		t.paymentCount += uint64(postings.AddSummaryTotals(t.inflows, &record.Posting, sign))
 	}
 	t.addToDigest(record, sign)
 }
 
-func (t *totals) addToDigest(record *Record, sign int64) {
-	if record.Kind != KindGrant && record.Kind != KindHint {
-		t.historyDigest += uint64(sign) * mixHash(record.Timestamp, uint64(record.streamHash)<<8|uint64(record.origin))
+func (t *totals) addToDigest(record *postings.Record, sign int64) {
+	if record.Kind != postings.KindGrant && record.Kind != postings.KindHint {
+		t.historyDigest += uint64(sign) * postings.MixHash(record.Timestamp, uint64(record.StreamHash)<<8|uint64(record.Origin))
 	}
-}
-
-// isExternal reports whether p moves money into or out of the ledger.
-func (p *Posting) isExternal() bool {
-	return p.Kind == KindOpening || p.Kind == KindDeposit || p.Kind == KindWithdrawal ||
-		p.Kind == KindSummaryDeposit || p.Kind == KindSummaryWithdrawal
-}
-
-// isPayment reports whether the audit counts p as a payment.
-func (p *Posting) isPayment() bool {
-	return p.Kind != KindCredit && p.Kind != KindOpening && p.GetBalanceChange() != 0 && p.Role != RoleCompletion && !p.IsSummary()
 }
 
 // GetClock returns the shard's hybrid logical clock. Every later posting of this shard has a higher timestamp.
@@ -173,13 +163,15 @@ func (l *Ledger) GetCreditCursor(shard int) stream.Cursor { return l.credits[sha
 func (l *Ledger) CountAccounts() int { return l.accounts.countAccounts() }
 
 // FindAccount returns the key of the account with the given ID.
-func (l *Ledger) FindAccount(accountID []byte) (AccountKey, bool) { return l.accounts.find(accountID) }
+func (l *Ledger) FindAccount(accountID []byte) (postings.AccountKey, bool) {
+	return l.accounts.find(accountID)
+}
 
 // HasAccount reports whether key is the key of an account.
-func (l *Ledger) HasAccount(key AccountKey) bool { return l.accounts.contains(key) }
+func (l *Ledger) HasAccount(key postings.AccountKey) bool { return l.accounts.contains(key) }
 
 // GetCurrency returns the currency of an account.
-func (l *Ledger) GetCurrency(key AccountKey) money.Currency {
+func (l *Ledger) GetCurrency(key postings.AccountKey) money.Currency {
 	return l.accounts.getRow(key).getCurrency()
 }
 
@@ -211,7 +203,7 @@ func (a *Account) GetAvailable() money.Sum {
 func (a *Account) GetBalance() money.Sum { return a.GetAvailable().Add(a.Held) }
 
 // GetAccount returns the live state of an account.
-func (l *Ledger) GetAccount(key AccountKey) Account {
+func (l *Ledger) GetAccount(key postings.AccountKey) Account {
 	l.foldAccount(key)
 	stored := l.accounts.getRow(key)
 	account := Account{Currency: stored.getCurrency(), Frozen: stored[2]&rowFrozen != 0, IsAnnotated: stored[2]&rowAnnotated != 0}
@@ -224,18 +216,18 @@ func (l *Ledger) GetAccount(key AccountKey) Account {
 }
 
 // appendPosting appends a posting of this region to its stream, and applies it.
-func (l *Ledger) appendPosting(posting *Posting) error {
+func (l *Ledger) appendPosting(posting *postings.Posting) error {
 	l.payloadBuffer = posting.AppendTo(l.payloadBuffer[:0])
-	record := Record{Posting: *posting}
+	record := postings.Record{Posting: *posting}
 	return l.postEncoded(&record, l.payloadBuffer)
 }
 
 // postEncoded is post for a record whose Posting is already encoded as payload.
-func (l *Ledger) postEncoded(record *Record, payload []byte) error {
+func (l *Ledger) postEncoded(record *postings.Record, payload []byte) error {
 	own := &l.origins[l.options.Region]
-	record.origin, record.offset = l.options.Region, own.length
+	record.Origin, record.Offset = l.options.Region, own.length
 	l.appendOwnRecord(payload)
-	record.streamHash = own.end.Hash
+	record.StreamHash = own.end.Hash
 	own.latest = max(own.latest, record.Timestamp)
 	return l.applyRecord(record)
 }
@@ -247,57 +239,57 @@ func (l *Ledger) appendOwnRecord(payload []byte) {
 }
 
 // applyRecord adds a posting that is in its origin's stream to the arrival log, and to everything derived from that.
-func (l *Ledger) applyRecord(record *Record) error {
+func (l *Ledger) applyRecord(record *postings.Record) error {
 	account, err := l.resolveAccount(record)
 	if err != nil {
 		return err
 	}
-	record.previous, record.ordinal = 0, 0
+	record.Previous, record.Ordinal = 0, 0
 	isBackfilled := l.isBackfilled(record)
 	if account != nil {
-		if record.previous, record.ordinal = account.getNewest(), account.getPostingCount()+1; isBackfilled {
+		if record.Previous, record.Ordinal = account.getNewest(), account.getPostingCount()+1; isBackfilled {
 			l.totals.addToDigest(record, 1)
 		} else {
 			l.totals.add(record, account.getCurrency(), 1)
 		}
-		if record.Role != 0 || record.IsSummary() || record.Kind == KindRecorded || len(l.advances.debts) > 0 {
+		if record.Role != 0 || record.IsSummary() || record.Kind == postings.KindRecorded || len(l.advances.debts) > 0 {
 			l.updateRepairState(record)
 		}
-		if record.Kind >= KindFreeze && l.archive.countSegments() > 0 {
-			l.archive.retainFreezeChange(record, link(l.GetArrivalCount()+1))
+		if record.Kind >= postings.KindFreeze && l.archive.countSegments() > 0 {
+			l.archive.retainFreezeChange(record, postings.Link(l.GetArrivalCount()+1))
 		}
 	}
-	l.appendArrival(&record.arrival)
+	l.appendArrival(&record.Arrival)
 	if l.observer != nil && !isBackfilled {
 		l.notifyObserver(record)
 	}
-	if err = l.deriveState(record, account); err == nil && account != nil && record.ordinal%subtotalInterval == 0 && l.archive.countSegments() > 0 {
+	if err = l.deriveState(record, account); err == nil && account != nil && record.Ordinal%subtotalInterval == 0 && l.archive.countSegments() > 0 {
 		l.appendSubtotal(record, account, isBackfilled)
 	}
 	return err
 }
 
 // updateRepairState updates the replicated state that follows from the postings of restores.
-func (l *Ledger) updateRepairState(record *Record) {
-	if log := &l.origins[record.origin]; record.IsSummary() {
+func (l *Ledger) updateRepairState(record *postings.Record) {
+	if log := &l.origins[record.Origin]; record.IsSummary() {
 		log.summaryTimestamp = max(log.summaryTimestamp, record.Timestamp)
 	}
-	if l.replay != nil && record.origin == l.options.Region && (record.IsSummary() || record.Kind == KindRecorded) {
+	if l.replay != nil && record.Origin == l.options.Region && (record.IsSummary() || record.Kind == postings.KindRecorded) {
 		l.updateSummarizedPeriods(&record.Posting)
 	}
-	if l.replay != nil && record.origin == l.options.Region && record.IsPartial() && (record.Kind.namesPayees() || record.isDetachedCapture()) {
+	if l.replay != nil && record.Origin == l.options.Region && record.IsPartial() && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
 		l.addReconstructedDebit(&record.Posting)
 	}
-	l.advances.observePosting(&record.Posting, record.origin == l.options.Region)
+	l.advances.observePosting(&record.Posting, record.Origin == l.options.Region)
 }
 
 // resolveAccount returns the row that record changes, creating it for an opening, or nil for a refusal.
-func (l *Ledger) resolveAccount(record *Record) (row, error) {
+func (l *Ledger) resolveAccount(record *postings.Record) (row, error) {
 	if record.IsRefused() {
 		return nil, nil
 	}
-	if record.Kind == KindOpening && record.Account == l.accounts.getNextKey(record.origin) {
-		l.accounts.add(record.origin, record.AccountID, record.getCurrency())
+	if record.Kind == postings.KindOpening && record.Account == l.accounts.getNextKey(record.Origin) {
+		l.accounts.add(record.Origin, record.AccountID, record.GetCurrency())
 		l.accounts.setOpeningRegions(l.accounts.getRow(record.Account), l.newValidRegionList(record.GetRightsRegions()))
 		if len(record.Annotation) > 0 || record.IsPartial() {
 			l.accounts.getRow(record.Account)[2] |= rowAnnotated
@@ -305,60 +297,60 @@ func (l *Ledger) resolveAccount(record *Record) (row, error) {
 	}
 	if !l.accounts.contains(record.Account) {
 		return nil, fmt.Errorf("%w: posting at offset %d of origin %d is for unknown account %d",
-			ErrInvariant, record.offset, record.origin, record.Account)
+			ErrInvariant, record.Offset, record.Origin, record.Account)
 	}
 	return l.accounts.getRow(record.Account), nil
 }
 
 // deriveState brings the account table and the index past the next arrival, unless they already include it.
-func (l *Ledger) deriveState(record *Record, account row) error {
+func (l *Ledger) deriveState(record *postings.Record, account row) error {
 	l.replayed++
-	self := link(l.replayed)
+	self := postings.Link(l.replayed)
 	if l.replayed > l.indexed {
 		l.indexRecord(record, account, self)
 	}
-	if account != nil && record.Kind >= KindHold {
-		if l.updateOpenHolds(record); record.origin == l.options.Region && l.archive.countSegments() > 0 {
+	if account != nil && record.Kind >= postings.KindHold {
+		if l.updateOpenHolds(record); record.Origin == l.options.Region && l.archive.countSegments() > 0 {
 			l.retainHoldPosting(record, account, self)
 		}
 	}
 	if account == nil || account.getNewest() >= self {
 		return nil
 	}
-	if account.setNewest(self, record.ordinal); l.isBackfilled(record) {
+	if account.setNewest(self, record.Ordinal); l.isBackfilled(record) {
 		return nil
 	}
-	if record.Kind.changesFreezes() {
+	if record.Kind.ChangesFreezes() {
 		if err := l.applyFreezeChange(record, account); err != nil {
 			return err
 		}
 	}
-	if record.Kind == KindRightsChange || record.Kind == KindHint || account[2]&rowHasHints != 0 {
+	if record.Kind == postings.KindRightsChange || record.Kind == postings.KindHint || account[2]&rowHasHints != 0 {
 		l.updatePlacement(record, account)
 	}
 	valid := true
-	record.visitChanges(record.origin, func(region int, share, held int64) {
+	record.VisitChanges(record.Origin, func(region int, share, held int64) {
 		valid = valid && region < len(l.origins) && (l.accounts.addChange(record.Account, account, region, share, held) || len(l.folds) > 0)
 	})
 	if !valid {
 		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share or held amount of account %q negative",
-			ErrInvariant, record.offset, record.origin, l.accounts.getID(account))
+			ErrInvariant, record.Offset, record.Origin, l.accounts.getID(account))
 	}
 	return nil
 }
 
 // updateOpenHolds is idempotent. Replaying the history from any earlier point leaves the same open holds, so it
 // does not matter which postings an image includes.
-func (l *Ledger) updateOpenHolds(record *Record) {
+func (l *Ledger) updateOpenHolds(record *postings.Record) {
 	switch {
-	case record.origin != l.options.Region:
-	case record.Kind == KindHold:
+	case record.Origin != l.options.Region:
+	case record.Kind == postings.KindHold:
 		if progress := record.GetProgress(); progress.Remaining > 0 {
 			l.openHolds.ReplaceOrInsert(progress.Hold)
 		}
-	case record.Kind.followsHold():
+	case record.Kind.FollowsHold():
 		progress := record.GetProgress()
-		if progress.Replaced != (OpenHold{}) {
+		if progress.Replaced != (postings.OpenHold{}) {
 			l.openHolds.Delete(progress.Replaced)
 			l.openHolds.ReplaceOrInsert(progress.Hold)
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 // HoldScan finds the holds that were open at one point of an account's chain. It walks the chain backward until their
@@ -18,7 +19,7 @@ type HoldScan struct {
 }
 
 // StartHoldScan returns a scan of the holds that are open now. The history must be complete.
-func (l *Ledger) StartHoldScan(key AccountKey) HoldScan {
+func (l *Ledger) StartHoldScan(key postings.AccountKey) HoldScan {
 	return HoldScan{uint64(l.accounts.getRow(key).getNewest()), l.GetPostingCount(key), l.GetAccount(key).Held.Clamp()}
 }
 
@@ -27,7 +28,7 @@ func (s *HoldScan) IsDone() bool { return s.Ordinal == 0 || s.UnlistedAmount <= 
 
 // ContinueHoldScan examines the postings down to the previous anchor, and calls visit with each open hold until that returns false.
 // It may be called again after an archive.Miss.
-func (l *Ledger) ContinueHoldScan(key AccountKey, scan *HoldScan, visit func(hold *Hold) (hasMore bool)) error {
+func (l *Ledger) ContinueHoldScan(key postings.AccountKey, scan *HoldScan, visit func(hold *Hold) (hasMore bool)) error {
 	cursor, batchSize := l.NewPostingCursor(key, scan.Ordinal, true), int((scan.Ordinal-1)%anchorInterval+1)
 	for count := 0; count < batchSize && !scan.IsDone(); count++ {
 		ordinal, record, err := cursor.ReadPosting(batchSize)
@@ -36,8 +37,8 @@ func (l *Ledger) ContinueHoldScan(key AccountKey, scan *HoldScan, visit func(hol
 		}
 		var hold Hold
 		isOpen := false
-		if record.Kind == KindHold {
-			if isOpen, err = l.findOpenHold(record, link(scan.ArrivalCount), &hold); err != nil {
+		if record.Kind == postings.KindHold {
+			if isOpen, err = l.findOpenHold(record, postings.Link(scan.ArrivalCount), &hold); err != nil {
 				return err
 			}
 		}
@@ -53,16 +54,16 @@ func (l *Ledger) ContinueHoldScan(key AccountKey, scan *HoldScan, visit func(hol
 
 // findOpenHold reads into hold the state that the hold in record had when newest ended its account's chain, and reports
 // whether it was open. Of the parts of a hold that a restore has split, only one counts.
-func (l *Ledger) findOpenHold(record *Record, newest link, hold *Hold) (bool, error) {
-	found, err := l.FindHold(l.GetAccountID(record.Account), record.origin, []byte(record.PaymentName.String()), hold)
-	if !found || err != nil || hold.offset != record.offset {
+func (l *Ledger) findOpenHold(record *postings.Record, newest postings.Link, hold *Hold) (bool, error) {
+	found, err := l.FindHold(l.GetAccountID(record.Account), record.Origin, []byte(record.PaymentName.String()), hold)
+	if !found || err != nil || hold.Offset != record.Offset {
 		return false, err
 	}
-	for hold.Last.Kind != KindHold && hold.Last.previous >= newest {
+	for hold.Last.Kind != postings.KindHold && hold.Last.Previous >= newest {
 		later := hold.Last
 		sequence := later.GetProgress().Sequence - 1
 		if found = false; sequence > hold.GetProgress().Sequence {
-			if found, err = l.findFollowUp(&later.Posting, hold.origin, sequence, &hold.Last); err != nil {
+			if found, err = l.findFollowUp(&later.Posting, hold.Origin, sequence, &hold.Last); err != nil {
 				return false, err
 			}
 		}
@@ -75,7 +76,7 @@ func (l *Ledger) findOpenHold(record *Record, newest link, hold *Hold) (bool, er
 
 // FindRefund reads into record the refund with the given sequence number, from 1, that the account key has made of the
 // payment paymentName of origin and payerID.
-func (l *Ledger) FindRefund(key AccountKey, origin int, payerID, paymentName string, sequence uint64, record *Record) (bool, error) {
-	sibling := Posting{Kind: KindRefund, Account: key, Detail: AppendRefundDetail(nil, paymentName, []*pb.Payee{{To: payerID}})}
+func (l *Ledger) FindRefund(key postings.AccountKey, origin int, payerID, paymentName string, sequence uint64, record *postings.Record) (bool, error) {
+	sibling := postings.Posting{Kind: postings.KindRefund, Account: key, Detail: postings.AppendRefundDetail(nil, paymentName, []*pb.Payee{{To: payerID}})}
 	return l.findFollowUp(&sibling, origin, sequence, record)
 }

@@ -11,6 +11,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -146,10 +147,10 @@ func (m *model) runWriteStep() {
 	payerID, debitOutcome := payment.payerID, m.predictDebit(region, payment.payerID, amount)
 	switch draw := m.random.IntN(100); {
 	case draw < 10:
-		m.executeWrite(region, newWrite(KindDeposit, payerID, name, amount, nil), pb.Reason_none)
+		m.executeWrite(region, newWrite(postings.KindDeposit, payerID, name, amount, nil), pb.Reason_none)
 		m.addAmounts(region, payerID, amount, 0)
 	case draw < 15:
-		if m.executeWrite(region, newWrite(KindWithdrawal, payerID, name, amount, nil), debitOutcome) {
+		if m.executeWrite(region, newWrite(postings.KindWithdrawal, payerID, name, amount, nil), debitOutcome) {
 			m.addAmounts(region, payerID, -amount, 0)
 		}
 	case draw < 30:
@@ -169,14 +170,14 @@ func (m *model) runWriteStep() {
 	case draw < 87 && len(m.payments) > 0:
 		m.refundPayment(drawElement(m.random, m.payments), name, 1+amount/4)
 	case draw < 93:
-		kind, step := drawElement(m.random, []Kind{KindFreeze, KindUnfreeze, KindUnfreeze, KindUnfreezeAll}), m.step
+		kind, step := drawElement(m.random, []postings.Kind{postings.KindFreeze, postings.KindUnfreeze, postings.KindUnfreeze, postings.KindUnfreezeAll}), m.step
 		observed, expected := m.views[region][payerID].freezeSteps, pb.Reason_none
-		if kind == KindUnfreeze && len(observed) > 1 {
+		if kind == postings.KindUnfreeze && len(observed) > 1 {
 			observed, expected = nil, pb.Reason_freeze_id_required
 		}
 		m.executeWrite(region, newWrite(kind, payerID, name, 0, nil), expected)
 		m.changeAccount(region, payerID, func(account *modelAccount) {
-			if account.freezeSteps = slices.Clone(account.freezeSteps); kind == KindFreeze {
+			if account.freezeSteps = slices.Clone(account.freezeSteps); kind == postings.KindFreeze {
 				account.freezeSteps = append(account.freezeSteps, step)
 			} else {
 				account.freezeSteps = slices.DeleteFunc(account.freezeSteps, func(step int) bool { return slices.Contains(observed, step) })

@@ -9,6 +9,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -22,26 +23,17 @@ const (
 	netTrailer = 5 // a netTotals
 )
 
-// isSummable reports whether all effects of p on its account are additions. A net change carries the others verbatim.
-func (p *Posting) isSummable() bool {
-	return p.IsRefused() || p.Kind.isSummable()
-}
-
-func (k Kind) isSummable() bool {
-	return k != KindOpening && k != KindRightsChange && k != KindHint && !k.changesFreezes()
-}
-
 // A cell numbers one share or held amount of a shard: by owner, then by the account's counter, then by column. Column
 // r is the share of region r, and column regionCount+r its held amount.
 type cell = uint64
 
-func getFirstCell(key AccountKey, columnCount int) cell {
-	return cell(key.GetOwner()*MaxAccountsPerOwner+key.getCounter()) * cell(columnCount)
+func getFirstCell(key postings.AccountKey, columnCount int) cell {
+	return cell(key.GetOwner()*postings.MaxAccountsPerOwner+key.GetCounter()) * cell(columnCount)
 }
 
-func splitCell(target cell, columnCount int) (AccountKey, int) {
+func splitCell(target cell, columnCount int) (postings.AccountKey, int) {
 	position := int(target / cell(columnCount))
-	return newAccountKey(position/MaxAccountsPerOwner, position%MaxAccountsPerOwner), int(target % cell(columnCount))
+	return postings.NewAccountKey(position/postings.MaxAccountsPerOwner, position%postings.MaxAccountsPerOwner), int(target % cell(columnCount))
 }
 
 // splitNetPosting returns the fields of a netPosting record.
@@ -65,7 +57,7 @@ type netTotals struct {
 func (t *netTotals) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendVarint(binary.LittleEndian.AppendUint64(buffer, t.floor), t.paymentCount)
 	for _, key := range slices.Sorted(maps.Keys(t.inflows)) {
-		buffer = appendSum(binary.AppendUvarint(buffer, key), t.inflows[key])
+		buffer = postings.AppendSum(binary.AppendUvarint(buffer, key), t.inflows[key])
 	}
 	return buffer
 }
@@ -74,17 +66,9 @@ func readNetTotals(reader *codec.Reader) netTotals {
 	totals := netTotals{floor: reader.ReadUint64(), paymentCount: reader.ReadVarint(), inflows: map[inflowKey]money.Sum{}}
 	for reader.HasMore() {
 		key := reader.ReadUvarint(accountInflow + math.MaxUint32)
-		totals.inflows[key] = readSum(reader)
+		totals.inflows[key] = postings.ReadSum(reader)
 	}
 	return totals
-}
-
-func appendCursor(buffer []byte, cursor stream.Cursor) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, cursor.Offset), uint64(cursor.Hash))
-}
-
-func readCursor(reader *codec.Reader) stream.Cursor {
-	return stream.Cursor{Offset: reader.ReadUvarint(math.MaxUint64), Hash: uint32(reader.ReadUvarint(math.MaxUint32))}
 }
 
 // Net is a net change: the effect of a range of one origin's stream on one shard, as a few runs of additions to cells.
@@ -151,7 +135,7 @@ func (n *Net) indexRecord(payload []byte, start, size int) bool {
 	reader := codec.NewReader(payload[1:])
 	switch payload[0] {
 	case netHeader:
-		if n.RangeStart, n.RangeEnd = readCursor(&reader), readCursor(&reader); n.RangeEnd.Offset <= n.RangeStart.Offset {
+		if n.RangeStart, n.RangeEnd = postings.ReadCursor(&reader), postings.ReadCursor(&reader); n.RangeEnd.Offset <= n.RangeStart.Offset {
 			return false
 		}
 		n.ID, n.EstimatedSize = reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)
@@ -161,7 +145,7 @@ func (n *Net) indexRecord(payload []byte, start, size int) bool {
 			return false
 		}
 		_, record := splitNetPosting(payload)
-		if posting, postingSize := stream.SplitRecord(record); postingSize != len(record) || new(Posting).Decode(posting) != nil {
+		if posting, postingSize := stream.SplitRecord(record); postingSize != len(record) || new(postings.Posting).Decode(posting) != nil {
 			return false
 		}
 		n.postings = append(n.postings, start+size-stream.HashSize-len(record))

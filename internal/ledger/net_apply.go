@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -142,7 +143,7 @@ func (l *Ledger) collectNetPostings(net *stagedNet) {
 	for _, start := range net.postings {
 		payload, _ := stream.SplitRecord(net.Records[start:])
 		offset := netLogFlag | (net.netOffset + uint64(start))
-		l.covered = append(l.covered, stagedPosting{GetTimestamp(payload), offset, int32(len(l.stagedChunks) - 1), int32(start)})
+		l.covered = append(l.covered, stagedPosting{postings.GetTimestamp(payload), offset, int32(len(l.stagedChunks) - 1), int32(start)})
 	}
 }
 
@@ -165,10 +166,10 @@ func (l *Ledger) addNetTotals(net *Net) error {
 	for key, inflow := range net.totals.inflows {
 		currency := money.Currency(key)
 		if key >= accountInflow {
-			if !l.HasAccount(AccountKey(key)) {
-				return fmt.Errorf("%w: a net change has an inflow to unknown account %d", ErrInvariant, AccountKey(key))
+			if !l.HasAccount(postings.AccountKey(key)) {
+				return fmt.Errorf("%w: a net change has an inflow to unknown account %d", ErrInvariant, postings.AccountKey(key))
 			}
-			currency = l.GetCurrency(AccountKey(key))
+			currency = l.GetCurrency(postings.AccountKey(key))
 		}
 		l.totals.inflows[currency] = l.totals.inflows[currency].Add(inflow)
 	}
@@ -194,7 +195,7 @@ func (l *Ledger) queueFold(log *originLog, net *Net) {
 }
 
 // foldAccount makes the stored shares and held amounts of an account current.
-func (l *Ledger) foldAccount(key AccountKey) {
+func (l *Ledger) foldAccount(key postings.AccountKey) {
 	for index := range l.folds {
 		pending, firstCell := &l.folds[index], getFirstCell(key, l.countColumns())
 		for _, run := range pending.net.runs {
@@ -230,7 +231,7 @@ func (l *Ledger) foldBlock(pending *fold, block int) {
 	pending.isFolded[block] = true
 	table, regionCount := &l.accounts, len(l.origins)
 	reader := runReader{rest: pending.net.getBlockRecords(blockRange{block, block + 1})}
-	keys, additions := make([]AccountKey, 0, additionsPerBlock), make([]cellAddition, 0, additionsPerBlock)
+	keys, additions := make([]postings.AccountKey, 0, additionsPerBlock), make([]cellAddition, 0, additionsPerBlock)
 	for reader.readAddition() {
 		if key, column := splitCell(reader.target, l.countColumns()); table.contains(key) {
 			keys, additions = append(keys, key), append(additions, cellAddition{cell(column), reader.addition})
@@ -252,7 +253,7 @@ func (l *Ledger) foldBlock(pending *fold, block int) {
 }
 
 // getLocalShare returns this region's share of an account.
-func (l *Ledger) getLocalShare(key AccountKey, account row) money.Sum {
+func (l *Ledger) getLocalShare(key postings.AccountKey, account row) money.Sum {
 	l.foldAccount(key)
 	return l.accounts.getShare(key, account, l.options.Region)
 }

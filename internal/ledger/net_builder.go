@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -199,17 +200,17 @@ func (b *NetBuilder) MergeRuns(budget *int) {
 }
 
 func (b *NetBuilder) addStreamRecord(current *scan, payload, record []byte) error {
-	if isMarker(payload) || isPadding(payload) {
+	if postings.IsMarker(payload) || postings.IsPadding(payload) {
 		return nil
 	}
-	var posting Posting
+	var posting postings.Posting
 	if err := posting.Decode(payload); err != nil {
 		return err
 	}
 	b.totals.floor = max(b.totals.floor, posting.Timestamp)
 	switch {
 	case posting.IsRefused():
-	case posting.isSummable():
+	case posting.IsSummable():
 		b.addPosting(&posting, current.sign)
 	case current.extends:
 		b.postings = append(b.postings, append(binary.AppendUvarint([]byte{netPosting}, current.offset), record...))
@@ -217,19 +218,19 @@ func (b *NetBuilder) addStreamRecord(current *scan, payload, record []byte) erro
 	return nil
 }
 
-func (b *NetBuilder) addPosting(posting *Posting, sign int64) {
-	posting.visitChanges(b.origin, func(region int, share, held int64) {
+func (b *NetBuilder) addPosting(posting *postings.Posting, sign int64) {
+	posting.VisitChanges(b.origin, func(region int, share, held int64) {
 		b.addToCell(posting.Account, region, money.NewSum(sign*share))
 		if held != 0 {
 			b.addToCell(posting.Account, len(b.ledger.origins)+region, money.NewSum(sign*held))
 		}
 	})
-	if posting.isPayment() {
+	if posting.IsPayment() {
 		b.totals.paymentCount += sign
 	} else if posting.IsSummary() {
-		b.totals.paymentCount += addSummaryTotals(b.totals.inflows, posting, sign)
+		b.totals.paymentCount += postings.AddSummaryTotals(b.totals.inflows, posting, sign)
 	}
-	if posting.isExternal() {
+	if posting.IsExternal() {
 		key := accountInflow + inflowKey(posting.Account)
 		if b.ledger.HasAccount(posting.Account) {
 			key = inflowKey(b.ledger.GetCurrency(posting.Account))
@@ -241,7 +242,7 @@ func (b *NetBuilder) addPosting(posting *Posting, sign int64) {
 func (b *NetBuilder) addNetRecord(current *scan, payload, record []byte) error {
 	applySign := func(sum money.Sum) money.Sum {
 		if current.sign < 0 {
-			return negateSum(sum)
+			return postings.NegateSum(sum)
 		}
 		return sum
 	}
@@ -278,6 +279,6 @@ func (b *NetBuilder) addNetRecord(current *scan, payload, record []byte) error {
 
 func (l *Ledger) countColumns() int { return 2 * len(l.origins) }
 
-func (b *NetBuilder) addToCell(key AccountKey, column int, addition money.Sum) {
+func (b *NetBuilder) addToCell(key postings.AccountKey, column int, addition money.Sum) {
 	b.sums.addToCell(getFirstCell(key, b.ledger.countColumns())+cell(column), addition)
 }

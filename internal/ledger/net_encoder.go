@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -26,7 +27,7 @@ func (b *NetBuilder) NewEncoder(id uint64) *NetEncoder {
 		Net: Net{RangeStart: b.start, RangeEnd: b.end, ID: id}, postings: b.postings, runs: slices.Clone(b.sums.runs),
 		trailer: b.totals.appendTo([]byte{netTrailer}),
 	}
-	header := binary.AppendUvarint(appendCursor(appendCursor([]byte{netHeader}, b.start), b.end), id)
+	header := binary.AppendUvarint(postings.AppendCursor(postings.AppendCursor([]byte{netHeader}, b.start), b.end), id)
 	e.EstimatedSize = binary.MaxVarintLen64
 	for _, part := range slices.Concat([][]byte{header, e.trailer}, e.postings, e.runs) {
 		e.EstimatedSize += uint64(len(part) + maxRecordOverhead)

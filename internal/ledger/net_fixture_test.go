@@ -11,6 +11,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -138,7 +139,7 @@ func (s *testShard) getAudit() *wire.ShardAudit {
 func (s *testShard) requireSameAccounts(origin *testOrigin) {
 	s.t.Helper()
 	for counter := range origin.CountAccounts() {
-		key := newAccountKey(0, counter)
+		key := postings.NewAccountKey(0, counter)
 		require.Equal(s.t, origin.GetAccount(key), s.GetAccount(key), "account %d", counter)
 	}
 	expected, actual := origin.getAudit(), s.getAudit()
@@ -164,24 +165,24 @@ func newTestOrigin(t testing.TB, seed uint64) *testOrigin {
 func getTestAccountID(counter int) []byte { return fmt.Appendf(nil, "us.account-%d", counter) }
 
 func (o *testOrigin) openAccount(balance int64) {
-	o.mustApply(AppendWrite(nil, &Write{Posting: Posting{
-		Kind: KindOpening, AccountID: getTestAccountID(o.CountAccounts()), Amount: balance + 10,
-		Detail: AppendOpeningDetail(nil, fuzzCurrency, []int64{balance, 10}), OpensFrozen: o.CountAccounts()%16 == 15,
+	o.mustApply(AppendWrite(nil, &Write{Posting: postings.Posting{
+		Kind: postings.KindOpening, AccountID: getTestAccountID(o.CountAccounts()), Amount: balance + 10,
+		Detail: postings.AppendOpeningDetail(nil, fuzzCurrency, []int64{balance, 10}), OpensFrozen: o.CountAccounts()%16 == 15,
 	}}))
 }
 
 // newWrite returns a write on a random account. It has a random payee if its kind takes one.
-func (o *testOrigin) newWrite(kind Kind, amount int64) Write {
+func (o *testOrigin) newWrite(kind postings.Kind, amount int64) Write {
 	o.paymentCount++
-	write := Write{Posting: Posting{
+	write := Write{Posting: postings.Posting{
 		Kind: kind, AccountID: getTestAccountID(o.random.IntN(o.CountAccounts())), Amount: amount, LocalOnly: true,
-		PaymentName: NewName(fmt.Appendf(nil, "%022d", o.paymentCount)),
+		PaymentName: postings.NewName(fmt.Appendf(nil, "%022d", o.paymentCount)),
 	}}
-	if payee := o.random.IntN(o.CountAccounts()); kind.namesPayees() {
+	if payee := o.random.IntN(o.CountAccounts()); kind.NamesPayees() {
 		payees := []*pb.Payee{{To: string(getTestAccountID(payee)), Amount: amount}}
-		write.Detail, write.Payees = AppendPayeeList(nil, payees), []Payee{{Key: newAccountKey(0, payee), Currency: fuzzCurrency}}
-		if kind == KindHold {
-			write.Detail = AppendHoldDetail(nil, time.Hour, payees)
+		write.Detail, write.Payees = postings.AppendPayeeList(nil, payees), []Payee{{Key: postings.NewAccountKey(0, payee), Currency: fuzzCurrency}}
+		if kind == postings.KindHold {
+			write.Detail = postings.AppendHoldDetail(nil, time.Hour, payees)
 		}
 	}
 	return write
@@ -194,23 +195,23 @@ func (o *testOrigin) postRandomly(count int) cut.Timestamp {
 		case draw == 0 || o.CountAccounts() == 0:
 			o.openAccount(1000)
 		case draw == 1:
-			o.mustApply(AppendGrant(nil, newAccountKey(0, o.random.IntN(o.CountAccounts())), []int64{0, 7, 0, 3}, 0))
+			o.mustApply(AppendGrant(nil, postings.NewAccountKey(0, o.random.IntN(o.CountAccounts())), []int64{0, 7, 0, 3}, 0))
 		case draw == 2:
 			o.applyNextCut(o.clock, 0)
 		case draw == 3:
-			o.mustApply(AppendWrite(nil, new(o.newWrite(KindDeposit, math.MaxInt64))))
+			o.mustApply(AppendWrite(nil, new(o.newWrite(postings.KindDeposit, math.MaxInt64))))
 		case draw == 4:
-			o.mustApply(AppendWrite(nil, new(o.newWrite(KindFreeze+Kind(min(1, o.random.IntN(4))), 0))))
+			o.mustApply(AppendWrite(nil, new(o.newWrite(postings.KindFreeze+postings.Kind(min(1, o.random.IntN(4))), 0))))
 		case draw == 5:
-			o.lastHold = o.newWrite(KindHold, 50)
+			o.lastHold = o.newWrite(postings.KindHold, 50)
 			o.mustApply(AppendWrite(nil, &o.lastHold))
-		case draw == 6 && o.lastHold.Kind == KindHold:
-			capture := o.newWrite(KindCapture, 20)
-			capture.AccountID, capture.Detail = o.lastHold.AccountID, AppendCaptureDetail(nil, o.lastHold.PaymentName.String(),
-				KeepOpen*HoldOptions(1-o.random.IntN(2)), nil)
+		case draw == 6 && o.lastHold.Kind == postings.KindHold:
+			capture := o.newWrite(postings.KindCapture, 20)
+			capture.AccountID, capture.Detail = o.lastHold.AccountID, postings.AppendCaptureDetail(nil, o.lastHold.PaymentName.String(),
+				postings.KeepOpen*postings.HoldOptions(1-o.random.IntN(2)), nil)
 			o.mustApply(AppendWrite(nil, &capture))
 		default:
-			o.mustApply(AppendWrite(nil, new(o.newWrite([]Kind{KindDeposit, KindWithdrawal, KindDebit}[draw%3], 1+o.random.Int64N(600)))))
+			o.mustApply(AppendWrite(nil, new(o.newWrite([]postings.Kind{postings.KindDeposit, postings.KindWithdrawal, postings.KindDebit}[draw%3], 1+o.random.Int64N(600)))))
 		}
 	}
 	o.applyNextCut(o.clock, 0)

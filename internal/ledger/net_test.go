@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -105,11 +106,11 @@ func TestNetChangeIsExactAtEveryStepOfMerging(t *testing.T) {
 func TestNettedPaymentIsFoundOnlyAfterBackfill(t *testing.T) {
 	origin, receiver := newTestOrigin(t, 1), newTestShard(t, 1)
 	origin.openAccount(10)
-	deposit := origin.newWrite(KindDeposit, 5)
+	deposit := origin.newWrite(postings.KindDeposit, 5)
 	origin.mustApply(AppendWrite(nil, &deposit))
 	receiver.catchUpByNet(origin)
 	hasPayment := func(name []byte) bool {
-		found, err := receiver.FindPayment(deposit.AccountID, 0, name, new(Record))
+		found, err := receiver.FindPayment(deposit.AccountID, 0, name, new(postings.Record))
 		require.NoError(t, err)
 		return found
 	}
@@ -191,7 +192,7 @@ func FuzzNet(f *testing.F) {
 		}
 		require.Less(t, net.RangeStart.Offset, net.RangeEnd.Offset)
 		for _, start := range net.postings {
-			require.NoError(t, new(Record).decodeStreamRecord(net.Records[start:]))
+			require.NoError(t, new(postings.Record).DecodeStreamRecord(net.Records[start:]))
 		}
 		shard := newTestShard(t, 1)
 		shard.queueFold(&shard.origins[0], &net)
@@ -217,7 +218,7 @@ func BenchmarkCatchUp(b *testing.B) {
 			}
 			start := origin.GetStreamEnd(0).Offset
 			for range transferCount {
-				origin.mustApply(AppendWrite(nil, new(origin.newWrite(KindDebit, 1+origin.random.Int64N(10_000)))))
+				origin.mustApply(AppendWrite(nil, new(origin.newWrite(postings.KindDebit, 1+origin.random.Int64N(10_000)))))
 			}
 			measure := func(unit string, run func()) {
 				startTime := time.Now()

@@ -2,12 +2,13 @@ package ledger
 
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
 // Activity summarises an applied posting for the placement policy.
 type Activity struct {
-	Account  AccountKey
+	Account  postings.AccountKey
 	Currency money.Currency
 	// IsRefused marks a debit that was refused for lack of funds or rights. It is demand, but changed no share.
 	IsRefused bool
@@ -24,26 +25,26 @@ type Activity struct {
 type Observer interface {
 	ObserveActivity(activity Activity)
 	// ObserveGrant is called when a grant raises this region's share of an account to share.
-	ObserveGrant(account AccountKey, share int64)
+	ObserveGrant(account postings.AccountKey, share int64)
 	// ObservePlacementChange is called when an account's rights regions change, and when one of its hints starts or expires.
-	ObservePlacementChange(account AccountKey)
+	ObservePlacementChange(account postings.AccountKey)
 }
 
 // SetObserver replaces the observer, which may be nil. It has no effect on the replicated state.
 func (l *Ledger) SetObserver(observer Observer) { l.observer = observer }
 
-func (l *Ledger) notifyObserver(record *Record) {
-	if record.Kind == KindGrant {
-		record.visitChanges(record.origin, func(region int, amount, _ int64) {
+func (l *Ledger) notifyObserver(record *postings.Record) {
+	if record.Kind == postings.KindGrant {
+		record.VisitChanges(record.Origin, func(region int, amount, _ int64) {
 			if region == l.options.Region && amount > 0 {
 				l.observer.ObserveGrant(record.Account, l.accounts.getShare(record.Account, l.accounts.getRow(record.Account), region).AddAmount(amount).Clamp())
 			}
 		})
 	}
-	if record.Kind == KindOpening || record.Kind == KindGrant {
+	if record.Kind == postings.KindOpening || record.Kind == postings.KindGrant {
 		return
 	}
-	activity := Activity{Account: record.Account, Origin: record.origin, Change: record.getShareChange()}
+	activity := Activity{Account: record.Account, Origin: record.Origin, Change: record.GetShareChange()}
 	switch record.Refusal {
 	case pb.Reason_none:
 	case pb.Reason_insufficient_funds, pb.Reason_rights_unavailable:
@@ -55,7 +56,7 @@ func (l *Ledger) notifyObserver(record *Record) {
 	}
 	if activity.Change != 0 {
 		account := l.accounts.getRow(activity.Account)
-		activity.Currency, activity.Share = account.getCurrency(), max(0, l.accounts.getShare(activity.Account, account, record.origin).Clamp())
+		activity.Currency, activity.Share = account.getCurrency(), max(0, l.accounts.getShare(activity.Account, account, record.Origin).Clamp())
 		activity.HasPlacement = account[2]&rowPlacementFlags != 0
 		l.observer.ObserveActivity(activity)
 	}

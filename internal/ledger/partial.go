@@ -1,41 +1,16 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
-
-// RepairRole marks the postings that result from a restore. The values are stored.
-//
-// A surviving credit proves that a write was confirmed, but not all of its body: not the other payees of a transfer, the
-// balance of an opening, the amount of a hold, or whether a capture was final. So a restore posts what is proven, under the
-// write's own ID, as RolePartial. A replay or retry of the write that agrees with that posts only the rest, as RoleCompletion.
-type RepairRole uint8
-
-const (
-	// RolePartial is the part of a lost write that surviving postings prove.
-	RolePartial RepairRole = 1
-	// RoleCompletion is the rest of that write. It also stores the whole body; see expandCompletion.
-	RoleCompletion RepairRole = 2
-	// RoleAdvance is a deposit that funds a RolePartial posting, or a withdrawal that repays it; see advanceTable.
-	RoleAdvance RepairRole = 3
-	// RoleUnreserved is a replayed capture whose hold had been released. It takes its amount from the share.
-	RoleUnreserved RepairRole = 4
-	// RoleRecorded marks a write that a lookup has taken out of a KindRecorded posting. It is not stored.
-	RoleRecorded RepairRole = 255
-)
-
-// IsPartial reports whether p is a write that a restore has reconstructed, and that no repeat has completed.
-func (p *Posting) IsPartial() bool { return p.Role == RolePartial }
-
-func (p *Posting) completesOpening() bool { return p.Role == RoleCompletion && p.Kind == KindDeposit }
 
 // mergeParts replaces record, which is one of several postings that satisfy matches, with the write that they form.
-func (l *Ledger) mergeParts(key historyKey, record *Record, matches func() bool) error {
-	var parts []Record
+func (l *Ledger) mergeParts(key historyKey, record *postings.Record, matches func() bool) error {
+	var parts []postings.Record
 	_, err := l.findRecord(key, record, func() bool {
 		if matches() {
 			parts = append(parts, *record)
@@ -46,11 +21,11 @@ func (l *Ledger) mergeParts(key historyKey, record *Record, matches func() bool)
 		return err
 	}
 	if len(parts) > 1 {
-		parts = slices.DeleteFunc(parts, func(part Record) bool { return part.IsTombstone() })
+		parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return part.IsTombstone() })
 	}
-	slices.SortFunc(parts, func(a, b Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	slices.SortFunc(parts, func(a, b postings.Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	for _, part := range slices.Backward(parts) {
-		if *record = part; record.Role == RoleCompletion {
+		if *record = part; record.Role == postings.RoleCompletion {
 			l.expandCompletion(&record.Posting)
 		}
 		if !record.IsPartial() {
@@ -63,89 +38,55 @@ func (l *Ledger) mergeParts(key historyKey, record *Record, matches func() bool)
 	for index := range parts {
 		payees, record.Amount = append(payees, parts[index].GetPayees()...), record.Amount+parts[index].Amount
 	}
-	if record.Kind == KindDebit {
-		record.Detail = AppendPayeeList(nil, payees)
-	} else if record.isDetachedCapture() {
-		record.setDetachedCapture(record.GetRelatedName(), payees)
+	if record.Kind == postings.KindDebit {
+		record.Detail = postings.AppendPayeeList(nil, payees)
+	} else if record.IsDetachedCapture() {
+		record.SetDetachedCapture(record.GetRelatedName(), payees)
 	}
 	return nil
 }
 
 // expandCompletion turns a completion into the whole write. That of an opening is a deposit. Where the Detail of the
 // write differs from that of the posting, it is in Derived.
-func (l *Ledger) expandCompletion(p *Posting) {
-	if p.Amount = p.WholeAmount; p.completesOpening() {
-		p.Kind, p.AccountID = KindOpening, l.GetAccountID(p.Account)
+func (l *Ledger) expandCompletion(p *postings.Posting) {
+	if p.Amount = p.WholeAmount; p.CompletesOpening() {
+		p.Kind, p.AccountID = postings.KindOpening, l.GetAccountID(p.Account)
 	}
-	if p.Kind == KindOpening || p.Kind == KindDebit {
+	if p.Kind == postings.KindOpening || p.Kind == postings.KindDebit {
 		p.Detail, p.Derived = p.Derived, nil
 	}
 }
 
-// isPartOf reports whether write can be the lost write of which p is a part.
-func (p *Posting) isPartOf(write *Posting) bool {
-	switch {
-	case p.Kind != write.Kind:
-		return false
-	case p.Kind == KindOpening:
-		return p.getCurrency() == write.getCurrency()
-	case p.Kind == KindHold:
-		return p.Amount <= write.Amount && slices.EqualFunc(p.GetPayees(), write.GetPayees(), func(a, b *pb.Payee) bool { return a.To == b.To })
-	case !bytes.Equal(p.Annotation, write.Annotation) || !bytes.Equal(p.GetRelatedName(), write.GetRelatedName()):
-		return false
-	case p.Kind == KindCapture && !write.isSplitCapture():
-		return p.Amount == write.Amount
-	case p.Kind == KindCapture && !p.isDetachedCapture():
-		return false
-	default:
-		payees := write.GetPayees()
-		return len(p.listUnpaidIndexes(payees)) == len(payees)-len(p.GetPayees())
-	}
-}
-
-// listUnpaidIndexes returns the indexes of the payees that p does not pay.
-func (p *Posting) listUnpaidIndexes(payees []*pb.Payee) (indexes []int) {
-	paid := p.GetPayees()
-	for index, payee := range payees {
-		if match := slices.IndexFunc(paid, func(other *pb.Payee) bool { return other.To == payee.To && other.Amount == payee.Amount }); match >= 0 {
-			paid = slices.Delete(paid, match, match+1)
-		} else {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
 // completeWrite posts what write has beyond partial. A refusal is not recorded, since a part of the write stays in effect.
-func (l *Ledger) completeWrite(write Write, partial Record) error {
+func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 	// A later restore may have summarized the completion, which the summary's payment count does not show.
 	if l.replay != nil && partial.Timestamp <= l.GetSummaryTimestamp(l.options.Region) {
 		return l.addResult(Result{Outcome: Summarized})
 	}
 	rest, result := write, Result{Timestamp: partial.Timestamp, Author: write.Author}
-	rest.Role, rest.Account, rest.WholeAmount, rest.Amount = RoleCompletion, partial.Account, write.Amount, write.Amount-partial.Amount
+	rest.Role, rest.Account, rest.WholeAmount, rest.Amount = postings.RoleCompletion, partial.Account, write.Amount, write.Amount-partial.Amount
 	var err error
 	var check Result
-	hasRest, isDetached := true, partial.isDetachedCapture()
+	hasRest, isDetached := true, partial.IsDetachedCapture()
 	switch {
-	case write.Kind == KindOpening:
-		rest.Kind, rest.Detail, rest.Derived = KindDeposit, nil, write.Detail
-	case write.Kind == KindHold:
+	case write.Kind == postings.KindOpening:
+		rest.Kind, rest.Detail, rest.Derived = postings.KindDeposit, nil, write.Detail
+	case write.Kind == postings.KindHold:
 		err = l.prepareHoldCompletion(&rest)
 	case isDetached:
 		check, err = l.prepareDetachedCompletion(&rest, &partial.Posting)
-	case write.Kind == KindCapture:
+	case write.Kind == postings.KindCapture:
 		result.PayeeID = partial.GetProgress().PayeeID
 		hasRest, err = l.prepareCaptureCompletion(&rest, result.PayeeID)
 	default:
 		hasRest = rest.Amount > 0
 		rest.Derived = write.Detail
-		rest.Detail, rest.Payees = partial.selectUnpaidPayees(write.GetPayees(), write.Payees)
+		rest.Detail, rest.Payees = selectUnpaidPayees(&partial.Posting, write.GetPayees(), write.Payees)
 	}
 	if err == nil && !hasRest && l.replay != nil {
 		// Until its whole body is stored, the ID would also confirm any other write of which partial is a part.
-		write.Role, write.Account, write.Derived = RoleCompletion, partial.Account, nil
-		if write.Kind == KindCapture {
+		write.Role, write.Account, write.Derived = postings.RoleCompletion, partial.Account, nil
+		if write.Kind == postings.KindCapture {
 			write.Derived = partial.Derived
 		}
 		return l.recordWrite(&write.Posting, result)
@@ -166,7 +107,7 @@ func (l *Ledger) completeWrite(write Write, partial Record) error {
 	l.clock++
 	posting := rest.Posting
 	posting.Timestamp, posting.Refusal, posting.AccountID, result.Timestamp = l.clock, pb.Reason_none, nil, l.clock
-	if err = l.appendPosting(&posting); err == nil && (posting.Kind == KindDebit || rest.isSplitCapture()) {
+	if err = l.appendPosting(&posting); err == nil && (posting.Kind == postings.KindDebit || rest.IsSplitCapture()) {
 		err = l.issueCredits(&rest)
 	} else if err == nil && posting.OpensFrozen {
 		err = l.appendOpeningFreeze(&posting)
@@ -178,14 +119,14 @@ func (l *Ledger) completeWrite(write Write, partial Record) error {
 }
 
 // selectUnpaidPayees returns the payee list of those of named that p does not pay, and their elements of resolved, which may be empty.
-func (p *Posting) selectUnpaidPayees(named []*pb.Payee, resolved []Payee) (list []byte, unpaidResolved []Payee) {
+func selectUnpaidPayees(p *postings.Posting, named []*pb.Payee, resolved []Payee) (list []byte, unpaidResolved []Payee) {
 	var unpaid []*pb.Payee
-	for _, index := range p.listUnpaidIndexes(named) {
+	for _, index := range p.ListUnpaidIndexes(named) {
 		if unpaid = append(unpaid, named[index]); len(resolved) == len(named) {
 			unpaidResolved = append(unpaidResolved, resolved[index])
 		}
 	}
-	return AppendPayeeList(nil, unpaid), unpaidResolved
+	return postings.AppendPayeeList(nil, unpaid), unpaidResolved
 }
 
 // prepareHoldCompletion reserves what the captures have left of a hold, unless a final capture has been repeated already.
@@ -195,8 +136,8 @@ func (l *Ledger) prepareHoldCompletion(rest *Write) error {
 		return err
 	}
 	last := hold.Last.GetProgress()
-	progress := Progress{Sequence: last.Sequence, Remaining: rest.Amount, PayeeKey: last.PayeeKey, Hold: l.newOpenHold(rest)}
-	if !hold.Last.keepsHoldOpen() {
+	progress := postings.Progress{Sequence: last.Sequence, Remaining: rest.Amount, PayeeKey: last.PayeeKey, Hold: l.newOpenHold(rest)}
+	if !hold.Last.KeepsHoldOpen() {
 		rest.Amount, progress.Remaining, progress.Released = 0, 0, rest.Amount
 	} else if l.replay != nil {
 		l.expiry.observeHold(progress.Hold)
@@ -210,10 +151,10 @@ func (l *Ledger) prepareCaptureCompletion(rest *Write, payeeID []byte) (bool, er
 	var hold Hold
 	found, err := l.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
 	last := hold.Last.GetProgress()
-	if !found || rest.keepsHoldOpen() || (last.Remaining == 0 && !hold.Last.keepsHoldOpen()) {
+	if !found || rest.KeepsHoldOpen() || (last.Remaining == 0 && !hold.Last.KeepsHoldOpen()) {
 		return false, err
 	}
-	next := last.getNext(0, false)
+	next := last.GetNext(0, false)
 	next.PayeeID = payeeID
 	l.setProgress(&rest.Posting, &next)
 	return true, err

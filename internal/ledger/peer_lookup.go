@@ -5,6 +5,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -77,16 +78,16 @@ func (l *Ledger) askPeer(id peerLookupID, query *wire.KeyQuery) {
 	lookups := &l.peerLookups
 	miss, finishMiss := archive.NewPendingMiss(l.options.Shard)
 	lookups.pending[id] = miss
-	lookups.findAtPeer(query, func(postings []*wire.FoundPosting, err error) {
+	lookups.findAtPeer(query, func(postingList []*wire.FoundPosting, err error) {
 		var items []evidenceItem
-		for _, posting := range postings {
-			var record Record
-			if err = errors.Join(err, record.decodeWholeRecord(posting.Record)); err == nil && record.Kind == KindHold && !record.IsRefused() {
+		for _, posting := range postingList {
+			var record postings.Record
+			if err = errors.Join(err, record.DecodeWholeRecord(posting.Record)); err == nil && record.Kind == postings.KindHold && !record.IsRefused() {
 				posting.Offset = record.GetProgress().Hold.Offset // The peer may have it from a net change.
 			}
 			lookups.itemCount++
 			entry := segmentEntry{id.hash, storage.MaxIndexValue + lookups.itemCount}
-			items = append(items, evidenceItem{entry, arrival{origin: int(query.Origin), offset: posting.Offset}, posting.Record})
+			items = append(items, evidenceItem{entry, postings.Arrival{Origin: int(query.Origin), Offset: posting.Offset}, posting.Record})
 		}
 		if lookups.answers == nil || len(lookups.answers) >= maxPeerAnswers {
 			lookups.answers, lookups.olderAnswers = map[peerLookupID][]evidenceItem{}, lookups.answers
@@ -96,13 +97,6 @@ func (l *Ledger) askPeer(id peerLookupID, query *wire.KeyQuery) {
 		}
 		finishMiss(err)
 	})
-}
-
-func (r *Record) decodeWholeRecord(encoded []byte) error {
-	if _, size := stream.SplitRecord(encoded); size == 0 || size != len(encoded) {
-		return errors.New("a stream record of another region is incomplete")
-	}
-	return r.decodeStreamRecord(encoded)
 }
 
 // getHistoryFloor returns a timestamp below those of all postings of origin that the history lacks.
@@ -120,7 +114,7 @@ func (l *Ledger) CanFindPostings(query *wire.KeyQuery) bool {
 }
 
 // FindPostings answers another region's query, which CanFindPostings must accept. The error may be an archive.Miss.
-func (l *Ledger) FindPostings(query *wire.KeyQuery) (postings []*wire.FoundPosting, err error) {
+func (l *Ledger) FindPostings(query *wire.KeyQuery) (postingList []*wire.FoundPosting, err error) {
 	first, firstErr := l.archive.findSegmentNumber(func(record *wire.Segment) bool { return record.Clock > query.Start })
 	last, lastErr := l.archive.findSegmentNumber(func(record *wire.Segment) bool { return record.Floors[query.Origin] >= query.End })
 	if l.candidates, err = l.index.Find(storage.IndexKey{Hash: query.Hash, Order: query.Order}, l.candidates[:0]); err != nil {
@@ -135,9 +129,9 @@ func (l *Ledger) FindPostings(query *wire.KeyQuery) (postings []*wire.FoundPosti
 	}
 	for _, item := range items {
 		payload, _ := stream.SplitRecord(item.record)
-		if timestamp := GetTimestamp(payload); item.origin == int(query.Origin) && timestamp > query.Start && timestamp <= query.End {
-			postings = append(postings, &wire.FoundPosting{Offset: item.offset, Record: item.record})
+		if timestamp := postings.GetTimestamp(payload); item.Origin == int(query.Origin) && timestamp > query.Start && timestamp <= query.End {
+			postingList = append(postingList, &wire.FoundPosting{Offset: item.Offset, Record: item.record})
 		}
 	}
-	return postings, archive.SelectError(errs...)
+	return postingList, archive.SelectError(errs...)
 }

@@ -6,17 +6,18 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 // Placement is what clients have said about where an account's rights should be. It decides no outcome; see package rights.
 type Placement struct {
-	Regions RegionList
+	Regions postings.RegionList
 	// Hints holds those that have not expired.
 	Hints []Hint
 }
 
 // GetPlacement returns the live placement of an account.
-func (l *Ledger) GetPlacement(key AccountKey) Placement {
+func (l *Ledger) GetPlacement(key postings.AccountKey) Placement {
 	account := l.accounts.getRow(key)
 	placement := Placement{Regions: l.accounts.getRightsRegions(key, account)}
 	if account[2]&rowHasHints != 0 {
@@ -30,7 +31,7 @@ type PlacementScan struct{ iterator accountIterator }
 
 // ScanPlacements examines the next rowCount accounts, and reports whether more follow. It calls visit for those with a local share
 // that a hint may claim, or that their rights regions do not allow here.
-func (l *Ledger) ScanPlacements(scan *PlacementScan, rowCount int, visit func(key AccountKey)) (hasMore bool) {
+func (l *Ledger) ScanPlacements(scan *PlacementScan, rowCount int, visit func(key postings.AccountKey)) (hasMore bool) {
 	table, region := &l.accounts, l.options.Region
 	for range rowCount {
 		key, found := scan.iterator.takeNextKey(table)
@@ -48,19 +49,19 @@ func (l *Ledger) ScanPlacements(scan *PlacementScan, rowCount int, visit func(ke
 }
 
 // newValidRegionList omits the regions that the cluster lacks.
-func (l *Ledger) newValidRegionList(regions []byte) RegionList {
-	list := NewRegionList(regions)
-	return NewRegionList(slices.DeleteFunc(list.GetRegions(), func(region byte) bool { return int(region) >= len(l.origins) }))
+func (l *Ledger) newValidRegionList(regions []byte) postings.RegionList {
+	list := postings.NewRegionList(regions)
+	return postings.NewRegionList(slices.DeleteFunc(list.GetRegions(), func(region byte) bool { return int(region) >= len(l.origins) }))
 }
 
 // updatePlacement must be called once with each hint and rights change, and with each posting of an account that has hints.
-func (l *Ledger) updatePlacement(record *Record, account row) {
+func (l *Ledger) updatePlacement(record *postings.Record, account row) {
 	switch record.Kind {
-	case KindRightsChange:
+	case postings.KindRightsChange:
 		l.accounts.mergeRightsRegister(record.Account, account,
-			rightsRegister{record.GetDecisionTime(), uint8(record.origin), l.newValidRegionList(record.Detail)})
-	case KindHint:
-		l.applyHint(record.Account, record.getHint())
+			rightsRegister{record.GetDecisionTime(), uint8(record.Origin), l.newValidRegionList(record.Detail)})
+	case postings.KindHint:
+		l.applyHint(record.Account, decodeHint(record))
 	default:
 		l.spendHint(record)
 		return
@@ -68,14 +69,14 @@ func (l *Ledger) updatePlacement(record *Record, account row) {
 	l.notifyPlacementChange(record.Account)
 }
 
-func (l *Ledger) notifyPlacementChange(key AccountKey) {
+func (l *Ledger) notifyPlacementChange(key postings.AccountKey) {
 	if l.observer != nil {
 		l.observer.ObservePlacementChange(key)
 	}
 }
 
 // appendImagePlacement appends what the flags of account announce.
-func (t *accountTable) appendImagePlacement(block []byte, key AccountKey, account row) []byte {
+func (t *accountTable) appendImagePlacement(block []byte, key postings.AccountKey, account row) []byte {
 	if account[2]&rowOpenedWithRegions != 0 {
 		block = codec.AppendBytes(block, t.getOpeningRegions(account))
 	}
@@ -94,7 +95,7 @@ func (t *accountTable) appendImagePlacement(block []byte, key AccountKey, accoun
 	return block
 }
 
-func (l *Ledger) loadImagePlacement(reader *codec.Reader, key AccountKey, account row) {
+func (l *Ledger) loadImagePlacement(reader *codec.Reader, key postings.AccountKey, account row) {
 	flags, lastRegion := account[2]&rowPlacementFlags, uint64(len(l.origins)-1)
 	account[2] &^= rowPlacementFlags
 	if flags&rowOpenedWithRegions != 0 {

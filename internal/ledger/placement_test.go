@@ -10,20 +10,21 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/version"
 )
 
 func newPlacedOpening(regions ...byte) Write {
-	return newWrite(KindOpening, alice, "", 200, AppendOpeningDetail(nil, money.PackCurrency("USD"), []int64{100, 100}, regions...))
+	return newWrite(postings.KindOpening, alice, "", 200, postings.AppendOpeningDetail(nil, money.PackCurrency("USD"), []int64{100, 100}, regions...))
 }
 
 func newRightsChange(name string, regions ...byte) Write {
-	return newWrite(KindRightsChange, alice, name, 0, regions)
+	return newWrite(postings.KindRightsChange, alice, name, 0, regions)
 }
 
 func newHint(region int, amount int64, durationSeconds uint32) Write {
-	return newWrite(KindHint, alice, "", amount, AppendHintDetail(nil, region, durationSeconds))
+	return newWrite(postings.KindHint, alice, "", amount, postings.AppendHintDetail(nil, region, durationSeconds))
 }
 
 func formatPlacement(placement Placement) string {
@@ -57,7 +58,7 @@ func TestRightsRegionsAreStoredAndConverge(t *testing.T) {
 	c.requireConfirmed(us, newFreeze("f"), newRightsChange("d"), newRightsChange("a", us))
 	c.requirePlacement("[] [<nil> <nil>]")
 	require.Equal(t, Conflict, c.applyWrites(us, newRightsChange("a", eu))[0].Outcome)
-	c.requireOutcome(us, newWrite(KindRightsChange, "us.unknown", "e", 0, nil), pb.Reason_account_not_found)
+	c.requireOutcome(us, newWrite(postings.KindRightsChange, "us.unknown", "e", 0, nil), pb.Reason_account_not_found)
 }
 
 func TestHintsAreStoredUntilReplacedOrExpired(t *testing.T) {
@@ -67,10 +68,10 @@ func TestHintsAreStoredUntilReplacedOrExpired(t *testing.T) {
 	c.requireConfirmed(us, newHint(eu, 10, 600))
 	c.requireConfirmed(eu, newHint(eu, 0, 60))
 	c.grantRights(us, alice, 5)
-	c.requireConfirmed(us, newWrite(KindWithdrawal, alice, "w1", 30, nil))
-	c.requireConfirmed(eu, newWrite(KindWithdrawal, alice, "w2", 30, nil))
+	c.requireConfirmed(us, newWrite(postings.KindWithdrawal, alice, "w1", 30, nil))
+	c.requireConfirmed(eu, newWrite(postings.KindWithdrawal, alice, "w2", 30, nil))
 	c.requirePlacement("[] [20 0]")
-	c.requireConfirmed(us, newWrite(KindWithdrawal, alice, "w3", 30, nil), newPlacedOpening())
+	c.requireConfirmed(us, newWrite(postings.KindWithdrawal, alice, "w3", 30, nil), newPlacedOpening())
 	c.requirePlacement("[] [0 0]")
 	c.now += cut.Timestamp(time.Minute)
 	c.requirePlacement("[] [<nil> <nil>]")
@@ -82,7 +83,7 @@ func TestHintsAreStoredUntilReplacedOrExpired(t *testing.T) {
 func TestNetChangeCarriesPlacementsAndAuthors(t *testing.T) {
 	origin, receiver := newTestShard(t, 0), newTestShard(t, 1)
 	change := newRightsChange("a", eu)
-	change.Author = AppendAuthor(nil, "operations", "")
+	change.Author = postings.AppendAuthor(nil, "operations", "")
 	for _, write := range []Write{newPlacedOpening(us), change, newHint(eu, 10, 60)} {
 		origin.mustApply(AppendWrite(nil, &write))
 	}
@@ -94,7 +95,7 @@ func TestNetChangeCarriesPlacementsAndAuthors(t *testing.T) {
 	receiver.applyNextCut(origin.cut.Vector[0], 0)
 	require.Equal(t, 1, receiver.CountAppliedNets())
 	require.Equal(t, "[1] [<nil> 10]", formatPlacement(receiver.GetPlacement(0)))
-	var record Record
+	var record postings.Record
 	_, err := receiver.FindPayment([]byte(alice), us, []byte("a"), &record)
 	require.NoError(t, err)
 	require.Equal(t, change.Author, record.Author)
@@ -119,25 +120,25 @@ func TestScanFindsSharesOutsideRightsRegions(t *testing.T) {
 	c.replicate()
 	for region, expectedCount := range []int{us: 1, eu: 0} {
 		count := 0
-		require.False(t, c.replicas[region][ids.GetShard(alice, testShardCount)].ScanPlacements(new(PlacementScan), 2, func(AccountKey) { count++ }))
+		require.False(t, c.replicas[region][ids.GetShard(alice, testShardCount)].ScanPlacements(new(PlacementScan), 2, func(postings.AccountKey) { count++ }))
 		require.Equal(t, expectedCount, count)
 	}
 }
 
 func TestRetryUnderAnotherTokenKeepsTheFirstAuthor(t *testing.T) {
 	c := newTestCluster(t)
-	for _, write := range []Write{newPlacedOpening(), newWrite(KindDeposit, alice, "d", 1, nil), newFreeze("f")} {
+	for _, write := range []Write{newPlacedOpening(), newWrite(postings.KindDeposit, alice, "d", 1, nil), newFreeze("f")} {
 		for _, name := range []string{"first", "second"} {
-			write.Author = AppendAuthor(nil, name, "")
-			tokenName, replayTokenName := DecodeAuthor(c.requireOutcome(us, write, pb.Reason_none).Author)
+			write.Author = postings.AppendAuthor(nil, name, "")
+			tokenName, replayTokenName := postings.DecodeAuthor(c.requireOutcome(us, write, pb.Reason_none).Author)
 			require.Equal(t, [2]string{"first", ""}, [2]string{tokenName, replayTokenName})
 		}
 	}
 }
 
 func TestPlacementsAndAuthorsNeedVersion4(t *testing.T) {
-	deposit := newWrite(KindDeposit, alice, "d", 1, nil)
-	deposit.Author = AppendAuthor(nil, "name", "")
+	deposit := newWrite(postings.KindDeposit, alice, "d", 1, nil)
+	deposit.Author = postings.AppendAuthor(nil, "name", "")
 	for _, write := range []Write{newPlacedOpening(us), newRightsChange("a"), newHint(us, 0, 1), deposit} {
 		require.Equal(t, version.V4, GetCommandVersion(AppendWrite(nil, &write)))
 	}

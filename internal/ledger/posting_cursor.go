@@ -1,19 +1,23 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/ledger/postings"
+)
 
 // PostingCursor reads the postings of one account in their order of arrival, or in reverse. It is valid until the next Apply.
 type PostingCursor struct {
 	ledger      *Ledger
-	key         AccountKey
+	key         postings.AccountKey
 	newestFirst bool
 	// nextOrdinal is the ordinal of buffered[0]. It is 0 after the oldest posting if newestFirst is set.
 	nextOrdinal uint64
-	buffered    []Record
+	buffered    []postings.Record
 }
 
 // NewPostingCursor returns a cursor at startOrdinal. With 0, it starts at the oldest posting, or at the newest if newestFirst is set.
-func (l *Ledger) NewPostingCursor(key AccountKey, startOrdinal uint64, newestFirst bool) *PostingCursor {
+func (l *Ledger) NewPostingCursor(key postings.AccountKey, startOrdinal uint64, newestFirst bool) *PostingCursor {
 	if count := l.GetPostingCount(key); newestFirst && (startOrdinal == 0 || startOrdinal > count) {
 		startOrdinal = count
 	}
@@ -21,7 +25,7 @@ func (l *Ledger) NewPostingCursor(key AccountKey, startOrdinal uint64, newestFir
 }
 
 // ReadPosting returns the next posting and its ordinal, or nil after the last. It reads batchSize postings at a time.
-func (c *PostingCursor) ReadPosting(batchSize int) (ordinal uint64, record *Record, err error) {
+func (c *PostingCursor) ReadPosting(batchSize int) (ordinal uint64, record *postings.Record, err error) {
 	if len(c.buffered) == 0 && c.newestFirst {
 		count := min(uint64(batchSize), c.nextOrdinal)
 		c.buffered, err = c.ledger.ListPostings(c.key, c.nextOrdinal+1-count, int(count))

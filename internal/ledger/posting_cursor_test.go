@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 func TestPostingCursorReadsInBothDirections(t *testing.T) {
@@ -12,7 +14,7 @@ func TestPostingCursorReadsInBothDirections(t *testing.T) {
 	c := newTestCluster(t)
 	c.requireConfirmed(us, newOpening(alice, 1))
 	for amount := int64(2); amount <= postingCount; amount++ {
-		c.requireConfirmed(us, newWrite(KindDeposit, alice, fmt.Sprint("d", amount), amount, nil))
+		c.requireConfirmed(us, newWrite(postings.KindDeposit, alice, fmt.Sprint("d", amount), amount, nil))
 	}
 	for _, test := range []struct {
 		startOrdinal                    uint64

@@ -1,6 +1,10 @@
 package ledger
 
-import "runtime"
+import (
+	"runtime"
+
+	"woodhaven.example/escrowdb/internal/ledger/postings"
+)
 
 // A cache miss costs more than the rest of a posting. The functions here load what the next few commands will need in
 // loops of independent reads, whose misses overlap. They change no state (journal/single-machine-performance.md).
@@ -9,7 +13,7 @@ import "runtime"
 const PrefetchBatchSize = 32
 
 // prefetchAccounts loads the rows of records.
-func (l *Ledger) prefetchAccounts(records []Record) {
+func (l *Ledger) prefetchAccounts(records []postings.Record) {
 	var touched uint64
 	for index := range records {
 		if key := records[index].Account; l.accounts.contains(key) {
@@ -20,7 +24,7 @@ func (l *Ledger) prefetchAccounts(records []Record) {
 }
 
 // visitPrefetched loads the accounts of records, and then calls visit with each until one fails.
-func (l *Ledger) visitPrefetched(records []Record, visit func(record *Record) error) error {
+func (l *Ledger) visitPrefetched(records []postings.Record, visit func(record *postings.Record) error) error {
 	l.prefetchAccounts(records)
 	for index := range records {
 		if err := visit(&records[index]); err != nil {
@@ -39,7 +43,7 @@ type Prefetcher struct {
 type prefetchedLookup struct {
 	table *accountTable
 	hash  uint32
-	key   AccountKey
+	key   postings.AccountKey
 	found bool
 }
 
@@ -59,7 +63,7 @@ func (p *Prefetcher) Load() {
 	}
 	for index := range lookups {
 		lookup := &lookups[index]
-		lookup.key, lookup.found = lookup.table.keys.find(lookup.hash, func(AccountKey) bool { return true })
+		lookup.key, lookup.found = lookup.table.keys.find(lookup.hash, func(postings.AccountKey) bool { return true })
 	}
 	for _, lookup := range lookups {
 		if lookup.found {
@@ -88,7 +92,7 @@ func (l *Ledger) prefetchWrites(writes []Write) {
 }
 
 // PrefetchRows loads the rows of existing accounts.
-func (l *Ledger) PrefetchRows(keys []AccountKey) {
+func (l *Ledger) PrefetchRows(keys []postings.AccountKey) {
 	var touched uint64
 	for _, key := range keys {
 		touched |= l.accounts.getRow(key)[0]

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -43,7 +44,7 @@ type Rebuilder struct {
 
 // tailPosting is a credit or a hold, with the IDs of the accounts that it links.
 type tailPosting struct {
-	Posting
+	postings.Posting
 	payerID, payeeID string
 }
 
@@ -77,8 +78,8 @@ func visitWholeRecords(records []byte, visit func(record []byte) error) error {
 
 func (r *Rebuilder) replayOwnRecord(l *Ledger, encoded []byte) error {
 	payload, _ := stream.SplitRecord(encoded)
-	if isMarker(payload) {
-		marker, err := decodeMarker(payload, len(l.origins))
+	if postings.IsMarker(payload) {
+		marker, err := postings.DecodeMarker(payload, len(l.origins))
 		if err == nil {
 			err = r.replayDeferred(l, &marker)
 		}
@@ -99,13 +100,13 @@ func (r *Rebuilder) replayOwnRecord(l *Ledger, encoded []byte) error {
 // replayOwnPosting copies a stream record that is no marker, since its running hash may be a declared one.
 func (r *Rebuilder) replayOwnPosting(l *Ledger, encoded []byte) error {
 	own := &l.origins[l.options.Region]
-	record := Record{arrival: arrival{origin: l.options.Region, offset: own.length}}
+	record := postings.Record{Arrival: postings.Arrival{Origin: l.options.Region, Offset: own.length}}
 	own.appendRecords(encoded)
 	payload, _ := stream.SplitRecord(encoded)
-	if isPadding(payload) {
+	if postings.IsPadding(payload) {
 		return nil
 	}
-	if err := record.decodeStreamRecord(encoded); err != nil {
+	if err := record.DecodeStreamRecord(encoded); err != nil {
 		return err
 	}
 	l.clock, own.latest = max(l.clock, record.Timestamp), max(own.latest, record.Timestamp)
@@ -123,26 +124,26 @@ func (r *Rebuilder) addCut(marker cut.Cut) {
 
 // addTailPosting is called with each posting of the region that l has applied.
 func (r *Rebuilder) addTailPosting(l *Ledger, payload []byte) error {
-	if GetTimestamp(payload) <= r.Floor.Vector[l.options.Region] {
+	if postings.GetTimestamp(payload) <= r.Floor.Vector[l.options.Region] {
 		return nil
 	}
-	var posting Posting
+	var posting postings.Posting
 	if err := posting.Decode(bytes.Clone(payload)); err != nil || posting.IsRefused() {
 		return err
 	}
 	accountID := string(l.accounts.getID(l.accounts.getRow(posting.Account)))
-	if posting.Kind == KindCredit {
+	if posting.Kind == postings.KindCredit {
 		r.credits = append(r.credits, tailPosting{posting, string(posting.Detail), accountID})
 	}
-	posting.visitPayees(func(payeeID []byte, amount int64) {
-		if posting.Kind == KindHold {
+	posting.VisitPayees(func(payeeID []byte, amount int64) {
+		if posting.Kind == postings.KindHold {
 			r.holds = append(r.holds, tailPosting{posting, accountID, string(payeeID)})
 			return
 		}
 		if amount == 0 {
 			return // The completion of a capture only closes its hold.
 		}
-		credit := posting.newCredit([]byte(accountID), posting.Timestamp)
+		credit := posting.NewCredit([]byte(accountID), posting.Timestamp)
 		credit.Amount = amount
 		r.expectedCredits = append(r.expectedCredits, tailPosting{credit, accountID, string(payeeID)})
 	})
@@ -161,12 +162,12 @@ func (r *Rebuilder) Resume(shard int, point *RestorePoint) error {
 		}
 		offset += uint64(len(records))
 		err = stream.VisitRecords(records, func(payload []byte) error {
-			if isMarker(payload) {
-				marker, err := decodeMarker(payload, len(l.origins))
+			if postings.IsMarker(payload) {
+				marker, err := postings.DecodeMarker(payload, len(l.origins))
 				r.addCut(marker)
 				return err
 			}
-			if isPadding(payload) {
+			if postings.IsPadding(payload) {
 				return nil
 			}
 			return r.addTailPosting(l, payload)

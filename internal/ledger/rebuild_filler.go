@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -22,7 +23,7 @@ type fillerReplay struct {
 	// deferred holds the records from the start of a filler on, until the next marker is known.
 	deferred stream.Backlog
 	// staleHolds were open before a filler, which may stand for their follow-ups.
-	staleHolds []OpenHold
+	staleHolds []postings.OpenHold
 }
 
 func (r *Rebuilder) isDeferring(shard int) bool {
@@ -33,7 +34,7 @@ func (r *Rebuilder) isDeferring(shard int) bool {
 func (r *Rebuilder) deferRecord(l *Ledger, record []byte) bool {
 	shard := l.options.Shard
 	payload, _ := stream.SplitRecord(record)
-	if !r.isDeferring(shard) && !isPadding(payload) && !isEncodedSummary(payload) && !l.needsLostCut(payload) {
+	if !r.isDeferring(shard) && !postings.IsPadding(payload) && !postings.IsEncodedSummary(payload) && !l.needsLostCut(payload) {
 		return false
 	}
 	if r.fillers == nil {
@@ -49,8 +50,8 @@ func (r *Rebuilder) deferRecord(l *Ledger, record []byte) bool {
 
 // needsLostCut reports whether payload is a grant that the state does not cover. Only a filler can start with one.
 func (l *Ledger) needsLostCut(payload []byte) bool {
-	var grant Posting
-	return Kind(payload[0]&kindMask) == KindGrant && grant.Decode(payload) == nil &&
+	var grant postings.Posting
+	return postings.Kind(payload[0]&postings.KindMask) == postings.KindGrant && grant.Decode(payload) == nil &&
 		(!l.HasAccount(grant.Account) || l.GetShare(grant.Account, l.options.Region) < grant.Amount)
 }
 
@@ -71,7 +72,7 @@ func (r *Rebuilder) replayDeferred(l *Ledger, next *cut.Cut) error {
 	err := visitWholeRecords(records, func(record []byte) error { return r.replayOwnPosting(l, record) })
 	if period.Until = l.GetSummaryTimestamp(region); period.Until > period.After {
 		r.SummarizedPeriods = append(r.SummarizedPeriods, period)
-		earlierHolds.Ascend(func(hold OpenHold) bool {
+		earlierHolds.Ascend(func(hold postings.OpenHold) bool {
 			replay.staleHolds = append(replay.staleHolds, hold)
 			return true
 		})
@@ -104,8 +105,8 @@ func (r *Rebuilder) releaseSummarizedHolds(l *Ledger) error {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(unexplained)) {
-		for _, amount := range splitSum(unexplained[key]) {
-			if err := r.postVoid(RepairRelease, l, key, Name{}, &Progress{Released: amount}); err != nil {
+		for _, amount := range postings.SplitSum(unexplained[key]) {
+			if err := r.postVoid(RepairRelease, l, key, postings.Name{}, &postings.Progress{Released: amount}); err != nil {
 				return err
 			}
 		}
@@ -114,9 +115,9 @@ func (r *Rebuilder) releaseSummarizedHolds(l *Ledger) error {
 }
 
 // resolveOpenHold returns the hold of open as a write finds it. If a summary hides that, it returns the result of readOwnHold.
-func (l *Ledger) resolveOpenHold(open OpenHold) (Hold, error) {
+func (l *Ledger) resolveOpenHold(open postings.OpenHold) (Hold, error) {
 	hold, err := l.readOwnHold(open.Offset)
-	if err != nil || hold.Kind == KindHold {
+	if err != nil || hold.Kind == postings.KindHold {
 		return hold, err
 	}
 	var original Hold
@@ -128,12 +129,12 @@ func (l *Ledger) resolveOpenHold(open OpenHold) (Hold, error) {
 }
 
 // listAdjustedStaleHolds returns the open holds that precede the end of a summary, but whose deadline a surviving adjustment has set.
-func (l *Ledger) listAdjustedStaleHolds() (stale []OpenHold, err error) {
-	l.openHolds.Ascend(func(open OpenHold) bool {
+func (l *Ledger) listAdjustedStaleHolds() (stale []postings.OpenHold, err error) {
+	l.openHolds.Ascend(func(open postings.OpenHold) bool {
 		var hold Hold
 		hold, err = l.resolveOpenHold(open)
-		isHidden := hold.Kind == KindAdjustment
-		if err == nil && (isHidden || (hold.offset != open.Offset && hold.Timestamp <= l.GetSummaryTimestamp(l.options.Region))) {
+		isHidden := hold.Kind == postings.KindAdjustment
+		if err == nil && (isHidden || (hold.Offset != open.Offset && hold.Timestamp <= l.GetSummaryTimestamp(l.options.Region))) {
 			stale = append(stale, open)
 		}
 		return err == nil
@@ -142,7 +143,7 @@ func (l *Ledger) listAdjustedStaleHolds() (stale []OpenHold, err error) {
 }
 
 // voidStaleHold closes the hold of open, and removes open from Ledger.openHolds, which a lost adjustment may have done.
-func (r *Rebuilder) voidStaleHold(l *Ledger, open OpenHold) error {
+func (r *Rebuilder) voidStaleHold(l *Ledger, open postings.OpenHold) error {
 	// A void can take the sequence number of a lost follow-up, and so expose later ones.
 	for {
 		hold, err := l.resolveOpenHold(open)
@@ -150,7 +151,7 @@ func (r *Rebuilder) voidStaleHold(l *Ledger, open OpenHold) error {
 		if err != nil || (last.Remaining == 0 && !l.openHolds.Has(open)) {
 			return err
 		}
-		next := Progress{Sequence: last.Sequence + 1, Hold: open, PayeeKey: last.PayeeKey}
+		next := postings.Progress{Sequence: last.Sequence + 1, Hold: open, PayeeKey: last.PayeeKey}
 		if err := r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, &next); err != nil {
 			return err
 		}
@@ -158,8 +159,8 @@ func (r *Rebuilder) voidStaleHold(l *Ledger, open OpenHold) error {
 }
 
 // computeUnexplainedHeld returns this region's held amounts, less what remains of its open holds other than staleHolds.
-func (l *Ledger) computeUnexplainedHeld(staleHolds []OpenHold) (unexplained map[AccountKey]money.Sum, err error) {
-	unexplained = map[AccountKey]money.Sum{}
+func (l *Ledger) computeUnexplainedHeld(staleHolds []postings.OpenHold) (unexplained map[postings.AccountKey]money.Sum, err error) {
+	unexplained = map[postings.AccountKey]money.Sum{}
 	for key, held := range l.accounts.heldAmounts {
 		if int(key.region) == l.options.Region {
 			unexplained[key.account] = held
@@ -169,7 +170,7 @@ func (l *Ledger) computeUnexplainedHeld(staleHolds []OpenHold) (unexplained map[
 	for _, open := range staleHolds {
 		current.Delete(open)
 	}
-	current.Ascend(func(open OpenHold) bool {
+	current.Ascend(func(open postings.OpenHold) bool {
 		var hold Hold
 		if hold, err = l.readOwnHold(open.Offset); err == nil {
 			unexplained[hold.Account] = unexplained[hold.Account].AddAmount(-hold.Last.GetProgress().Remaining)

@@ -6,23 +6,9 @@ import (
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
-
-// ValidateRecords checks that a peer's stream records decode, so that committing them cannot stop the replicas.
-func ValidateRecords(records []byte, regionCount int) error {
-	var posting Posting
-	return stream.VisitRecords(records, func(payload []byte) error {
-		if len(payload) >= headerSize && isMarker(payload) {
-			_, err := decodeMarker(payload, regionCount)
-			return err
-		}
-		if isPadding(payload) {
-			return nil
-		}
-		return posting.Decode(payload)
-	})
-}
 
 // acceptBatch returns the records of batch that follow cursor. A batch that does not fit changes nothing: its
 // sender resends from the cursor, and the leader that received it reports a fork.
@@ -72,13 +58,13 @@ func (l *Ledger) receivePostings(origin int, batch stream.Batch) error {
 	}
 	err := stream.VisitRecords(records, func(payload []byte) (err error) {
 		switch {
-		case len(payload) < headerSize:
+		case len(payload) < postings.HeaderSize:
 			err = codec.ErrMalformed
-		case isMarker(payload):
-			tail.marker, err = decodeMarker(payload, len(l.origins))
+		case postings.IsMarker(payload):
+			tail.marker, err = postings.DecodeMarker(payload, len(l.origins))
 		default:
-			if tail.latest = max(tail.latest, GetTimestamp(payload)); isEncodedSummary(payload) {
-				log.summaryTimestamp = max(log.summaryTimestamp, GetTimestamp(payload))
+			if tail.latest = max(tail.latest, postings.GetTimestamp(payload)); postings.IsEncodedSummary(payload) {
+				log.summaryTimestamp = max(log.summaryTimestamp, postings.GetTimestamp(payload))
 			}
 		}
 		return err
@@ -111,7 +97,7 @@ func (l *Ledger) applyCut(next *cut.Cut) error {
 	l.clock = max(l.clock, next.Clock) + 1
 	l.expireHints()
 	l.timeMarks.addMark(timeMark{l.GetArrivalCount(), l.clock})
-	l.payloadBuffer = appendMarker(l.payloadBuffer[:0], next, l.options.Region, len(l.origins))
+	l.payloadBuffer = postings.AppendMarker(l.payloadBuffer[:0], next, l.options.Region, len(l.origins))
 	l.appendOwnRecord(l.payloadBuffer)
 	return nil
 }
@@ -171,10 +157,10 @@ func (l *Ledger) applyCovered(ends []int) error {
 			}
 			staged := &l.covered[heads[earliest]]
 			heads[earliest]++
-			if err := batch[index].decodeStreamRecord(l.stagedChunks[staged.chunk][staged.start:]); err != nil {
+			if err := batch[index].DecodeStreamRecord(l.stagedChunks[staged.chunk][staged.start:]); err != nil {
 				return err
 			}
-			batch[index].origin, batch[index].offset = earliest, staged.offset
+			batch[index].Origin, batch[index].Offset = earliest, staged.offset
 		}
 		if err := l.visitPrefetched(batch, l.applyRecord); err != nil {
 			return err
@@ -207,11 +193,11 @@ func (l *Ledger) collectCovered(origin int, limit cut.Timestamp, net *stagedNet)
 			if size == 0 {
 				break
 			}
-			timestamp := GetTimestamp(payload)
-			if isMarker(payload) && timestamp >= limit {
+			timestamp := postings.GetTimestamp(payload)
+			if postings.IsMarker(payload) && timestamp >= limit {
 				return nil
 			}
-			if !isMarker(payload) && timestamp > l.cut.Vector[origin] && timestamp <= limit {
+			if !postings.IsMarker(payload) && timestamp > l.cut.Vector[origin] && timestamp <= limit {
 				l.covered = append(l.covered, stagedPosting{timestamp, offset, int32(len(l.stagedChunks) - 1), int32(start)})
 			}
 			if timestamp <= limit && offset == log.stagedOffset {

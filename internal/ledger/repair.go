@@ -9,6 +9,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -127,11 +128,11 @@ func (r *Rebuilder) getCurrency(accountID string) money.Currency {
 }
 
 // reportRepair returns the name in the repair's ID, which no payment of the account has.
-func (r *Rebuilder) reportRepair(kind RepairKind, cause Name, accountID string, amount int64) (name Name, err error) {
+func (r *Rebuilder) reportRepair(kind RepairKind, cause postings.Name, accountID string, amount int64) (name postings.Name, err error) {
 	l := r.getShard(accountID)
 	for isUsed := true; isUsed && err == nil; r.nameCount++ {
-		name = NewName(fmt.Appendf(nil, "%s-%d", r.NamePrefix, r.nameCount))
-		isUsed, err = l.findNamedPayment([]byte(accountID), l.options.Region, &name, new(Record))
+		name = postings.NewName(fmt.Appendf(nil, "%s-%d", r.NamePrefix, r.nameCount))
+		isUsed, err = l.findNamedPayment([]byte(accountID), l.options.Region, &name, new(postings.Record))
 	}
 	repair := Repair{ID: r.RegionName + "." + name.String(), Kind: kind, AccountID: accountID, Amount: amount}
 	if cause.String() != "" {
@@ -142,16 +143,16 @@ func (r *Rebuilder) reportRepair(kind RepairKind, cause Name, accountID string, 
 }
 
 // postRepair reports and appends posting. An advance or a void gets the repair's name.
-func (r *Rebuilder) postRepair(kind RepairKind, cause Name, accountID string, posting Posting) error {
+func (r *Rebuilder) postRepair(kind RepairKind, cause postings.Name, accountID string, posting postings.Posting) error {
 	amount := posting.Amount
-	if posting.Kind == KindVoid {
+	if posting.Kind == postings.KindVoid {
 		amount = posting.GetProgress().Released
 	}
 	name, err := r.reportRepair(kind, cause, accountID, amount)
 	if err != nil {
 		return err
 	}
-	if posting.Kind == KindVoid || kind == RepairAdvance {
+	if posting.Kind == postings.KindVoid || kind == RepairAdvance {
 		posting.PaymentName = name
 	}
 	l := r.getShard(accountID)
@@ -160,7 +161,7 @@ func (r *Rebuilder) postRepair(kind RepairKind, cause Name, accountID string, po
 }
 
 // resolveAccount returns the key of an account that cause names. If the account's opening is lost, it posts a partial one.
-func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, cause *tailPosting) (AccountKey, error) {
+func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, cause *tailPosting) (postings.AccountKey, error) {
 	l := r.getShard(accountID)
 	if key, found := l.FindAccount([]byte(accountID)); found {
 		return key, nil
@@ -172,15 +173,15 @@ func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, ca
 		return 0, fmt.Errorf("%w: account %q is unknown, although its shard has later postings", ErrInvariant, accountID)
 	}
 	key := l.accounts.getNextKey(l.options.Region)
-	return key, r.postRepair(RepairOpening, cause.PaymentName, accountID, Posting{
-		Kind: KindOpening, Role: RolePartial, Timestamp: cause.Timestamp, Account: key, AccountID: []byte(accountID),
-		Detail: AppendOpeningDetail(nil, currency, nil),
+	return key, r.postRepair(RepairOpening, cause.PaymentName, accountID, postings.Posting{
+		Kind: postings.KindOpening, Role: postings.RolePartial, Timestamp: cause.Timestamp, Account: key, AccountID: []byte(accountID),
+		Detail: postings.AppendOpeningDetail(nil, currency, nil),
 	})
 }
 
 // adoptOpening replaces the lost cut that covered the opening of another region's account on l. The new cut adopts the
 // first marker of that region that covers the opening.
-func (r *Rebuilder) adoptOpening(l *Ledger, accountID string) (AccountKey, error) {
+func (r *Rebuilder) adoptOpening(l *Ledger, accountID string) (postings.AccountKey, error) {
 	for origin := range l.origins {
 		marker, found, err := l.findMarkerAfterOpening(origin, accountID)
 		if err != nil {
@@ -208,12 +209,12 @@ func (l *Ledger) findMarkerAfterOpening(origin int, accountID string) (marker cu
 		}
 		for offset += uint64(len(records)); len(records) > 0; {
 			payload, size := stream.SplitRecord(records)
-			if isMarker(payload) && GetTimestamp(payload) >= openingTimestamp {
-				marker, err = decodeMarker(payload, len(l.origins))
+			if postings.IsMarker(payload) && postings.GetTimestamp(payload) >= openingTimestamp {
+				marker, err = postings.DecodeMarker(payload, len(l.origins))
 				return marker, true, err
 			}
-			var posting Posting
-			if posting.Decode(payload) == nil && posting.Kind == KindOpening && string(posting.AccountID) == accountID {
+			var posting postings.Posting
+			if posting.Decode(payload) == nil && posting.Kind == postings.KindOpening && string(posting.AccountID) == accountID {
 				openingTimestamp = posting.Timestamp
 			}
 			records = records[size:]
@@ -236,8 +237,8 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 	if err != nil {
 		return err
 	}
-	debit := Posting{
-		Kind: first.GetSource(), Role: RolePartial, Timestamp: first.Timestamp, Account: key, PaymentName: first.PaymentName,
+	debit := postings.Posting{
+		Kind: first.GetSource(), Role: postings.RolePartial, Timestamp: first.Timestamp, Account: key, PaymentName: first.PaymentName,
 		Annotation: first.Annotation,
 	}
 	var payees []*pb.Payee
@@ -245,15 +246,15 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 		payees, debit.Amount = append(payees, &pb.Payee{To: credit.payeeID, Amount: credit.Amount}), debit.Amount+credit.Amount
 	}
 	switch {
-	case debit.Kind == KindCapture && first.Derived[0]&creditDetachedBit != 0:
-		debit.setDetachedCapture(first.GetRelatedName(), payees)
+	case debit.Kind == postings.KindCapture && first.Derived[0]&postings.CreditDetachedBit != 0:
+		debit.SetDetachedCapture(first.GetRelatedName(), payees)
 		err = r.addAdvance(&debit, first)
-	case debit.Kind == KindCapture:
+	case debit.Kind == postings.KindCapture:
 		err = r.prepareCapture(&debit, first, payees)
-	case debit.Kind == KindRefund:
+	case debit.Kind == postings.KindRefund:
 		err = cmp.Or(r.prepareRefund(&debit, first, payees), r.addAdvance(&debit, first))
 	default:
-		debit.Detail, err = AppendPayeeList(nil, payees), r.addAdvance(&debit, first)
+		debit.Detail, err = postings.AppendPayeeList(nil, payees), r.addAdvance(&debit, first)
 	}
 	if err != nil {
 		return err
@@ -262,65 +263,65 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 }
 
 // addAdvance deposits what the payer's share lacks for debit.
-func (r *Rebuilder) addAdvance(debit *Posting, credit *tailPosting) error {
+func (r *Rebuilder) addAdvance(debit *postings.Posting, credit *tailPosting) error {
 	l := r.getShard(credit.payerID)
 	shortfall := debit.Amount - l.GetShare(debit.Account, l.options.Region)
 	if shortfall <= 0 {
 		return nil
 	}
-	return r.postRepair(RepairAdvance, credit.PaymentName, credit.payerID, Posting{
-		Kind: KindDeposit, Role: RoleAdvance, Timestamp: debit.Timestamp, Account: debit.Account, Amount: shortfall,
+	return r.postRepair(RepairAdvance, credit.PaymentName, credit.payerID, postings.Posting{
+		Kind: postings.KindDeposit, Role: postings.RoleAdvance, Timestamp: debit.Timestamp, Account: debit.Account, Amount: shortfall,
 	})
 }
 
 // prepareCapture sets the Detail and Progress of the capture that made credit. Its hold stays open, since the credit does
 // not tell whether it was final. If the hold is lost, it first posts the captured part of that.
-func (r *Rebuilder) prepareCapture(capture *Posting, credit *tailPosting, payees []*pb.Payee) error {
+func (r *Rebuilder) prepareCapture(capture *postings.Posting, credit *tailPosting, payees []*pb.Payee) error {
 	l, holdName := r.getShard(credit.payerID), credit.GetRelatedName()
 	var hold Hold
 	found, err := l.FindHold([]byte(credit.payerID), l.options.Region, holdName, &hold)
 	if err != nil {
 		return err
 	}
-	progress := Progress{PayeeKey: credit.Account}
+	progress := postings.Progress{PayeeKey: credit.Account}
 	if found {
 		progress = hold.Last.GetProgress()
 	}
 	if progress.Remaining < capture.Amount {
-		part := Posting{
-			Kind: KindHold, Role: RolePartial, Timestamp: capture.Timestamp, Account: capture.Account,
-			Amount: capture.Amount - progress.Remaining, PaymentName: NewName(holdName), Detail: AppendHoldDetail(nil, 0, payees),
+		part := postings.Posting{
+			Kind: postings.KindHold, Role: postings.RolePartial, Timestamp: capture.Timestamp, Account: capture.Account,
+			Amount: capture.Amount - progress.Remaining, PaymentName: postings.NewName(holdName), Detail: postings.AppendHoldDetail(nil, 0, payees),
 		}
 		if err := r.addAdvance(&part, credit); err != nil {
 			return err
 		}
 		if progress.Remaining == 0 {
-			progress.Hold = OpenHold{Deadline: part.Timestamp, Offset: l.origins[l.options.Region].length}
+			progress.Hold = postings.OpenHold{Deadline: part.Timestamp, Offset: l.origins[l.options.Region].length}
 		}
-		progress = Progress{Sequence: progress.Sequence, Remaining: capture.Amount, Hold: progress.Hold, PayeeKey: progress.PayeeKey}
-		part.Derived = progress.appendTo(nil)
+		progress = postings.Progress{Sequence: progress.Sequence, Remaining: capture.Amount, Hold: progress.Hold, PayeeKey: progress.PayeeKey}
+		part.Derived = progress.AppendTo(nil)
 		if err := r.postRepair(RepairHold, part.PaymentName, credit.payerID, part); err != nil {
 			return err
 		}
 	}
-	next := progress.getNext(capture.Amount, true)
+	next := progress.GetNext(capture.Amount, true)
 	next.PayeeID = []byte(credit.payeeID)
-	capture.Detail, capture.Derived = AppendCaptureDetail(nil, string(holdName), KeepOpen, nil), next.appendTo(nil)
+	capture.Detail, capture.Derived = postings.AppendCaptureDetail(nil, string(holdName), postings.KeepOpen, nil), next.AppendTo(nil)
 	return nil
 }
 
 // prepareRefund sets the Detail and Progress of the refund that made credit. The original payment precedes credit on its
 // shard. Only a summary hides it, and nothing is then left to refund.
-func (r *Rebuilder) prepareRefund(refund *Posting, credit *tailPosting, payees []*pb.Payee) error {
+func (r *Rebuilder) prepareRefund(refund *postings.Posting, credit *tailPosting, payees []*pb.Payee) error {
 	l := r.getShard(credit.payerID)
-	refund.Detail = AppendRefundDetail(nil, string(credit.GetRelatedName()), payees)
-	var original, last Record
-	var previous Progress
+	refund.Detail = postings.AppendRefundDetail(nil, string(credit.GetRelatedName()), payees)
+	var original, last postings.Record
+	var previous postings.Progress
 	found, err := r.getShard(credit.payeeID).FindPayment([]byte(credit.payeeID), l.options.Region, credit.GetRelatedName(), &original)
 	if err != nil {
 		return err
 	}
-	original.visitPayees(func(payeeID []byte, amount int64) {
+	original.VisitPayees(func(payeeID []byte, amount int64) {
 		if found && string(payeeID) == credit.payerID {
 			previous.Remaining = amount
 		}
@@ -328,8 +329,8 @@ func (r *Rebuilder) prepareRefund(refund *Posting, credit *tailPosting, payees [
 	if found, err = l.findLastFollowUp(refund, l.options.Region, 0, &last); found {
 		previous = last.GetProgress()
 	}
-	next := Progress{Sequence: previous.Sequence + 1, Remaining: max(0, previous.Remaining-refund.Amount)}
-	refund.Derived = next.appendTo(nil)
+	next := postings.Progress{Sequence: previous.Sequence + 1, Remaining: max(0, previous.Remaining-refund.Amount)}
+	refund.Derived = next.AppendTo(nil)
 	return err
 }
 
@@ -346,11 +347,11 @@ func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
 	if err != nil || l.isEnded(&hold) || (last.Remaining == 0 && l.replay == nil) {
 		return err
 	}
-	return r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, new(last.getNext(0, false)))
+	return r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, new(last.GetNext(0, false)))
 }
 
-func (r *Rebuilder) postVoid(kind RepairKind, l *Ledger, key AccountKey, holdName Name, progress *Progress) error {
-	return r.postRepair(kind, holdName, string(l.GetAccountID(key)), Posting{
-		Kind: KindVoid, Timestamp: l.clock + 1, Account: key, Detail: AppendVoidDetail(nil, holdName.String(), 0), Derived: progress.appendTo(nil),
+func (r *Rebuilder) postVoid(kind RepairKind, l *Ledger, key postings.AccountKey, holdName postings.Name, progress *postings.Progress) error {
+	return r.postRepair(kind, holdName, string(l.GetAccountID(key)), postings.Posting{
+		Kind: postings.KindVoid, Timestamp: l.clock + 1, Account: key, Detail: postings.AppendVoidDetail(nil, holdName.String(), 0), Derived: progress.AppendTo(nil),
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 )
@@ -42,18 +43,18 @@ func openRepairShards(t *testing.T) (shards []*Ledger) {
 }
 
 // execute confirms a write on the account of shard, and delivers its credit.
-func (r *repairRegion) execute(shard int, kind Kind, name string, amount int64) {
+func (r *repairRegion) execute(shard int, kind postings.Kind, name string, amount int64) {
 	usd, other := money.PackCurrency("USD"), 1-shard
-	write := Write{Posting: Posting{Kind: kind, AccountID: []byte(repairAccountIDs[shard]), PaymentName: NewName([]byte(name)), Amount: amount}}
+	write := Write{Posting: postings.Posting{Kind: kind, AccountID: []byte(repairAccountIDs[shard]), PaymentName: postings.NewName([]byte(name)), Amount: amount}}
 	payees := []*pb.Payee{{To: repairAccountIDs[other], Amount: amount}}
-	if kind.namesPayees() {
+	if kind.NamesPayees() {
 		key, _ := r.shards[other].FindAccount([]byte(repairAccountIDs[other]))
 		write.Payees, write.OriginalAmount = []Payee{{Shard: other, Key: key, Currency: usd}}, 100
 	}
-	write.Detail = map[Kind][]byte{
-		KindOpening: AppendOpeningDetail(nil, usd, []int64{amount}), KindDebit: AppendPayeeList(nil, payees),
-		KindHold: AppendHoldDetail(nil, time.Hour, payees), KindCapture: AppendCaptureDetail(nil, "hold", 0, nil),
-		KindRefund: AppendRefundDetail(nil, "original", payees),
+	write.Detail = map[postings.Kind][]byte{
+		postings.KindOpening: postings.AppendOpeningDetail(nil, usd, []int64{amount}), postings.KindDebit: postings.AppendPayeeList(nil, payees),
+		postings.KindHold: postings.AppendHoldDetail(nil, time.Hour, payees), postings.KindCapture: postings.AppendCaptureDetail(nil, "hold", 0, nil),
+		postings.KindRefund: postings.AppendRefundDetail(nil, "original", payees),
 	}[kind]
 	r.clock += 100
 	require.NoError(r.t, r.shards[shard].Apply(AppendWrite(AppendClock(nil, r.clock), &write)))
@@ -64,8 +65,8 @@ func (r *repairRegion) execute(shard int, kind Kind, name string, amount int64) 
 }
 
 func (r *repairRegion) openAccounts() {
-	r.execute(0, KindOpening, "", 100)
-	r.execute(1, KindOpening, "", 0)
+	r.execute(0, postings.KindOpening, "", 100)
+	r.execute(1, postings.KindOpening, "", 0)
 }
 
 // loseRest loses whatever shard posts from now on.
@@ -80,48 +81,48 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 		// available and held are those of the payer, and -1 if it does not exist.
 		available, held int64
 	}{
-		"nothing lost": {func(r *repairRegion) { r.openAccounts(); r.execute(0, KindDebit, "a", 30) }, nil, 70, 0},
+		"nothing lost": {func(r *repairRegion) { r.openAccounts(); r.execute(0, postings.KindDebit, "a", 30) }, nil, 70, 0},
 		"lost credit": {func(r *repairRegion) {
 			r.openAccounts()
 			r.loseRest(1)
-			r.execute(0, KindDebit, "a",
+			r.execute(0, postings.KindDebit, "a",
 				30)
 		}, []RepairKind{RepairCredit}, 70, 0},
 		"lost debit": {func(r *repairRegion) {
 			r.openAccounts()
 			r.loseRest(0)
-			r.execute(0, KindDebit, "a",
+			r.execute(0, postings.KindDebit, "a",
 				30)
 		}, []RepairKind{RepairDebit}, 70, 0},
 		"lost credit that funds a lost debit": {func(r *repairRegion) {
-			r.execute(0, KindOpening, "", 0)
-			r.execute(1, KindOpening, "", 50)
+			r.execute(0, postings.KindOpening, "", 0)
+			r.execute(1, postings.KindOpening, "", 50)
 			r.loseRest(0)
-			r.execute(1, KindDebit, "a", 50)
-			r.execute(0, KindDebit, "b", 45)
+			r.execute(1, postings.KindDebit, "a", 50)
+			r.execute(0, postings.KindDebit, "b", 45)
 		}, []RepairKind{RepairCredit, RepairDebit}, 5, 0},
 		"lost deposit": {func(r *repairRegion) {
 			r.openAccounts()
 			r.loseRest(0)
-			r.execute(0, KindDeposit, "a", 50)
-			r.execute(0, KindDebit, "b", 120)
+			r.execute(0, postings.KindDeposit, "a", 50)
+			r.execute(0, postings.KindDebit, "b", 120)
 		}, []RepairKind{RepairAdvance, RepairDebit}, 0, 0},
-		"lost payer": {func(r *repairRegion) { r.loseRest(0); r.openAccounts(); r.execute(0, KindDebit, "a", 30) },
+		"lost payer": {func(r *repairRegion) { r.loseRest(0); r.openAccounts(); r.execute(0, postings.KindDebit, "a", 30) },
 			[]RepairKind{RepairOpening, RepairAdvance, RepairDebit}, 0, 0},
-		"lost payee": {func(r *repairRegion) { r.loseRest(1); r.openAccounts(); r.execute(0, KindDebit, "a", 30) },
+		"lost payee": {func(r *repairRegion) { r.loseRest(1); r.openAccounts(); r.execute(0, postings.KindDebit, "a", 30) },
 			[]RepairKind{RepairOpening, RepairCredit}, 70, 0},
-		"lost payee of a hold": {func(r *repairRegion) { r.loseRest(1); r.openAccounts(); r.execute(0, KindHold, "hold", 30) },
+		"lost payee of a hold": {func(r *repairRegion) { r.loseRest(1); r.openAccounts(); r.execute(0, postings.KindHold, "hold", 30) },
 			[]RepairKind{RepairVoid}, 100, 0},
 		"lost capture": {func(r *repairRegion) {
 			r.openAccounts()
-			r.execute(0, KindHold, "hold", 100)
+			r.execute(0, postings.KindHold, "hold", 100)
 			r.loseRest(0)
-			r.execute(0, KindCapture, "a", 60)
+			r.execute(0, postings.KindCapture, "a", 60)
 		}, []RepairKind{RepairDebit}, 0, 40},
 		"lost refund": {func(r *repairRegion) {
 			r.openAccounts()
 			r.loseRest(0)
-			r.execute(0, KindRefund, "a",
+			r.execute(0, postings.KindRefund, "a",
 				30)
 		}, []RepairKind{RepairDebit}, 70, 0},
 	} {

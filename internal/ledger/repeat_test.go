@@ -13,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -92,7 +93,7 @@ func (c *testCluster) describeAccounts(accountIDs ...string) (states []string) {
 
 func newSplitTransfer(nearAmount, farAmount int64) Write {
 	payees := []*pb.Payee{{To: nearPayee, Amount: nearAmount}, {To: farPayee, Amount: farAmount}}
-	return newWrite(KindDebit, payer, "split", nearAmount+farAmount, AppendPayeeList(nil, payees))
+	return newWrite(postings.KindDebit, payer, "split", nearAmount+farAmount, postings.AppendPayeeList(nil, payees))
 }
 
 func listRepeatedWrites() map[string][]Write {
@@ -102,9 +103,9 @@ func listRepeatedWrites() map[string][]Write {
 	return map[string][]Write{
 		"transfer":        {newTransfer(payer, "a", farPayee, 30)},
 		"local_only":      {localTransfer},
-		"funding":         {newWrite(KindDeposit, payer, "deposit", 5000, nil), newTransfer(payer, "b", farPayee, 4000)},
+		"funding":         {newWrite(postings.KindDeposit, payer, "deposit", 5000, nil), newTransfer(payer, "b", farPayee, 4000)},
 		"several payees":  {newSplitTransfer(7, 11)},
-		"far payee first": {newWrite(KindDebit, payer, "reversed", 18, AppendPayeeList(nil, []*pb.Payee{{To: farPayee, Amount: 11}, {To: nearPayee}}))},
+		"far payee first": {newWrite(postings.KindDebit, payer, "reversed", 18, postings.AppendPayeeList(nil, []*pb.Payee{{To: farPayee, Amount: 11}, {To: nearPayee}}))},
 		"whole capture":   {newHold(payer, "h1", farPayee, 50), newCapture(payer, "c1", "h1", 50, false)},
 		"final capture":   {newHold(payer, "h2", farPayee, 50), newCapture(payer, "c2", "h2", 5, true), newCapture(payer, "c3", "h2", 20, false)},
 		"open capture":    {newHold(payer, "h3", farPayee, 50), newCapture(payer, "c4", "h3", 20, true)},
@@ -112,11 +113,11 @@ func listRepeatedWrites() map[string][]Write {
 		"raised hold":     {hold, newAdjustment("raise", 80, testHoldTimeout), newCapture(payer, "c6", "hold", 70, true), newAdjustment("lower", 75, 0)},
 		"excess":          {hold, newCapture(payer, "c7", "hold", 20, true), newExcessCapture("c8", 300, 0)},
 		"fee": {
-			hold, newSplitCapture("c9", farPayee, nearPayee, 10, KeepOpen), newCapture(payer, "c10", "hold", 5, true),
+			hold, newSplitCapture("c9", farPayee, nearPayee, 10, postings.KeepOpen), newCapture(payer, "c10", "hold", 5, true),
 			newSplitCapture("c11", farPayee, nearPayee, 20, 0),
 		},
-		"fee with excess": {hold, newSplitCapture("c12", farPayee, nearPayee, 300, AllowExcess)},
-		"far fee":         {newHold(payer, "hold", nearPayee, 50), newSplitCapture("c13", nearPayee, farPayee, 20, KeepOpen)},
+		"fee with excess": {hold, newSplitCapture("c12", farPayee, nearPayee, 300, postings.AllowExcess)},
+		"far fee":         {newHold(payer, "hold", nearPayee, 50), newSplitCapture("c13", nearPayee, farPayee, 20, postings.KeepOpen)},
 		"refund":          {newTransfer(farPayee, "sale", payer, 40), newRefund(payer, "r1", farPayee, "sale", 40, 15)},
 	}
 }

@@ -9,6 +9,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 // Answer is what a client was told about a write before a restore. A write with an Answer is a replay: it is not decided
@@ -18,7 +19,7 @@ type Answer struct {
 	Timestamp cut.Timestamp
 	Bound     TimestampBound
 	// LiftedFreezes, without timestamps, are those of an unfreeze.
-	LiftedFreezes []Freeze
+	LiftedFreezes []postings.Freeze
 	// HoldDeadline is the Result.HoldDeadline of a hold or adjustment.
 	HoldDeadline cut.Timestamp
 	// ReconcilesHold means that a hold and all later writes have been replayed, and that they have left HoldRemaining.
@@ -45,7 +46,7 @@ const (
 // appendTo appends the start of a replay command. The fields of a write command follow.
 func (a *Answer) appendTo(entry []byte) []byte {
 	entry = binary.LittleEndian.AppendUint64(append(entry, commandReplay, byte(a.Bound)), a.Timestamp)
-	entry = codec.AppendBytes(entry, encodeFreezeList(a.LiftedFreezes))
+	entry = codec.AppendBytes(entry, postings.EncodeFreezeList(a.LiftedFreezes))
 	if entry = binary.AppendUvarint(entry, a.HoldDeadline); a.ReconcilesHold {
 		entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, 1), uint64(a.HoldRemaining)), uint64(a.HoldAmount))
 		entry = binary.AppendUvarint(binary.AppendUvarint(entry, a.HoldTimeout), a.HoldStart)
@@ -55,20 +56,20 @@ func (a *Answer) appendTo(entry []byte) []byte {
 	if a.Refusal == pb.Reason_none {
 		return append(entry, 0)
 	}
-	return append(entry, 1, byte(toStoredReason(a.Refusal)))
+	return append(entry, 1, byte(postings.ToStoredReason(a.Refusal)))
 }
 
 func (l *Ledger) applyReplay(reader *codec.Reader) error {
 	write := Write{Answer: &Answer{
 		Bound: TimestampBound(reader.ReadUvarint(uint64(BoundLower))), Timestamp: reader.ReadUint64(),
-		LiftedFreezes: decodeFreezeList(reader.ReadBytes()), HoldDeadline: reader.ReadUvarint(math.MaxUint64),
+		LiftedFreezes: postings.DecodeFreezeList(reader.ReadBytes()), HoldDeadline: reader.ReadUvarint(math.MaxUint64),
 	}}
 	if write.Answer.ReconcilesHold = reader.ReadUint8() != 0; write.Answer.ReconcilesHold {
 		write.Answer.HoldRemaining, write.Answer.HoldAmount = int64(reader.ReadUvarint(math.MaxInt64)), int64(reader.ReadUvarint(math.MaxInt64))
 		write.Answer.HoldTimeout, write.Answer.HoldStart = reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)
 	}
 	if reader.ReadUint8() != 0 {
-		write.Answer.Refusal = readReason(reader)
+		write.Answer.Refusal = postings.ReadReason(reader)
 	}
 	if l.readWrite(reader, &write); reader.Err() != nil {
 		return reader.Err()
@@ -116,11 +117,11 @@ func (l *Ledger) replayWithAdvance(write Write) (pb.ReplayOutcome, error) {
 func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	answer, exists := write.Answer, false
 	write.Account, exists = l.accounts.find(write.AccountID)
-	var first Record
+	var first postings.Record
 	found, err := l.findNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
-	isPartial := found && first.IsPartial() && first.isPartOf(&write.Posting)
+	isPartial := found && first.IsPartial() && first.IsPartOf(&write.Posting)
 	isSummarized, isAmbiguous := l.locateAnswer(write)
-	if found && first.IsTombstone() && write.Kind == KindHold && l.replay != nil {
+	if found && first.IsTombstone() && write.Kind == postings.KindHold && l.replay != nil {
 		// The replay of its void has overtaken the hold, which is therefore only recorded.
 		found, isSummarized, isAmbiguous = false, true, false
 	}
@@ -129,13 +130,13 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		return 0, err
 	case found && (first.IsRefused() != (answer.Refusal != pb.Reason_none) || (!isPartial && !first.HasSameBody(&write.Posting))):
 		return pb.ReplayOutcome_conflict, l.addResult(Result{Outcome: Conflict})
-	case found && !isPartial && answer.ReconcilesHold && first.Kind == KindHold && !first.IsRefused() && l.replay != nil:
+	case found && !isPartial && answer.ReconcilesHold && first.Kind == postings.KindHold && !first.IsRefused() && l.replay != nil:
 		return l.reconcileHold(write)
 	case found && !isPartial:
-		return pb.ReplayOutcome_skipped, l.addResult(first.getResult())
+		return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&first.Posting))
 	case l.replay == nil:
 		return pb.ReplayOutcome_invalid, l.addResult(Result{Outcome: NotReplayed})
-	case answer.Refusal == pb.Reason_hold_expired && write.Kind.followsHold():
+	case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():
 		return l.replayExpiry(write)
 	case answer.Refusal != pb.Reason_none:
 		return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: answer.Refusal})
@@ -147,13 +148,13 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 
 	var result Result
 	switch {
-	case !exists && write.Kind != KindOpening && (!write.Kind.followsHold() || write.hasHoldOption(AllowMissing)):
+	case !exists && write.Kind != postings.KindOpening && (!write.Kind.FollowsHold() || write.HasHoldOption(postings.AllowMissing)):
 		result = l.checkWrite(write, write.Account, exists)
 	case isSummarized:
 		result, err = l.prepareRecord(write, isPartial)
-	case write.Kind.followsHold():
+	case write.Kind.FollowsHold():
 		result, isSummarized, err = l.prepareReplayedSettlement(write)
-	case write.Kind.changesFreezes():
+	case write.Kind.ChangesFreezes():
 		result, err = l.prepareReplayedFreezeChange(write)
 	default:
 		result, err = l.prepareWrite(write, exists)
@@ -192,9 +193,9 @@ func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
 func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
 	answer := write.Answer
 	switch {
-	case !write.Kind.isSummable():
+	case !write.Kind.IsSummable():
 		// An answer without a timestamp does not list the lifted freezes either.
-		return false, write.Kind.isUnfreeze() && answer.Bound == BoundUpper
+		return false, write.Kind.IsUnfreeze() && answer.Bound == BoundUpper
 	case answer.Bound == BoundLower:
 		return false, l.MayHidePaymentsAfter(answer.Timestamp)
 	case l.findSummarizedPeriod(answer.Timestamp) != nil:
@@ -206,50 +207,40 @@ func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
 }
 
 // recordWrite posts write, with the timestamp of result, inside a KindRecorded posting, and adds result.
-func (l *Ledger) recordWrite(write *Posting, result Result) error {
+func (l *Ledger) recordWrite(write *postings.Posting, result Result) error {
 	inner := *write
 	inner.Timestamp, inner.Refusal, inner.AccountID = result.Timestamp, pb.Reason_none, nil
 	l.clock++
-	err := l.appendPosting(&Posting{
-		Kind: KindRecorded, Timestamp: l.clock, Account: write.Account, PaymentName: write.PaymentName, Detail: inner.AppendTo(nil),
+	err := l.appendPosting(&postings.Posting{
+		Kind: postings.KindRecorded, Timestamp: l.clock, Account: write.Account, PaymentName: write.PaymentName, Detail: inner.AppendTo(nil),
 	})
 	return cmp.Or(err, l.addResult(result))
-}
-
-// unwrapRecorded replaces a KindRecorded posting with the write in it, which gets RoleRecorded.
-func (p *Posting) unwrapRecorded() error {
-	if p.Kind != KindRecorded {
-		return nil
-	}
-	err := p.Decode(p.Detail)
-	p.Role = RoleRecorded
-	return err
 }
 
 // prepareRecord sets the Progress of a write from a summarized period. A recorded hold is closed, since the restore has
 // released it. A partial refund is in its payment's sequence already.
 func (l *Ledger) prepareRecord(write *Write, isPartial bool) (result Result, err error) {
-	var progress Progress
+	var progress postings.Progress
 	switch {
-	case write.Kind == KindHold && len(write.Payees) == 0:
+	case write.Kind == postings.KindHold && len(write.Payees) == 0:
 		result.Refusal = pb.Reason_account_not_found
-	case write.Kind == KindHold:
-		progress.PayeeKey, progress.Hold.Deadline = write.Payees[0].Key, write.Answer.Timestamp+write.getHoldTimeout()
-	case write.hasHoldOption(AllowMissing):
+	case write.Kind == postings.KindHold:
+		progress.PayeeKey, progress.Hold.Deadline = write.Payees[0].Key, write.Answer.Timestamp+write.GetHoldTimeout()
+	case write.HasHoldOption(postings.AllowMissing):
 		return l.prepareMissingVoid(write, true)
-	case write.Kind == KindCapture && !write.isSplitCapture():
+	case write.Kind == postings.KindCapture && !write.IsSplitCapture():
 		var hold Hold
 		found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 		if !found {
 			return Result{Refusal: pb.Reason_hold_not_found}, err
 		}
 		progress.PayeeID, result.PayeeID = hold.getPayeeID(), hold.getPayeeID()
-	case write.Kind == KindRefund && write.OriginalAmount == 0:
+	case write.Kind == postings.KindRefund && write.OriginalAmount == 0:
 		result.Refusal = pb.Reason_payment_not_found
-	case write.Kind == KindRefund && !isPartial:
+	case write.Kind == postings.KindRefund && !isPartial:
 		progress, err = l.sumRefunds(write)
 		progress.Sequence, progress.Remaining = progress.Sequence+1, max(0, progress.Remaining-write.Amount)
-	case write.Kind != KindRefund && !write.Kind.followsHold():
+	case write.Kind != postings.KindRefund && !write.Kind.FollowsHold():
 		return result, nil
 	}
 	l.setProgress(&write.Posting, &progress)
@@ -258,9 +249,9 @@ func (l *Ledger) prepareRecord(write *Write, isPartial bool) (result Result, err
 
 // sumRefunds returns the Progress of the payment that refund follows, up to the first missing sequence number. Unlike the
 // stored Progress, it is right if a summary has hidden the payment or one of its refunds.
-func (l *Ledger) sumRefunds(refund *Write) (Progress, error) {
-	for progress := (Progress{Remaining: refund.OriginalAmount}); ; progress.Sequence++ {
-		var record Record
+func (l *Ledger) sumRefunds(refund *Write) (postings.Progress, error) {
+	for progress := (postings.Progress{Remaining: refund.OriginalAmount}); ; progress.Sequence++ {
+		var record postings.Record
 		if found, err := l.findFollowUp(&refund.Posting, l.options.Region, progress.Sequence+1, &record); !found {
 			return progress, err
 		}
@@ -274,7 +265,7 @@ func (l *Ledger) sumRefunds(refund *Write) (Progress, error) {
 func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecorded bool, err error) {
 	var hold Hold
 	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
-	if err == nil && !found && write.hasHoldOption(AllowMissing) {
+	if err == nil && !found && write.HasHoldOption(postings.AllowMissing) {
 		result, err = l.prepareMissingVoid(write, true)
 		return result, false, err
 	}
@@ -283,29 +274,29 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 	}
 	isEnded, err := l.isEndedForReplay(&hold)
 	last := hold.Last.GetProgress()
-	next := last.getNextAfterCapture(&write.Posting)
+	next := last.GetNextAfterCapture(&write.Posting)
 	switch {
 	case err != nil:
 		return result, false, err
-	case (write.Kind == KindVoid && last.Remaining == 0) || (write.Kind == KindAdjustment && isEnded):
+	case (write.Kind == postings.KindVoid && last.Remaining == 0) || (write.Kind == postings.KindAdjustment && isEnded):
 		return result, true, nil
-	case write.Kind == KindAdjustment:
+	case write.Kind == postings.KindAdjustment:
 		return l.prepareAdjustment(write, &hold), false, nil
-	case write.Kind == KindVoid:
+	case write.Kind == postings.KindVoid:
 	case len(write.Payees) == 0:
 		return Result{Refusal: pb.Reason_account_not_found}, false, nil
-	case write.hasHoldOption(AllowExcess) && !isEnded:
+	case write.HasHoldOption(postings.AllowExcess) && !isEnded:
 		result = l.checkDrawnAmount(write, next.Drawn)
 	case last.Remaining == 0:
 		result = l.checkWrite(write, write.Account, true)
-		if write.Role, next.Drawn = RoleUnreserved, 0; l.IsHoldStateUnknown(&hold) {
+		if write.Role, next.Drawn = postings.RoleUnreserved, 0; l.IsHoldStateUnknown(&hold) {
 			// The next sequence number may be that of a summarized follow-up, and lead a lookup to a later one that is still open.
 			next.Sequence = 0
 		}
 	case last.Remaining < write.Amount:
 		result.Refusal = pb.Reason_amount_exceeds_hold
 	}
-	if write.Kind == KindCapture && !write.isSplitCapture() {
+	if write.Kind == postings.KindCapture && !write.IsSplitCapture() {
 		next.PayeeID, next.PayeeKey, result.PayeeID = hold.getPayeeID(), write.Payees[0].Key, hold.getPayeeID()
 	}
 	l.setProgress(&write.Posting, &next)
@@ -315,13 +306,13 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 // prepareReplayedFreezeChange makes write lift those of its answer's freezes that are in force, and no other.
 func (l *Ledger) prepareReplayedFreezeChange(write *Write) (Result, error) {
 	for _, lifted := range write.Answer.LiftedFreezes {
-		if found, err := l.FindPayment(write.AccountID, lifted.Origin, []byte(lifted.Name), new(Record)); !found {
+		if found, err := l.FindPayment(write.AccountID, lifted.Origin, []byte(lifted.Name), new(postings.Record)); !found {
 			return Result{Refusal: pb.Reason_freeze_not_found}, err
 		}
 	}
 	freezes, err := l.ListFreezes(write.Account)
-	write.Derived = encodeFreezeList(slices.DeleteFunc(freezes, func(freeze Freeze) bool {
-		return !slices.Contains(write.Answer.LiftedFreezes, Freeze{Origin: freeze.Origin, Name: freeze.Name})
+	write.Derived = postings.EncodeFreezeList(slices.DeleteFunc(freezes, func(freeze postings.Freeze) bool {
+		return !slices.Contains(write.Answer.LiftedFreezes, postings.Freeze{Origin: freeze.Origin, Name: freeze.Name})
 	}))
 	return Result{}, err
 }

@@ -2,31 +2,19 @@ package ledger
 
 import (
 	"bytes"
-	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
-
-// GetAgreedDeadline returns the deadline that a confirmed hold or adjustment has set if its date cannot lag, and otherwise 0.
-func (p *Posting) GetAgreedDeadline() cut.Timestamp {
-	if (p.Kind != KindHold && (p.Kind != KindAdjustment || p.getHoldTimeout() == 0)) || p.Role == RoleRecorded {
-		return 0
-	}
-	if progress := p.GetProgress(); progress.HasAgreedDate {
-		return progress.Hold.Deadline
-	}
-	return 0
-}
 
 // newOpenHold returns the OpenHold of write as the next posting. A replay keeps its confirmed deadline. If that has passed, it
 // gets its whole timeout, so that its captures and its void find it open, and reconcileHold expires it after them.
-func (l *Ledger) newOpenHold(write *Write) OpenHold {
-	timeout := write.getHoldTimeout()
+func (l *Ledger) newOpenHold(write *Write) postings.OpenHold {
+	timeout := write.GetHoldTimeout()
 	if write.Answer != nil && write.Answer.ReconcilesHold {
 		timeout = write.Answer.HoldTimeout
 	}
-	open := OpenHold{Deadline: l.clock + 1 + timeout, Offset: l.origins[l.options.Region].length}
+	open := postings.OpenHold{Deadline: l.clock + 1 + timeout, Offset: l.origins[l.options.Region].length}
 	if write.Answer != nil && write.Answer.HoldDeadline > l.clock+1 {
 		open.Deadline = min(open.Deadline, write.Answer.HoldDeadline)
 	}
@@ -53,20 +41,20 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 		return 0, err
 	case last.Totals.DeadlineTime > answer.HoldStart:
 		// The record lacks the adjustment that has set the deadline.
-		return pb.ReplayOutcome_skipped, l.addResult(hold.getResult())
+		return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&hold.Posting))
 	case isOpen && hasExpired:
 		if err := l.expireHold(&hold); err != nil {
 			return 0, err
 		}
-		return pb.ReplayOutcome_applied, l.addResult(hold.getResult())
+		return pb.ReplayOutcome_applied, l.addResult(getRetryResult(&hold.Posting))
 	case hasExpired || answer.HoldRemaining == 0 || !isVoidedByRestore:
-		return pb.ReplayOutcome_skipped, l.addResult(hold.getResult())
+		return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&hold.Posting))
 	case l.MayHidePaymentsAfter(answer.Timestamp):
 		// An unreplayed payment may be a capture of the hold.
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	}
 	rest := *write
-	rest.Role, rest.WholeAmount, rest.Amount = RoleCompletion, write.Amount, min(answer.HoldAmount, answer.HoldRemaining)
+	rest.Role, rest.WholeAmount, rest.Amount = postings.RoleCompletion, write.Amount, min(answer.HoldAmount, answer.HoldRemaining)
 	result := l.checkWrite(&rest, rest.Account, true)
 	if result.Refusal != pb.Reason_none {
 		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: result.Refusal})
@@ -77,7 +65,7 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 	}
 	// A summary leaves gaps in the sequence numbers of the earlier follow-ups. The stream offset is above all of those.
 	open := l.newOpenHold(write)
-	progress := Progress{Sequence: open.Offset, Remaining: rest.Amount, Hold: open, PayeeKey: write.Payees[0].Key}
+	progress := postings.Progress{Sequence: open.Offset, Remaining: rest.Amount, Hold: open, PayeeKey: write.Payees[0].Key}
 	if answer.HoldAmount != write.Amount {
 		progress.Totals.Amount = answer.HoldAmount
 	}
@@ -97,32 +85,26 @@ func (l *Ledger) isEndedForReplay(hold *Hold) (bool, error) {
 // isVoidedByRestore reports whether a restore closed hold, which no surviving expiry or later write has closed.
 func (l *Ledger) isVoidedByRestore(hold *Hold) (bool, error) {
 	last := hold.Last
-	for last.Role == RoleUnreserved && last.keepsHoldOpen() {
+	for last.Role == postings.RoleUnreserved && last.KeepsHoldOpen() {
 		sibling := last.Posting
-		if found, err := l.findFollowUp(&sibling, hold.origin, sibling.GetProgress().Sequence-1, &last); !found {
+		if found, err := l.findFollowUp(&sibling, hold.Origin, sibling.GetProgress().Sequence-1, &last); !found {
 			return false, err
 		}
 	}
-	if last.Role != RoleRecorded && !last.isRestoreVoid() {
+	if last.Role != postings.RoleRecorded && !last.IsRestoreVoid() {
 		return false, nil
 	}
-	sibling := Posting{Kind: KindVoid, Account: hold.Account, Detail: AppendVoidDetail(nil, hold.PaymentName.String(), 0)}
-	found, err := l.findRecord(newExpiryKey(&sibling, hold.origin), &last, func() bool {
-		return last.Kind == KindExpiry && last.Account == hold.Account && last.origin == hold.origin && bytes.Equal(last.Detail, sibling.Detail)
+	sibling := postings.Posting{Kind: postings.KindVoid, Account: hold.Account, Detail: postings.AppendVoidDetail(nil, hold.PaymentName.String(), 0)}
+	found, err := l.findRecord(newExpiryKey(&sibling, hold.Origin), &last, func() bool {
+		return last.Kind == postings.KindExpiry && last.Account == hold.Account && last.Origin == hold.Origin && bytes.Equal(last.Detail, sibling.Detail)
 	})
 	return found == 0, err
 }
 
 // newExpiryKey returns the key under which a restored shard also indexes the expiry of the hold that sibling follows. Its sequence
 // number is unknown if a summary hides the hold's captures.
-func newExpiryKey(sibling *Posting, origin int) historyKey {
+func newExpiryKey(sibling *postings.Posting, origin int) historyKey {
 	key := newFollowUpKey(sibling, origin, 0)
 	key.origin = noOrigin
 	return key
-}
-
-// isRestoreVoid relies on the fact that any other void releases something. Earlier releases stored an estimate, under the name
-// of the repair.
-func (p *Posting) isRestoreVoid() bool {
-	return p.Kind == KindVoid && (p.GetProgress().Released == 0 || strings.HasPrefix(p.PaymentName.String(), "restore-"))
 }

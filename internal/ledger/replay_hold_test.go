@@ -5,12 +5,13 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 func newReconciliation(hold Write, remaining int64) Write {
 	hold.Answer = new(*hold.Answer)
 	hold.Answer.ReconcilesHold, hold.Answer.HoldRemaining = true, remaining
-	hold.Answer.HoldAmount, hold.Answer.HoldTimeout, hold.Answer.HoldStart = hold.Amount, hold.getHoldTimeout(), hold.Answer.Timestamp
+	hold.Answer.HoldAmount, hold.Answer.HoldTimeout, hold.Answer.HoldStart = hold.Amount, hold.GetHoldTimeout(), hold.Answer.Timestamp
 	return hold
 }
 
@@ -73,7 +74,7 @@ func loseWritesBeforeTransfer(t *testing.T, wait cut.Timestamp, writes ...Write)
 
 func TestReplayIsFundedAheadOfAReconstructedDebit(t *testing.T) {
 	c, answered := loseWritesBeforeTransfer(t, 0, newHold(payer, "hold", farPayee, 1000), newVoid(payer, "void", "hold"))
-	excess, later := newWrite(KindWithdrawal, payer, "excess", 1001, nil), newWrite(KindWithdrawal, payer, "later", 1, nil)
+	excess, later := newWrite(postings.KindWithdrawal, payer, "excess", 1001, nil), newWrite(postings.KindWithdrawal, payer, "later", 1, nil)
 	excess.Answer, later.Answer = answered[0].Answer, &Answer{Timestamp: answered[2].Answer.Timestamp + 1}
 	c.requireReplay(pb.ReplayOutcome_unfunded, excess, later)
 	c.requireReplay(pb.ReplayOutcome_applied, answered...)

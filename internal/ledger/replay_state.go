@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -14,10 +15,10 @@ func (l *Ledger) EnableReplay(restoreTime time.Time) {
 }
 
 // updateSummarizedPeriods is called with each summary and each KindRecorded posting of this region.
-func (l *Ledger) updateSummarizedPeriods(posting *Posting) {
-	if posting.Kind == KindRecorded {
-		var write Posting
-		if write.Decode(posting.Detail) == nil && write.isPayment() {
+func (l *Ledger) updateSummarizedPeriods(posting *postings.Posting) {
+	if posting.Kind == postings.KindRecorded {
+		var write postings.Posting
+		if write.Decode(posting.Detail) == nil && write.IsPayment() {
 			if period := l.findSummarizedPeriod(write.Timestamp); period.GetUnreplayedCount() > 0 {
 				period.UnreplayedCount--
 			}
@@ -30,7 +31,7 @@ func (l *Ledger) updateSummarizedPeriods(posting *Posting) {
 	}
 	period := l.replay.Periods[len(l.replay.Periods)-1]
 	period.Until = max(period.Until, posting.Timestamp)
-	period.UnreplayedCount += uint64(posting.getSummaryDetail().paymentCount)
+	period.UnreplayedCount += uint64(posting.GetSummaryDetail().PaymentCount)
 }
 
 // findSummarizedPeriod returns the period of this region that contains timestamp, or nil.
@@ -64,9 +65,9 @@ const version3ClockLead = time.Second
 
 // MayBeSummarized reports whether name is time-ordered, and so old that it may be that of an unreplayed payment of origin.
 // There is no lower bound, since a write can be decided any time after its ID was minted.
-func (l *Ledger) MayBeSummarized(origin int, name *Name) bool {
+func (l *Ledger) MayBeSummarized(origin int, name *postings.Name) bool {
 	end := l.origins[origin].summaryTimestamp
-	if end == 0 || !name.packed.IsValid() {
+	if end == 0 || !name.Packed.IsValid() {
 		return false
 	}
 	if end += uint64(version3ClockLead); l.replay != nil && origin == l.options.Region {
@@ -75,5 +76,5 @@ func (l *Ledger) MayBeSummarized(origin int, name *Name) bool {
 		}
 		end = max(end, l.replay.RestoreTime)
 	}
-	return name.packed.GetOrder()-1 <= end/uint64(time.Millisecond)
+	return name.Packed.GetOrder()-1 <= end/uint64(time.Millisecond)
 }

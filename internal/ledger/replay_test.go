@@ -10,6 +10,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/walltime"
 )
 
@@ -27,7 +28,7 @@ func (c *testCluster) executeWrites(writes ...Write) (answered []Write) {
 func (c *testCluster) replayWrite(write Write) pb.ReplayOutcome {
 	source := c.getReplica(us, string(write.AccountID))
 	var hold Hold
-	if found, _ := source.FindHold(write.AccountID, us, write.GetRelatedName(), &hold); found && write.Kind == KindCapture && !write.isSplitCapture() {
+	if found, _ := source.FindHold(write.AccountID, us, write.GetRelatedName(), &hold); found && write.Kind == postings.KindCapture && !write.IsSplitCapture() {
 		target := c.getReplica(us, hold.GetPayees()[0].To)
 		key := c.getKey(us, hold.GetPayees()[0].To)
 		write.Payees = []Payee{{Shard: target.options.Shard, Key: key, Currency: target.GetCurrency(key)}}
@@ -77,7 +78,7 @@ func TestReplayReproducesTheLostState(t *testing.T) {
 	// The hold of a capture that takes the whole balance needs an advance, which only a replay gets.
 	cases, hold := listRepeatedWrites(), newHold(payer, "hold", farPayee, 50)
 	cases["whole balance"] = []Write{hold, newCapture(payer, "first", "hold", 20, true), newExcessCapture("rest", 980, 0)}
-	cases["whole balance with a fee"] = []Write{hold, newSplitCapture("all", farPayee, nearPayee, 997, AllowExcess)}
+	cases["whole balance with a fee"] = []Write{hold, newSplitCapture("all", farPayee, nearPayee, 997, postings.AllowExcess)}
 	for name, payments := range cases {
 		writes := append(listOpenings(), payments...)
 		for index := range 2 * len(writes) {
@@ -135,12 +136,12 @@ func TestOldIDIsRejectedOnlyWhilePaymentsAreUnreplayed(t *testing.T) {
 	c := newOpenedCluster(t)
 	answered := c.summarizeWrites(newTransfer(payer, c.mintName(), farPayee, 100), newTransfer(payer, c.mintName(), farPayee, 100))
 	c.now += cut.Timestamp(time.Minute)
-	unsent := newWrite(KindDeposit, payer, c.mintName(), 5, nil)
-	lost := c.loseWrites(newWrite(KindDeposit, payer, c.mintName(), 7, nil))
+	unsent := newWrite(postings.KindDeposit, payer, c.mintName(), 5, nil)
+	lost := c.loseWrites(newWrite(postings.KindDeposit, payer, c.mintName(), 7, nil))
 	c.now += cut.Timestamp(time.Second)
 
 	require.Equal(t, Summarized, c.applyWrites(us, unsent)[0].Outcome)
-	c.requireConfirmed(us, newWrite(KindDeposit, payer, c.mintName(), 1, nil))
+	c.requireConfirmed(us, newWrite(postings.KindDeposit, payer, c.mintName(), 1, nil))
 	c.requireReplay(pb.ReplayOutcome_applied, lost...)
 	c.requireReplay(pb.ReplayOutcome_recorded, answered...)
 	c.requireConfirmed(us, unsent)
@@ -150,7 +151,7 @@ func TestOldIDIsRejectedOnlyWhilePaymentsAreUnreplayed(t *testing.T) {
 func TestLostDepositRightAfterASummaryIsApplied(t *testing.T) {
 	c := newOpenedCluster(t)
 	c.summarizeWrites(newTransfer(payer, "a", farPayee, 100), newTransfer(payer, "b", farPayee, 100))
-	deposit := newWrite(KindDeposit, payer, c.mintName(), 7, nil)
+	deposit := newWrite(postings.KindDeposit, payer, c.mintName(), 7, nil)
 	deposit.Answer = &Answer{Timestamp: c.getReplica(us, payer).GetSummaryTimestamp(us) + 1}
 	c.requireReplay(pb.ReplayOutcome_applied, deposit)
 	c.requireBalance(us, payer, 807, 0)
@@ -179,15 +180,15 @@ func TestSummarizedRefundsCountTowardTheLimit(t *testing.T) {
 
 func TestReplayedUnfreezeLiftsOnlyWhatItLifted(t *testing.T) {
 	c := newOpenedCluster(t)
-	c.requireConfirmed(us, newWrite(KindFreeze, payer, "review", 0, nil))
+	c.requireConfirmed(us, newWrite(postings.KindFreeze, payer, "review", 0, nil))
 	c.replicate()
-	c.requireConfirmed(eu, newWrite(KindFreeze, payer, "sanctions", 0, nil))
-	lost := c.loseWrites(newWrite(KindUnfreeze, payer, "unfreeze", 0, nil), newTransfer(payer, "a", farPayee, 30))
+	c.requireConfirmed(eu, newWrite(postings.KindFreeze, payer, "sanctions", 0, nil))
+	lost := c.loseWrites(newWrite(postings.KindUnfreeze, payer, "unfreeze", 0, nil), newTransfer(payer, "a", farPayee, 30))
 	c.replicate()
 
 	lost[0].Answer.Bound = BoundUpper
 	c.requireReplay(pb.ReplayOutcome_ambiguous, lost[0])
-	lost[0].Answer.Bound, lost[0].Answer.LiftedFreezes = BoundExact, []Freeze{{Origin: us, Name: "review"}}
+	lost[0].Answer.Bound, lost[0].Answer.LiftedFreezes = BoundExact, []postings.Freeze{{Origin: us, Name: "review"}}
 	c.requireReplay(pb.ReplayOutcome_applied, lost...)
 	freezes, err := c.getReplica(us, payer).ListFreezes(c.getKey(us, payer))
 	require.NoError(t, err)
@@ -198,7 +199,7 @@ func TestReplayedUnfreezeLiftsOnlyWhatItLifted(t *testing.T) {
 
 func TestUnfundedReplayLeavesNoRecord(t *testing.T) {
 	c := newOpenedCluster(t)
-	lost := c.loseWrites(newWrite(KindDeposit, payer, "deposit", 500, nil), newWrite(KindWithdrawal, payer, "withdrawal", 1500, nil))
+	lost := c.loseWrites(newWrite(postings.KindDeposit, payer, "deposit", 500, nil), newWrite(postings.KindWithdrawal, payer, "withdrawal", 1500, nil))
 	c.requireReplay(pb.ReplayOutcome_unfunded, lost[1])
 	c.requireReplay(pb.ReplayOutcome_applied, lost...)
 	c.requireBalance(us, payer, 0, 0)
@@ -206,10 +207,10 @@ func TestUnfundedReplayLeavesNoRecord(t *testing.T) {
 
 func TestReplayedRefusalStaysRefused(t *testing.T) {
 	c := newOpenedCluster(t)
-	withdrawal := newWrite(KindWithdrawal, payer, "withdrawal", 1500, nil)
+	withdrawal := newWrite(postings.KindWithdrawal, payer, "withdrawal", 1500, nil)
 	withdrawal.Refusal = pb.Reason_insufficient_funds
 	lost := c.loseWrites(withdrawal)
-	c.requireConfirmed(us, newWrite(KindDeposit, payer, "deposit", 500, nil))
+	c.requireConfirmed(us, newWrite(postings.KindDeposit, payer, "deposit", 500, nil))
 	c.requireReplay(pb.ReplayOutcome_recorded, lost...)
 	c.requireOutcome(us, withdrawal, pb.Reason_insufficient_funds)
 	lost[0].Answer.Refusal = pb.Reason_none
@@ -273,7 +274,7 @@ func (c *testCluster) summarizeReplays(writes ...Write) []Write {
 }
 
 func TestReplayWithoutARestoreIsInvalid(t *testing.T) {
-	deposit := newWrite(KindDeposit, payer, "deposit", 5, nil)
+	deposit := newWrite(postings.KindDeposit, payer, "deposit", 5, nil)
 	deposit.Answer = &Answer{Timestamp: 1}
 	newOpenedCluster(t).requireReplay(pb.ReplayOutcome_invalid, deposit)
 }
@@ -282,7 +283,7 @@ func TestConfirmedRepeatFixesTheBody(t *testing.T) {
 	original := newTransfer(payer, "a", farPayee, 30)
 	c := loseShardDuring(t, original)
 	c.requireConfirmed(us, original)
-	other := newWrite(KindDebit, payer, "a", 530, AppendPayeeList(nil, []*pb.Payee{{To: farPayee, Amount: 30}, {To: nearPayee, Amount: 500}}))
+	other := newWrite(postings.KindDebit, payer, "a", 530, postings.AppendPayeeList(nil, []*pb.Payee{{To: farPayee, Amount: 30}, {To: nearPayee, Amount: 500}}))
 	require.Equal(t, Conflict, c.applyWrites(us, other)[0].Outcome)
 	c.requireConfirmed(us, original)
 }

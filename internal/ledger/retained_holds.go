@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -35,7 +36,7 @@ func (r *retainedHolds) addHold(encoded []byte) {
 	if items := decodeRetainedHold(encoded); len(items) > 0 && r.byHash[items[0].hash] == nil {
 		r.byHash[items[0].hash] = bytes.Clone(encoded)
 		for _, item := range items {
-			r.hashByOffset[item.offset] = items[0].hash
+			r.hashByOffset[item.Offset] = items[0].hash
 		}
 	}
 }
@@ -49,29 +50,29 @@ func (r *retainedHolds) findByOffset(offset uint64) []byte {
 }
 
 // retainHoldPosting is called with each confirmed posting of this region from KindHold on. Like updateOpenHolds, it is idempotent.
-func (l *Ledger) retainHoldPosting(record *Record, account row, self link) {
+func (l *Ledger) retainHoldPosting(record *postings.Record, account row, self postings.Link) {
 	encodeItem := func(key historyKey) []byte {
-		item := evidenceItem{segmentEntry{key.Hash, uint64(self)}, record.arrival, new(stream.Cursor).AppendRecord(nil, record.AppendTo(nil))}
+		item := evidenceItem{segmentEntry{key.Hash, uint64(self)}, record.Arrival, new(stream.Cursor).AppendRecord(nil, record.AppendTo(nil))}
 		return item.appendTo(nil)
 	}
 	retained := &l.retainedHolds
-	if record.Kind == KindHold && record.Role == 0 {
-		retained.addHold(encodeItem(newPaymentKey(account.getIDHash(), record.origin, &record.PaymentName)))
+	if record.Kind == postings.KindHold && record.Role == 0 {
+		retained.addHold(encodeItem(newPaymentKey(account.getIDHash(), record.Origin, &record.PaymentName)))
 	}
-	if !record.Kind.followsHold() {
+	if !record.Kind.FollowsHold() {
 		return
 	}
-	hash, progress := newPaymentKey(account.getIDHash(), record.origin, new(NewName(record.GetRelatedName()))).Hash, record.GetProgress()
+	hash, progress := newPaymentKey(account.getIDHash(), record.Origin, new(postings.NewName(record.GetRelatedName()))).Hash, record.GetProgress()
 	switch encoded := retained.byHash[hash]; {
 	case encoded == nil || progress.Sequence == 0:
 	case progress.Remaining == 0 || len(encoded) > maxRetainedHoldSize:
 		for _, item := range decodeRetainedHold(encoded) {
-			delete(retained.hashByOffset, item.offset)
+			delete(retained.hashByOffset, item.Offset)
 		}
 		delete(retained.byHash, hash)
-	case !slices.ContainsFunc(decodeRetainedHold(encoded), func(item evidenceItem) bool { return link(item.link) == self }):
-		retained.byHash[hash] = append(encoded, encodeItem(newFollowUpKey(&record.Posting, record.origin, progress.Sequence))...)
-		retained.hashByOffset[record.offset] = hash
+	case !slices.ContainsFunc(decodeRetainedHold(encoded), func(item evidenceItem) bool { return postings.Link(item.link) == self }):
+		retained.byHash[hash] = append(encoded, encodeItem(newFollowUpKey(&record.Posting, record.Origin, progress.Sequence))...)
+		retained.hashByOffset[record.Offset] = hash
 	}
 }
 
@@ -80,11 +81,11 @@ func (l *Ledger) selectRetainedHold(accountID []byte, origin int, holdName []byt
 	if l.evidence.isApplying || l.archive.deletedCount == 0 {
 		return
 	}
-	name := NewName(holdName)
+	name := postings.NewName(holdName)
 	items := decodeRetainedHold(l.retainedHolds.byHash[newPaymentKey(shortenIDHash(hashAccountID(accountID)), origin, &name).Hash])
-	var hold Record
-	if len(items) > 0 && origin == l.options.Region && hold.decodeStreamRecord(items[0].record) == nil &&
-		hold.PaymentName.isEqual(&name) && bytes.Equal(l.GetAccountID(hold.Account), accountID) {
+	var hold postings.Record
+	if len(items) > 0 && origin == l.options.Region && hold.DecodeStreamRecord(items[0].record) == nil &&
+		hold.PaymentName.IsEqual(&name) && bytes.Equal(l.GetAccountID(hold.Account), accountID) {
 		l.retainedHolds.current = items
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -59,14 +60,14 @@ func (r *Rewind) RunStep(snapshot Snapshot, budget int) (*Audit, error) {
 	return audit, nil
 }
 
-func (r *Rewind) examineRecord(record *Record) error {
+func (r *Rewind) examineRecord(record *postings.Record) error {
 	if r.examinedCount++; record.IsRefused() || record.Timestamp <= r.cutOff {
 		return nil
 	}
 	currency := r.ledger.GetCurrency(record.Account)
 	r.totals.add(record, currency, -1)
 	r.balanceSums[currency] = r.balanceSums[currency].AddAmount(-record.GetBalanceChange())
-	if record.Kind == KindOpening {
+	if record.Kind == postings.KindOpening {
 		r.openingCount++
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -22,14 +23,14 @@ type archiveState struct {
 	// freedCount is the number of deleted segments whose disk space has been freed since the ledger was opened.
 	freedCount int
 	// freezeChanges replaces the history for listTimeOrderedFreezes once a segment is sealed.
-	freezeChanges map[AccountKey][]*wire.FreezeChange
+	freezeChanges map[postings.AccountKey][]*wire.FreezeChange
 }
 
 func (a *archiveState) countSegments() int { return a.countUploaded() + len(a.sealed) }
 
 // countArchivedArrivals returns the number of arrivals in the first segmentCount segments. See segmentTable.getEnd.
 func (l *Ledger) countArchivedArrivals(segmentCount int) uint64 {
-	return getLogEnd(l.archive.getEnd(segmentCount), len(l.origins)) / arrivalSize
+	return getLogEnd(l.archive.getEnd(segmentCount), len(l.origins)) / postings.ArrivalSize
 }
 
 // getSealableEnd returns the length of a log that the state machine will not read again, or 0 for the catalog.
@@ -119,7 +120,7 @@ func (l *Ledger) applySeal(number uint64) error {
 }
 
 func (l *Ledger) startArchive() (err error) {
-	first := Record{Posting: Posting{Timestamp: l.clock}}
+	first := postings.Record{Posting: postings.Posting{Timestamp: l.clock}}
 	if l.GetArrivalCount() > 0 {
 		err = l.readRecord(1, &first)
 	}
@@ -152,9 +153,9 @@ func (a *archiveState) encodeState() *wire.ArchiveState {
 
 // restoreState requires that catalog already has its length.
 func (a *archiveState) restoreState(state *wire.ArchiveState) error {
-	a.sealed, a.horizon, a.freezeChanges = state.GetSealed(), int(state.GetHorizon()), map[AccountKey][]*wire.FreezeChange{}
+	a.sealed, a.horizon, a.freezeChanges = state.GetSealed(), int(state.GetHorizon()), map[postings.AccountKey][]*wire.FreezeChange{}
 	for _, change := range state.GetFreezeChanges() {
-		a.freezeChanges[AccountKey(change.Account)] = append(a.freezeChanges[AccountKey(change.Account)], change)
+		a.freezeChanges[postings.AccountKey(change.Account)] = append(a.freezeChanges[postings.AccountKey(change.Account)], change)
 	}
 	a.firstOrder = state.GetFirstOrder()
 	return a.loadRecentRecords()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/archive"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -83,7 +84,7 @@ func (l *Ledger) NewSegmentBuilder(uploadID uint64) *SegmentBuilder {
 		nextArrival: l.countArchivedArrivals(number), nextSubtotal: getLogEnd(table.getEnd(number), l.countLogs()-1) / subtotalSize,
 	}
 	if number == 0 {
-		b.anchorScan, b.anchorLinks = &storage.IndexScan{MinValue: 1, MaxValue: b.end.LogEnds[len(l.origins)] / arrivalSize}, map[uint64]bool{}
+		b.anchorScan, b.anchorLinks = &storage.IndexScan{MinValue: 1, MaxValue: b.end.LogEnds[len(l.origins)] / postings.ArrivalSize}, map[uint64]bool{}
 	}
 	return b
 }
@@ -94,7 +95,7 @@ func (b *SegmentBuilder) IsFinished() bool { return b.writtenBucketCount == len(
 // RunStep returns the next bytes of a section, if any. They are valid until the next call.
 func (b *SegmentBuilder) RunStep() (section archive.Section, data []byte, err error) {
 	b.output, section = b.output[:0], archive.SectionFilterKeys
-	arrivalCount := b.end.LogEnds[len(b.ledger.origins)]/arrivalSize - b.nextArrival
+	arrivalCount := b.end.LogEnds[len(b.ledger.origins)]/postings.ArrivalSize - b.nextArrival
 	subtotalCount := b.end.LogEnds[len(b.end.LogEnds)-1]/subtotalSize - b.nextSubtotal
 	for b.log < len(b.end.LogEnds) && max(b.offset, getLogEnd(b.start, b.log)) == b.end.LogEnds[b.log] {
 		b.log, b.offset = b.log+1, 0
@@ -159,14 +160,9 @@ func (b *SegmentBuilder) addSubtotals(count uint64) error {
 	return err
 }
 
-// isFoundByOwnerOnly reports whether a region that does not find r under its ID loses nothing by asking the origin.
-func (r *Record) isFoundByOwnerOnly() bool {
-	return r.Role == 0 && r.Kind < KindHold && (r.Kind != KindOpening || len(r.Annotation) == 0)
-}
-
-func (b *SegmentBuilder) addKeys(record *Record) error {
+func (b *SegmentBuilder) addKeys(record *postings.Record) error {
 	l := b.ledger
-	if b.nextArrival++; record.Kind == KindCredit {
+	if b.nextArrival++; record.Kind == postings.KindCredit {
 		return nil
 	}
 	var account row
@@ -177,7 +173,7 @@ func (b *SegmentBuilder) addKeys(record *Record) error {
 	for _, key := range l.appendIndexKeys(buffer[:0], record, account) {
 		b.addEntry(segmentEntry{key.Hash, b.nextArrival})
 		isFoundByTime := key.time > b.minOrder && key.time <= getTimeOrder(b.end.Clock)
-		if !isFoundByTime && (record.origin == l.options.Region || !record.isFoundByOwnerOnly()) {
+		if !isFoundByTime && (record.Origin == l.options.Region || !record.IsFoundByOwnerOnly()) {
 			b.addFilterKey(key.Hash, key.time)
 		}
 	}

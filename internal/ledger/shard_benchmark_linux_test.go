@@ -15,6 +15,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -38,7 +39,7 @@ type benchmarkShard struct {
 }
 
 // applyPostings commits one entry with postingsPerEntry postings, and a cut that covers them.
-func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) Posting) {
+func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) postings.Posting) {
 	next := cut.Cut{Number: s.cut.Number + 1}
 	for origin := range benchmarkRegionCount {
 		next.Vector[origin] = s.now + postingsPerEntry
@@ -51,7 +52,7 @@ func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) Postin
 			posting.Timestamp = s.now + 1 + uint64(index)
 			backlog.Append(posting.AppendTo(nil))
 		}
-		backlog.Append(appendMarker(nil, &next, origin, benchmarkRegionCount))
+		backlog.Append(postings.AppendMarker(nil, &next, origin, benchmarkRegionCount))
 		entry = AppendReplicate(entry, origin, backlog.Batch)
 	}
 	entry, s.now = AppendCut(entry, &next, benchmarkRegionCount), s.now+postingsPerEntry
@@ -61,22 +62,22 @@ func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) Postin
 	require.NoError(s.b, s.scheduler.RunAll())
 }
 
-func (s *benchmarkShard) newOpening(origin, index int) Posting {
-	key := newAccountKey(origin, s.accounts.counts[origin]+index)
+func (s *benchmarkShard) newOpening(origin, index int) postings.Posting {
+	key := postings.NewAccountKey(origin, s.accounts.counts[origin]+index)
 	shares := []int64{15_000, 15_000, 15_000, 15_000, 15_000}
 	shares[origin] = 90_000
-	return Posting{
-		Kind: KindOpening, Account: key, Amount: 150_000, AccountID: fmt.Appendf(nil, "eu.%010d", key),
-		Detail: AppendOpeningDetail(nil, money.PackCurrency("USD"), shares),
+	return postings.Posting{
+		Kind: postings.KindOpening, Account: key, Amount: 150_000, AccountID: fmt.Appendf(nil, "eu.%010d", key),
+		Detail: postings.AppendOpeningDetail(nil, money.PackCurrency("USD"), shares),
 	}
 }
 
 // newPayment returns a debit or a credit of a uniformly chosen account.
-func (s *benchmarkShard) newPayment(origin, index int) Posting {
+func (s *benchmarkShard) newPayment(origin, index int) postings.Posting {
 	_, name := ids.Split(ids.MintOrdered("eu", time.Unix(0, int64(s.now)), rand.Uint64))
 	posting := newTransfer("", name, "eu.0123456789", 200).Posting
-	if posting.Account = newAccountKey(origin, rand.IntN(s.accounts.counts[origin])); index%2 == 0 {
-		posting.Kind = KindCredit
+	if posting.Account = postings.NewAccountKey(origin, rand.IntN(s.accounts.counts[origin])); index%2 == 0 {
+		posting.Kind = postings.KindCredit
 	}
 	return posting
 }

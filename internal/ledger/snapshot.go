@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -19,20 +20,22 @@ type Snapshot struct {
 	Floor uint64
 }
 
-func (s *Snapshot) covers(record *Record) bool { return record.Timestamp <= s.Cut[record.origin] }
+func (s *Snapshot) covers(record *postings.Record) bool {
+	return record.Timestamp <= s.Cut[record.Origin]
+}
 
 // GetAccountAt returns an account's state in snapshot, or false if it did not exist. It undoes the uncovered postings at
 // the end of the account's chain.
-func (l *Ledger) GetAccountAt(key AccountKey, snapshot *Snapshot) (Account, bool, error) {
+func (l *Ledger) GetAccountAt(key postings.AccountKey, snapshot *Snapshot) (Account, bool, error) {
 	account, exists := l.GetAccount(key), true
-	var record Record
-	for next := l.accounts.getRow(key).getNewest(); uint64(next) > snapshot.Floor; next = record.previous {
+	var record postings.Record
+	for next := l.accounts.getRow(key).getNewest(); uint64(next) > snapshot.Floor; next = record.Previous {
 		if err := l.readRecord(next, &record); err != nil {
 			return Account{}, false, err
 		}
 		if !snapshot.covers(&record) {
-			exists = exists && record.Kind != KindOpening
-			record.visitChanges(record.origin, func(region int, share, held int64) {
+			exists = exists && record.Kind != postings.KindOpening
+			record.VisitChanges(record.Origin, func(region int, share, held int64) {
 				account.Shares[region] = account.Shares[region].AddAmount(-share)
 				account.Held = account.Held.AddAmount(-held)
 			})
@@ -64,7 +67,7 @@ type Audit struct {
 	// examinedCount arrivals have been scanned, and the ledger had knownCount at the last step, or 0 before the first.
 	examinedCount, knownCount uint64
 	// corrections undoes the uncovered postings of accounts that are not yet visited.
-	corrections map[AccountKey]money.Sum
+	corrections map[postings.AccountKey]money.Sum
 	// accountCounts is, by owner, the number of accounts in the snapshot, as far as the scan can tell.
 	accountCounts [config.MaxRegions]int
 	// next is the first account that is not yet visited.
@@ -85,7 +88,7 @@ func (l *Ledger) StartAudit(snapshot Snapshot) *Audit {
 	audit := &Audit{
 		ledger: l, snapshot: snapshot, totals: l.totals, startCount: l.GetArrivalCount(), accountCounts: l.accounts.counts,
 		examinedCount: min(snapshot.Floor, l.GetArrivalCount()),
-		corrections:   map[AccountKey]money.Sum{}, balanceSums: map[money.Currency]money.Sum{},
+		corrections:   map[postings.AccountKey]money.Sum{}, balanceSums: map[money.Currency]money.Sum{},
 	}
 	audit.totals.inflows = maps.Clone(l.totals.inflows)
 	return audit
@@ -118,15 +121,15 @@ func (a *Audit) RunStep(budget int) (*wire.ShardAudit, error) {
 	return a.getResult(), nil
 }
 
-func (a *Audit) examineRecord(record *Record) error {
+func (a *Audit) examineRecord(record *postings.Record) error {
 	if a.examinedCount++; record.IsRefused() || a.snapshot.covers(record) {
 		return nil
 	}
 	if a.examinedCount <= a.startCount {
 		a.totals.add(record, a.ledger.GetCurrency(record.Account), -1)
 	}
-	switch owner, counter := record.Account.GetOwner(), record.Account.getCounter(); {
-	case record.Kind == KindOpening:
+	switch owner, counter := record.Account.GetOwner(), record.Account.GetCounter(); {
+	case record.Kind == postings.KindOpening:
 		// An owner assigns counters in timestamp order.
 		a.accountCounts[owner] = min(a.accountCounts[owner], counter)
 	case owner > a.next.owner || (owner == a.next.owner && counter >= a.next.counter):
@@ -151,7 +154,7 @@ func (a *Audit) finishRun() {
 }
 
 // getBalance is GetAccount(key).GetBalance() without the copy.
-func (l *Ledger) getBalance(key AccountKey, account row) (balance money.Sum) {
+func (l *Ledger) getBalance(key postings.AccountKey, account row) (balance money.Sum) {
 	l.foldAccount(key)
 	if sum, union := account.sumShares(); union <= math.MaxInt64/config.MaxRegions && account.getHeldMask() == 0 {
 		return money.Sum{Low: sum}

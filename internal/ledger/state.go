@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -59,7 +60,7 @@ func (l *Ledger) decodeState(encoded []byte) (*wire.LedgerState, []uint64, error
 		lengths[index] = getStreamLogLength(origin)
 		lengths[len(l.origins)+1+2*index], lengths[len(l.origins)+2+2*index] = origin.BackfillLength, origin.NetLogLength
 	}
-	lengths[len(l.origins)] = state.ArrivalCount * arrivalSize
+	lengths[len(l.origins)] = state.ArrivalCount * postings.ArrivalSize
 	lengths[len(lengths)-2], lengths[len(lengths)-1] = state.Archive.GetCatalogLength(), state.Archive.GetSubtotalsLength()
 	return state, lengths, nil
 }

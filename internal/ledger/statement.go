@@ -8,25 +8,9 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
-
-// IsEntry reports whether p appears in its account's entries and statements.
-func (p *Posting) IsEntry() bool { return p.Kind == KindOpening || p.GetBalanceChange() != 0 }
-
-// SortKey orders postings by timestamp, identically in every region.
-type SortKey struct {
-	Timestamp cut.Timestamp
-	Origin    int
-	Offset    uint64
-}
-
-// GetSortKey returns the position of r in timestamp order.
-func (r *Record) GetSortKey() SortKey { return SortKey{r.Timestamp, r.origin, r.offset} }
-
-func (k SortKey) compare(other SortKey) int {
-	return cmp.Or(cmp.Compare(k.Timestamp, other.Timestamp), cmp.Compare(k.Origin, other.Origin), cmp.Compare(k.Offset, other.Offset))
-}
 
 const (
 	// blockSize is the number of postings per cached rangeSummary. A block ends at an anchor.
@@ -49,19 +33,19 @@ func (s *rangeSummary) contains(timestamp cut.Timestamp) bool {
 type SummaryCache struct{ summaries map[blockID]rangeSummary }
 
 type blockID struct {
-	account AccountKey
+	account postings.AccountKey
 	number  uint32
 }
 
 // StatementQuery selects one page of a statement.
 type StatementQuery struct {
-	Account AccountKey
+	Account postings.AccountKey
 	// PostingCount fixes the statement to the account's first postings, so that later pages agree with the first.
 	PostingCount uint64
 	// The period includes Start and excludes End.
 	Start, End cut.Timestamp
 	// First is where the page starts. Its timestamp is in the period, or equals Start.
-	First SortKey
+	First postings.SortKey
 	// NewestFirst selects the entries before First, in descending order. First may then equal End.
 	NewestFirst bool
 	// Limit is the most records to return. With 0, only the balances are computed.
@@ -79,7 +63,7 @@ type Statement struct {
 	// Opening, BeforePage and Closing are the balances before Start, First and End.
 	Opening, BeforePage, Closing money.Sum
 	// Records holds the page's entries, in order.
-	Records []*Record
+	Records []*postings.Record
 
 	ledger *Ledger
 	query  StatementQuery
@@ -163,7 +147,7 @@ func (s *Statement) takeRange(missedEntryCount uint64) (next postingRange, found
 	if !s.isSorted {
 		s.isSorted = true
 		slices.SortStableFunc(s.inner, func(a, b postingRange) int {
-			return cmp.Or(s.compareKeys(s.getLeadingKey(&a), s.getLeadingKey(&b)), s.compareKeys(SortKey{Offset: a.first}, SortKey{Offset: b.first}))
+			return cmp.Or(s.compareKeys(s.getLeadingKey(&a), s.getLeadingKey(&b)), s.compareKeys(postings.SortKey{Offset: a.first}, postings.SortKey{Offset: b.first}))
 		})
 	}
 	if len(s.inner) == 0 || missedEntryCount > uint64(s.query.Limit) || !s.canPageInclude(s.getLeadingKey(&s.inner[0])) {
@@ -184,7 +168,7 @@ func (s *Statement) addRange(added postingRange) {
 // addSummarizedRange counts a range that contains no boundary, and keeps it if it may have an entry of the listing.
 func (s *Statement) addSummarizedRange(added postingRange) {
 	if !added.isCounted && !added.contains(s.query.Start) && !added.contains(s.query.First.Timestamp) && !added.contains(s.query.End) {
-		if added.isCounted = s.addChange(SortKey{Timestamp: added.earliest}, added.change); !added.isCounted {
+		if added.isCounted = s.addChange(postings.SortKey{Timestamp: added.earliest}, added.change); !added.isCounted {
 			return
 		}
 	}
@@ -253,7 +237,7 @@ func (s *Statement) summarizeBlock(block postingRange) (cost int, err error) {
 	summary, isCached := s.cache.summaries[id]
 	if cost = 1; !isCached {
 		cost, summary = blockSize, rangeSummary{earliest: math.MaxUint64}
-		err = s.ledger.visitPostings(s.query.Account, block.first, block.last, func(_ uint64, record *Record) {
+		err = s.ledger.visitPostings(s.query.Account, block.first, block.last, func(_ uint64, record *postings.Record) {
 			if record.IsEntry() {
 				summary.earliest, summary.latest = min(summary.earliest, record.Timestamp), max(summary.latest, record.Timestamp)
 				summary.change = summary.change.AddAmount(record.GetBalanceChange())
@@ -272,28 +256,28 @@ func (s *Statement) summarizeBlock(block postingRange) (cost int, err error) {
 }
 
 // compareKeys compares in the order of the listing.
-func (s *Statement) compareKeys(a, b SortKey) int {
+func (s *Statement) compareKeys(a, b postings.SortKey) int {
 	if s.query.NewestFirst {
-		return b.compare(a)
+		return b.Compare(a)
 	}
-	return a.compare(b)
+	return a.Compare(b)
 }
 
 // getLeadingKey returns a key that precedes all entries of a range in the order of the listing.
-func (s *Statement) getLeadingKey(postings *postingRange) SortKey {
+func (s *Statement) getLeadingKey(postingList *postingRange) postings.SortKey {
 	if s.query.NewestFirst {
-		return SortKey{Timestamp: postings.latest + 1}
+		return postings.SortKey{Timestamp: postingList.latest + 1}
 	}
-	return SortKey{Timestamp: postings.earliest}
+	return postings.SortKey{Timestamp: postingList.earliest}
 }
 
 // addChange adds a change at key to the balances that include it, and reports whether the listing has key from First on.
-func (s *Statement) addChange(key SortKey, change money.Sum) bool {
+func (s *Statement) addChange(key postings.SortKey, change money.Sum) bool {
 	if key.Timestamp >= s.query.End {
 		return false
 	}
 	s.Closing = s.Closing.Add(change)
-	if key.compare(s.query.First) >= 0 {
+	if key.Compare(s.query.First) >= 0 {
 		return !s.query.NewestFirst
 	}
 	if s.BeforePage = s.BeforePage.Add(change); key.Timestamp < s.query.Start {
@@ -303,20 +287,20 @@ func (s *Statement) addChange(key SortKey, change money.Sum) bool {
 	return s.query.NewestFirst
 }
 
-func (s *Statement) canPageInclude(key SortKey) bool {
+func (s *Statement) canPageInclude(key postings.SortKey) bool {
 	return len(s.Records) < s.query.Limit || (len(s.Records) > 0 && s.compareKeys(key, s.Records[len(s.Records)-1].GetSortKey()) <= 0)
 }
 
 // readRange merges the entries of a range into the page.
-func (s *Statement) readRange(postings postingRange) error {
-	records, err := s.ledger.ListPostings(s.query.Account, postings.first, int(postings.last+1-postings.first))
+func (s *Statement) readRange(postingList postingRange) error {
+	records, err := s.ledger.ListPostings(s.query.Account, postingList.first, int(postingList.last+1-postingList.first))
 	for index := range records {
 		record := &records[index]
-		if record.IsEntry() && (postings.isCounted || s.addChange(record.GetSortKey(), money.NewSum(record.GetBalanceChange()))) {
+		if record.IsEntry() && (postingList.isCounted || s.addChange(record.GetSortKey(), money.NewSum(record.GetBalanceChange()))) {
 			s.Records = append(s.Records, record)
 		}
 	}
-	slices.SortFunc(s.Records, func(a, b *Record) int { return s.compareKeys(a.GetSortKey(), b.GetSortKey()) })
+	slices.SortFunc(s.Records, func(a, b *postings.Record) int { return s.compareKeys(a.GetSortKey(), b.GetSortKey()) })
 	s.Records = s.Records[:min(len(s.Records), s.query.Limit)]
 	return err
 }

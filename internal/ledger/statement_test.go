@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -21,7 +22,7 @@ func (c *testCluster) addRandomHistory(random *rand.Rand, count int) {
 		case draw < 2:
 			c.replicate()
 		case draw < 500:
-			c.requireConfirmed(region, newWrite(KindDeposit, alice, name, 1+random.Int64N(9), nil))
+			c.requireConfirmed(region, newWrite(postings.KindDeposit, alice, name, 1+random.Int64N(9), nil))
 		case draw < 600:
 			c.grantRights(region, alice, 1)
 		default:
@@ -30,7 +31,7 @@ func (c *testCluster) addRandomHistory(random *rand.Rand, count int) {
 	}
 }
 
-func listAllPostings(t *testing.T, target *testReplica, key AccountKey) []Record {
+func listAllPostings(t *testing.T, target *testReplica, key postings.AccountKey) []postings.Record {
 	records, err := target.ListPostings(key, 1, int(target.GetPostingCount(key)))
 	require.NoError(t, err)
 	return records
@@ -40,7 +41,7 @@ func TestPagesNeitherSkipNorRepeatUnderWrites(t *testing.T) {
 	c, random := newFundedCluster(t), rand.New(rand.NewPCG(1, 0))
 	c.addRandomHistory(random, 2000)
 	target, key := c.getReplica(us, alice), c.getKey(us, alice)
-	var paged []Record
+	var paged []postings.Record
 	for {
 		page, err := target.ListPostings(key, uint64(len(paged)+1), 1+random.IntN(200))
 		if require.NoError(t, err); len(page) == 0 {
@@ -63,18 +64,18 @@ func TestStatementsMatchASortOfTheHistory(t *testing.T) {
 		c.addRandomHistory(random, 100)
 		region := round % testRegionCount
 		target, key := c.getReplica(region, alice), c.getKey(region, alice)
-		sorted := slices.DeleteFunc(listAllPostings(t, target, key), func(record Record) bool { return !record.IsEntry() })
-		slices.SortFunc(sorted, func(a, b Record) int { return a.GetSortKey().compare(b.GetSortKey()) })
+		sorted := slices.DeleteFunc(listAllPostings(t, target, key), func(record postings.Record) bool { return !record.IsEntry() })
+		slices.SortFunc(sorted, func(a, b postings.Record) int { return a.GetSortKey().Compare(b.GetSortKey()) })
 		drawTime := func() cut.Timestamp { return sorted[random.IntN(len(sorted))].Timestamp + random.Uint64N(2) }
 		start, end := drawTime(), drawTime()
 		start, end = min(start, end), max(start, end)
 		query := StatementQuery{
-			Account: key, PostingCount: target.GetPostingCount(key), Start: start, End: end, First: SortKey{Timestamp: start},
+			Account: key, PostingCount: target.GetPostingCount(key), Start: start, End: end, First: postings.SortKey{Timestamp: start},
 			Limit: 2 + random.IntN(600),
 		}
 
 		var opening, closing money.Sum
-		var expected, actual []SortKey
+		var expected, actual []postings.SortKey
 		for _, record := range sorted {
 			if record.Timestamp < end {
 				closing = closing.AddAmount(record.GetBalanceChange())
@@ -104,7 +105,7 @@ func TestStatementsMatchASortOfTheHistory(t *testing.T) {
 		}
 		require.Equal(t, expected, actual, "round %d", round)
 
-		query.NewestFirst, query.First, actual = true, SortKey{Timestamp: end}, nil
+		query.NewestFirst, query.First, actual = true, postings.SortKey{Timestamp: end}, nil
 		for hasMore := true; hasMore; {
 			page := target.StartStatement(query, &caches[region])
 			done, err := page.RunStep(math.MaxInt)
@@ -125,7 +126,7 @@ func TestStatementsMatchASortOfTheHistory(t *testing.T) {
 func TestStatementPageReadsFewBlocksOnceSummarized(t *testing.T) {
 	c := newFundedCluster(t)
 	for index := range 40 * blockSize {
-		c.requireConfirmed(us, newWrite(KindDeposit, bob, fmt.Sprint(index), 1, nil))
+		c.requireConfirmed(us, newWrite(postings.KindDeposit, bob, fmt.Sprint(index), 1, nil))
 	}
 	target, key := c.getReplica(us, bob), c.getKey(us, bob)
 	query := StatementQuery{Account: key, PostingCount: target.GetPostingCount(key), End: c.now + 1, Limit: 100}

@@ -7,16 +7,17 @@ import (
 	"sort"
 
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
 // subtotal describes the first postings of an account. From the first seal on, a shard appends one to a history log after every
 // subtotalInterval postings of an account, so that a reader of the archive can enter a chain anywhere and skip the rest.
 type subtotal struct {
-	account AccountKey
+	account postings.AccountKey
 	// ordinal and link are those of the last posting.
 	ordinal uint64
-	link    link
+	link    postings.Link
 	// balance is the sum of the postings, or -1 if that is unknown.
 	balance int64
 	// No posting is later than clock, and all further ones are later than floor.
@@ -32,14 +33,14 @@ const (
 func decodeSubtotal(encoded []byte) subtotal {
 	loadWord := func(offset int) uint64 { return binary.LittleEndian.Uint64(encoded[offset:]) }
 	return subtotal{
-		account: AccountKey(loadWord(0)), ordinal: loadWord(4) & storage.MaxIndexValue, link: link(loadWord(9) & storage.MaxIndexValue),
+		account: postings.AccountKey(loadWord(0)), ordinal: loadWord(4) & storage.MaxIndexValue, link: postings.Link(loadWord(9) & storage.MaxIndexValue),
 		balance: int64(loadWord(14)), clock: loadWord(22), floor: loadWord(30),
 	}
 }
 
 // appendSubtotal is called after record has been applied to account. The balance includes net changes, so it is the sum of the
 // chain only while the history is complete.
-func (l *Ledger) appendSubtotal(record *Record, account row, isBackfilled bool) {
+func (l *Ledger) appendSubtotal(record *postings.Record, account row, isBackfilled bool) {
 	balance := int64(-1)
 	if _, isIncomplete := l.FindIncompleteOrigin(); !isIncomplete && !isBackfilled {
 		if sum := l.getBalance(record.Account, account); sum.FitsInt64() {
@@ -48,7 +49,7 @@ func (l *Ledger) appendSubtotal(record *Record, account row, isBackfilled bool) 
 	}
 	var encoded [subtotalSize]byte
 	binary.LittleEndian.PutUint32(encoded[0:], uint32(record.Account))
-	binary.LittleEndian.PutUint64(encoded[4:], record.ordinal)
+	binary.LittleEndian.PutUint64(encoded[4:], record.Ordinal)
 	binary.LittleEndian.PutUint64(encoded[9:], l.GetArrivalCount())
 	binary.LittleEndian.PutUint64(encoded[14:], uint64(balance))
 	binary.LittleEndian.PutUint64(encoded[22:], max(l.clock, record.Timestamp))
@@ -56,8 +57,8 @@ func (l *Ledger) appendSubtotal(record *Record, account row, isBackfilled bool) 
 	l.archive.subtotals.append(encoded[:])
 }
 
-func newSubtotalKey(account AccountKey, ordinal uint64) storage.IndexKey {
-	return storage.IndexKey{Hash: mixHash(uint64(account), ordinal)&storedHashMask | anchorBit}
+func newSubtotalKey(account postings.AccountKey, ordinal uint64) storage.IndexKey {
+	return storage.IndexKey{Hash: postings.MixHash(uint64(account), ordinal)&storedHashMask | anchorBit}
 }
 
 func (l *Ledger) readSubtotal(index uint64) (subtotal, error) {
@@ -69,7 +70,7 @@ func (l *Ledger) readSubtotal(index uint64) (subtotal, error) {
 }
 
 // findArchivedSubtotal returns the zero value unless a deleted segment has the subtotal.
-func (l *Ledger) findArchivedSubtotal(account AccountKey, ordinal uint64) (subtotal, error) {
+func (l *Ledger) findArchivedSubtotal(account postings.AccountKey, ordinal uint64) (subtotal, error) {
 	if l.archive.subtotals.deletedLength == 0 {
 		return subtotal{}, nil
 	}
@@ -96,7 +97,7 @@ func (l *Ledger) findArchivedSubtotal(account AccountKey, ordinal uint64) (subto
 }
 
 // findSubtotal is findArchivedSubtotal, but also finds the local subtotal of an anchor.
-func (l *Ledger) findSubtotal(account AccountKey, ordinal uint64) (found subtotal, err error) {
+func (l *Ledger) findSubtotal(account postings.AccountKey, ordinal uint64) (found subtotal, err error) {
 	log := &l.archive.subtotals
 	var links []uint64
 	if ordinal%anchorInterval == 0 && log.length > 0 {

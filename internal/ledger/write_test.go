@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -25,8 +27,8 @@ func TestEveryKindOfWriteIsIdempotent(t *testing.T) {
 	c := newFundedCluster(t)
 	for _, write := range []Write{
 		newOpening("us.new", 7),
-		newWrite(KindDeposit, alice, "deposit", 5, nil),
-		newWrite(KindWithdrawal, alice, "withdrawal", 5, nil),
+		newWrite(postings.KindDeposit, alice, "deposit", 5, nil),
+		newWrite(postings.KindWithdrawal, alice, "withdrawal", 5, nil),
 		newTransfer(alice, "transfer", bob, 10),
 		newTransfer(alice, "refused", "us.absent", 10),
 		newHold(alice, "hold", shop, 30),
@@ -34,10 +36,10 @@ func TestEveryKindOfWriteIsIdempotent(t *testing.T) {
 		newCapture(alice, "refused-capture", "hold", 20, true),
 		newVoid(alice, "void", "hold"),
 		newRefund(shop, "refund", alice, "capture", 20, 15),
-		newWrite(KindFreeze, alice, "freeze", 0, nil),
-		newWrite(KindUnfreeze, alice, "unfreeze", 0, nil),
+		newWrite(postings.KindFreeze, alice, "freeze", 0, nil),
+		newWrite(postings.KindUnfreeze, alice, "unfreeze", 0, nil),
 	} {
-		annotated, otherKind := write, newWrite(KindDeposit, string(write.AccountID), write.PaymentName.String(), 999, nil)
+		annotated, otherKind := write, newWrite(postings.KindDeposit, string(write.AccountID), write.PaymentName.String(), 999, nil)
 		annotated.Annotation = []byte("other")
 		results := c.applyWrites(us, write, write, annotated, otherKind)
 		results = append(results, c.applyWrites(us, write)...)
@@ -55,7 +57,7 @@ func TestChangedTermsAreAConflict(t *testing.T) {
 	c.requireConfirmed(us, newHold(alice, "h", shop, 30), newCapture(alice, "c", "h", 5, true), newRefund(shop, "r", alice, "c", 5, 1))
 	for _, changed := range []Write{
 		newHold(alice, "h", bob, 30),
-		newWrite(KindHold, alice, "h", 30, AppendHoldDetail(nil, testHoldTimeout+1, []*pb.Payee{{To: shop}})),
+		newWrite(postings.KindHold, alice, "h", 30, postings.AppendHoldDetail(nil, testHoldTimeout+1, []*pb.Payee{{To: shop}})),
 		newCapture(alice, "c", "h", 5, false),
 		newCapture(alice, "c", "other", 5, true),
 		newRefund(shop, "r", alice, "other", 5, 1),
@@ -76,17 +78,17 @@ func TestDebitAboveTheShareLeavesNoRecordUntilItIsRefused(t *testing.T) {
 	c.replicate()
 	c.requireConfirmed(us, debit)
 
-	debit.PaymentName = NewName([]byte("second"))
+	debit.PaymentName = postings.NewName([]byte("second"))
 	c.requireOutcome(us, debit, pb.Reason_insufficient_funds)
-	c.requireConfirmed(us, newWrite(KindDeposit, alice, "d", 500, nil))
+	c.requireConfirmed(us, newWrite(postings.KindDeposit, alice, "d", 500, nil))
 	c.requireOutcome(us, debit, pb.Reason_insufficient_funds)
 }
 
 func TestSeveralPayeesAreAtomic(t *testing.T) {
 	c := newFundedCluster(t)
-	c.requireConfirmed(us, newWrite(KindOpening, "us.euros", "", 0, AppendOpeningDetail(nil, money.PackCurrency("EUR"), nil)))
+	c.requireConfirmed(us, newWrite(postings.KindOpening, "us.euros", "", 0, postings.AppendOpeningDetail(nil, money.PackCurrency("EUR"), nil)))
 	newSplit := func(name, lastPayeeID string) Write {
-		return newWrite(KindDebit, alice, name, 30, AppendPayeeList(nil, []*pb.Payee{{To: shop, Amount: 27}, {To: lastPayeeID, Amount: 3}}))
+		return newWrite(postings.KindDebit, alice, name, 30, postings.AppendPayeeList(nil, []*pb.Payee{{To: shop, Amount: 27}, {To: lastPayeeID, Amount: 3}}))
 	}
 	c.requireOutcome(us, newSplit("a", "us.absent"), pb.Reason_account_not_found)
 	c.requireOutcome(us, newSplit("b", "us.euros"), pb.Reason_currency_mismatch)
@@ -103,7 +105,7 @@ func TestSeveralPayeesAreAtomic(t *testing.T) {
 func TestSumsBeyond64BitsSurviveAnImage(t *testing.T) {
 	c := newFundedCluster(t)
 	for index := range 30 {
-		c.requireConfirmed(us, newWrite(KindDeposit, bob, fmt.Sprint("d", index), math.MaxInt64, nil))
+		c.requireConfirmed(us, newWrite(postings.KindDeposit, bob, fmt.Sprint("d", index), math.MaxInt64, nil))
 	}
 	for index := range 3 {
 		c.requireConfirmed(us, newHold(bob, fmt.Sprint("h", index), shop, math.MaxInt64))
@@ -124,7 +126,7 @@ func TestSumsBeyond64BitsSurviveAnImage(t *testing.T) {
 
 func TestRefundsNeverExceedTheOriginal(t *testing.T) {
 	c := newFundedCluster(t)
-	c.requireConfirmed(us, newTransfer(alice, "p", shop, 70), newWrite(KindDeposit, shop, "d", 1000, nil))
+	c.requireConfirmed(us, newTransfer(alice, "p", shop, 70), newWrite(postings.KindDeposit, shop, "d", 1000, nil))
 	for index := range 69 {
 		c.requireConfirmed(us, newRefund(shop, fmt.Sprint(index), alice, "p", 70, 1))
 	}
@@ -138,16 +140,30 @@ func TestRefundsNeverExceedTheOriginal(t *testing.T) {
 
 func TestFreezeStopsDebitsOnly(t *testing.T) {
 	c := newFundedCluster(t)
-	c.requireConfirmed(us, newHold(alice, "h", shop, 30), newWrite(KindFreeze, alice, "f", 0, nil))
+	c.requireConfirmed(us, newHold(alice, "h", shop, 30), newWrite(postings.KindFreeze, alice, "f", 0, nil))
 	c.replicate()
 	for region := range testRegionCount {
 		for _, debit := range []Write{
-			newWrite(KindWithdrawal, alice, "w", 1, nil), newTransfer(alice, "t", bob, 1000), newHold(alice, "h2", bob, 1),
+			newWrite(postings.KindWithdrawal, alice, "w", 1, nil), newTransfer(alice, "t", bob, 1000), newHold(alice, "h2", bob, 1),
 			newRefund(alice, "r", bob, "p", 5, 1),
 		} {
 			c.requireOutcome(region, debit, pb.Reason_account_frozen)
 		}
 	}
-	c.requireConfirmed(us, newWrite(KindDeposit, alice, "d", 1, nil), newCapture(alice, "c", "h", 5, true), newVoid(alice, "v", "h"),
-		newTransfer(shop, "t", alice, 1), newWrite(KindUnfreeze, alice, "u", 0, nil), newTransfer(alice, "t2", bob, 1))
+	c.requireConfirmed(us, newWrite(postings.KindDeposit, alice, "d", 1, nil), newCapture(alice, "c", "h", 5, true), newVoid(alice, "v", "h"),
+		newTransfer(shop, "t", alice, 1), newWrite(postings.KindUnfreeze, alice, "u", 0, nil), newTransfer(alice, "t2", bob, 1))
+}
+
+func TestPackedNamesAreFoundByRetriesAndFollowUps(t *testing.T) {
+	c := newTestCluster(t)
+	holdName, captureName := mintName(c.now, 1), mintName(0, 2)
+	hold, capture := newHold("us.a", holdName, "us.b", 30), newCapture("us.a", captureName, holdName, 20, false)
+	c.requireConfirmed(us, newOpening("us.a", 100), newOpening("us.b", 0), hold, capture)
+	c.now += uint64(time.Hour)
+	for shard := range testShardCount {
+		c.restartReplica(us, shard)
+	}
+	c.requireConfirmed(us, hold, capture)
+	c.requireOutcome(us, newVoid("us.a", mintName(c.now, 3), holdName), pb.Reason_hold_closed)
+	c.requireBalance(us, "us.a", 80, 0)
 }

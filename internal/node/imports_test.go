@@ -23,6 +23,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"outbox turn",
 		"diskrepair raftgroup recreation rights witness",
 		"archive background ledger",
+		"ledger/postings",
 		"cut pace stream storage walltime",
 		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan rawio token version wire",
 	} {

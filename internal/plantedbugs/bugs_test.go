@@ -18,7 +18,7 @@ var ignoreStaleDisk = substitution{
 // scenarioBugs need orders of events that the simulator rarely draws. Scenario files and scripted runs catch them.
 var scenarioBugs = []plantedBug{
 	{"hold_pages_mix_states", "", []substitution{
-		{"ledger/listing.go", "hold.Last.previous >= newest", "false"},
+		{"ledger/listing.go", "hold.Last.Previous >= newest", "false"},
 	}},
 	{"answer_peer_without_credit_round", "", []substitution{
 		{"shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, ", "l.group.Read("},
@@ -96,12 +96,12 @@ var plantedBugs = []plantedBug{
 		{"cut/membership.go", "proposal.GetVersion() > l.state", "proposal.GetVersion() >= l.state"},
 	}},
 	{"apply_grant_twice", "", []substitution{
-		{"ledger/posting.go", "visitShareList(p.Detail, addShare)", "visitShareList(p.Detail, addShare)\nvisitShareList(p.Detail, addShare)"},
+		{"ledger/postings/posting.go", "VisitShareList(p.Detail, addShare)", "VisitShareList(p.Detail, addShare)\nVisitShareList(p.Detail, addShare)"},
 	}},
 	{"spend_staged_grant", "", []substitution{
 		{"ledger/write.go", ".AddAmount(-write.Reserve)", ".AddAmount(l.sumStagedGrants(key) - write.Reserve)"},
 		{"ledger/receive.go", "// stagedPosting locates", `
-			func (l *Ledger) sumStagedGrants(key AccountKey) (sum int64) {
+			func (l *Ledger) sumStagedGrants(key postings.AccountKey) (sum int64) {
 				for origin := range l.origins {
 					log := &l.origins[origin]
 					if origin == l.options.Region || log.stagedOffset == log.end.Offset {
@@ -109,9 +109,9 @@ var plantedBugs = []plantedBug{
 					}
 					records, _ := stream.ReadRecords(new(log.getSpan(log.stagedOffset)), log.stagedOffset, 4096)
 					_ = stream.VisitRecords(records, func(payload []byte) error {
-						var p Posting
-						if p.Decode(payload) == nil && p.Kind == KindGrant && p.Account == key && p.Timestamp > l.cut.Vector[origin] {
-							visitShareList(p.Detail, func(region int, amount int64) {
+						var p postings.Posting
+						if p.Decode(payload) == nil && p.Kind == postings.KindGrant && p.Account == key && p.Timestamp > l.cut.Vector[origin] {
+							postings.VisitShareList(p.Detail, func(region int, amount int64) {
 								if region == l.options.Region {
 									sum += amount
 								}
@@ -175,13 +175,13 @@ var plantedBugs = []plantedBug{
 		{"shard/read.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},
 	}},
 	{"replay_pays_twice", "restore", []substitution{
-		{"ledger/replay.go", "case isPartial && !isSummarized:", "case isPartial && !isSummarized && write.Kind != KindDebit:"},
+		{"ledger/replay.go", "case isPartial && !isSummarized:", "case isPartial && !isSummarized && write.Kind != postings.KindDebit:"},
 	}},
 	{"replay_of_summary_pays_twice", "restore", []substitution{
 		{"ledger/replay.go", "case l.findSummarizedPeriod(answer.Timestamp) != nil:", "case false:"},
 	}},
 	{"replay_reopens_expired_hold", "restore", []substitution{
-		{"ledger/replay.go", "case answer.Refusal == pb.Reason_hold_expired && write.Kind.followsHold():", "case false:"},
+		{"ledger/replay.go", "case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():", "case false:"},
 	}},
 	{"replay_keeps_overdue_hold", "restore", []substitution{
 		{"ledger/replay_hold.go", "case isOpen && hasExpired:", "case false:"},
@@ -190,7 +190,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/replay_hold.go", " || !isVoidedByRestore:", " || !isVoidedByRestore || !isOpen:"},
 	}},
 	{"excess_after_void", "", []substitution{
-		{"ledger/hold.go", "case options&AllowExcess != 0 && !l.isEnded(&hold):", "case options&AllowExcess != 0:"},
+		{"ledger/hold.go", "case options&postings.AllowExcess != 0 && !l.isEnded(&hold):", "case options&postings.AllowExcess != 0:"},
 	}},
 	{"confirm_hold_after_void", "", []substitution{
 		{"ledger/missing_hold.go", "; found || err != nil {", "; found || err == nil {"},
@@ -202,7 +202,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/adjustment.go", "(!isReplay || confirmedTime > totals.DeadlineTime)", "!isReplay"},
 	}},
 	{"restore_attaches_split_capture", "restore", []substitution{
-		{"ledger/detached_capture.go", " || p.isSplitCapture() {", " {"},
+		{"ledger/postings/capture.go", " || p.IsSplitCapture() {", " {"},
 	}},
 	{"replay_without_advance", "restore", []substitution{
 		{"ledger/advance.go", "if shortfall <= 0 || ", "if shortfall != 0 || "},
@@ -214,7 +214,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
 	}},
 	{"backfill_changes_shares", "catch_up", []substitution{
-		{"ledger/ledger.go", "record.ordinal); l.isBackfilled(record) {", "record.ordinal); false {"},
+		{"ledger/ledger.go", "record.Ordinal); l.isBackfilled(record) {", "record.Ordinal); false {"},
 	}},
 	{"read_before_fold", "catch_up", []substitution{
 		{"ledger/ledger.go", "	l.foldAccount(key)\n", ""},
@@ -250,7 +250,7 @@ var plantedBugs = []plantedBug{
 		{"shard/freeze.go", `if freezeID != "" {`, "if false {"},
 	}},
 	{"image_drops_freezes", "kill,power_loss", []substitution{
-		{"ledger/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, encodeFreezeList(nil))"},
+		{"ledger/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, postings.EncodeFreezeList(nil))"},
 	}},
 	{"audit_is_final_early", "partition", []substitution{
 		{"router/snapshot.go", "component < cutOff.Timestamp", "component+1e9 < cutOff.Timestamp"},

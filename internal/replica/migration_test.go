@@ -9,6 +9,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/version"
@@ -104,7 +105,7 @@ func TestClusterVersionSpreadsAndMigratesDisks(t *testing.T) {
 func TestUnknownCommandStopsReplicasWithItsCause(t *testing.T) {
 	for expected, command := range map[string][]byte{
 		"command type 255": {math.MaxUint8},
-		"posting kind 255": ledger.AppendWrite(nil, &ledger.Write{Posting: ledger.Posting{Kind: math.MaxUint8}}),
+		"posting kind 255": ledger.AppendWrite(nil, &ledger.Write{Posting: postings.Posting{Kind: math.MaxUint8}}),
 	} {
 		cluster := newFuzzCluster()
 		cluster.startHosts(t)

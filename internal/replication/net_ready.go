@@ -7,6 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/turn"
 )
@@ -190,7 +191,7 @@ func (s *ReadySums) readTimestamp(origin int, offset uint64) cut.Timestamp {
 	span := s.ledger.GetSpan(origin, offset)
 	records, err := stream.ReadRecords(&span, offset, 64)
 	if payload, _ := stream.SplitRecord(records); err == nil && len(payload) > 0 {
-		return ledger.GetTimestamp(payload)
+		return postings.GetTimestamp(payload)
 	}
 	return 0 // Building the net change reports the fork or the read error.
 }

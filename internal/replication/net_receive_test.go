@@ -10,6 +10,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -93,7 +94,7 @@ func TestLateBatchStartsNoCatchUp(t *testing.T) {
 func TestPeersUnknownKindIsNotReportedAsFork(t *testing.T) {
 	r := newTestLeader(t)
 	start := r.incoming[1].proposed
-	records := start.AppendRecord(nil, (&ledger.Posting{Kind: math.MaxUint8}).AppendTo(nil))
+	records := start.AppendRecord(nil, (&postings.Posting{Kind: math.MaxUint8}).AppendTo(nil))
 	r.ReceiveBatch(1, &wire.StreamBatch{Origin: 1, Start: start.Encode(), Records: records})
 	require.NoError(t, r.turn.Err)
 	require.Equal(t, start, r.incoming[1].proposed)

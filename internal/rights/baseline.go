@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -24,22 +25,22 @@ type staticPolicy struct {
 	surplusDivisor int64
 }
 
-func (p *staticPolicy) ObserveActivity(ledger.Activity)          {}
-func (p *staticPolicy) ObserveGrant(ledger.AccountKey, int64)    {}
-func (p *staticPolicy) ObserveRead(ledger.AccountKey)            {}
-func (p *staticPolicy) ObservePlacementChange(ledger.AccountKey) {}
-func (p *staticPolicy) Rebalance(time.Duration)                  {}
+func (p *staticPolicy) ObserveActivity(ledger.Activity)            {}
+func (p *staticPolicy) ObserveGrant(postings.AccountKey, int64)    {}
+func (p *staticPolicy) ObserveRead(postings.AccountKey)            {}
+func (p *staticPolicy) ObservePlacementChange(postings.AccountKey) {}
+func (p *staticPolicy) Rebalance(time.Duration)                    {}
 
-func (p *staticPolicy) SplitOpening(_ money.Currency, balance int64, regions ledger.RegionList) Amounts {
+func (p *staticPolicy) SplitOpening(_ money.Currency, balance int64, regions postings.RegionList) Amounts {
 	if p.splitsEvenly {
 		return p.splitWithReserve(balance, balance/int64(cmp.Or(len(regions.GetRegions()), p.RegionCount)), &regions)
 	}
 	return p.splitWithReserve(balance, 0, &regions)
 }
 
-func (p *staticPolicy) GetCreditRate(ledger.AccountKey) float64 { return 0 }
+func (p *staticPolicy) GetCreditRate(postings.AccountKey) float64 { return 0 }
 
-func (p *staticPolicy) PlanBorrow(_ ledger.AccountKey, view *View, shortfall int64) Amounts {
+func (p *staticPolicy) PlanBorrow(_ postings.AccountKey, view *View, shortfall int64) Amounts {
 	return p.borrowFromRichest(view, shortfall, p.surplusDivisor)
 }
 
@@ -56,7 +57,7 @@ func (p *homePolicy) ObserveActivity(activity ledger.Activity) {
 }
 
 func (p *homePolicy) Rebalance(now time.Duration) {
-	p.returns.visitDue(now, func(account ledger.AccountKey, _ int) {
+	p.returns.visitDue(now, func(account postings.AccountKey, _ int) {
 		placement := p.Shard.GetPlacement(account)
 		home := placement.Regions.GetHome(account.GetOwner())
 		if view := p.Shard.GetView(account); !view.IsBorrowing && view.Reachable[home] && view.Shares[p.Region] > 0 {
@@ -80,7 +81,7 @@ func (p *thresholdPolicy) ObserveActivity(activity ledger.Activity) {
 }
 
 func (p *thresholdPolicy) Rebalance(now time.Duration) {
-	p.refills.visitDue(now, func(account ledger.AccountKey, _ int) {
+	p.refills.visitDue(now, func(account postings.AccountKey, _ int) {
 		view := p.Shard.GetView(account)
 		if donor := p.findRichestPeer(&view, new(Amounts)); donor >= 0 && view.Shares[donor] > view.Shares[p.Region] {
 			p.Shard.Prefetch(account, donor, view.Shares[donor]/2)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 	minBusyDebitCount = 8
 )
 
-func hashAccount(account ledger.AccountKey, bitCount int) uint32 {
+func hashAccount(account postings.AccountKey, bitCount int) uint32 {
 	return uint32(account) * 0x9E3779B1 >> (32 - bitCount)
 }
 
@@ -39,12 +40,12 @@ type busyTable struct {
 
 type sketchSlot struct {
 	// candidate has score points, as of the half-life with the number epoch.
-	candidate    ledger.AccountKey
+	candidate    postings.AccountKey
 	score, epoch uint8
 }
 
 type busyAccount struct {
-	account ledger.AccountKey
+	account postings.AccountKey
 	// isQueued and isQueuedLazily mean that the account is in busyReviews and in lazyReviews.
 	isQueued, isQueuedLazily bool
 	next                     *busyAccount
@@ -61,14 +62,14 @@ type busyAccount struct {
 	debitCount int
 }
 
-func (t *busyTable) getChain(account ledger.AccountKey) *busyAccount {
+func (t *busyTable) getChain(account postings.AccountKey) *busyAccount {
 	if index := hashAccount(account, sketchBits); t.hasChain[index/64]>>(index%64)&1 != 0 {
 		return t.chains[index]
 	}
 	return nil
 }
 
-func (t *busyTable) find(account ledger.AccountKey) *busyAccount {
+func (t *busyTable) find(account postings.AccountKey) *busyAccount {
 	busy := t.getChain(account)
 	for busy != nil && busy.account != account {
 		busy = busy.next
@@ -77,7 +78,7 @@ func (t *busyTable) find(account ledger.AccountKey) *busyAccount {
 }
 
 // countDebit scores a debit of an account that is not busy, and reports whether the account should become busy.
-func (t *busyTable) countDebit(account ledger.AccountKey, isAtHome bool, epoch uint8) bool {
+func (t *busyTable) countDebit(account postings.AccountKey, isAtHome bool, epoch uint8) bool {
 	slot, points := &t.sketch[hashAccount(account, sketchBits)], uint8(awayDebitScore)
 	if isAtHome {
 		points = homeDebitScore
@@ -94,7 +95,7 @@ func (t *busyTable) countDebit(account ledger.AccountKey, isAtHome bool, epoch u
 	return slot.score == busyScore && t.expiries.countEntries() < maxBusyAccounts
 }
 
-func (t *busyTable) add(account ledger.AccountKey, options *Options) *busyAccount {
+func (t *busyTable) add(account postings.AccountKey, options *Options) *busyAccount {
 	index := hashAccount(account, sketchBits)
 	busy := &busyAccount{account: account, next: t.chains[index], demand: make([]rateEstimator, options.RegionCount)}
 	t.sketch[index].score, t.chains[index] = 0, busy
@@ -107,7 +108,7 @@ func (t *busyTable) add(account ledger.AccountKey, options *Options) *busyAccoun
 }
 
 func (t *busyTable) dropIdle(now time.Duration) {
-	t.expiries.visitDue(now, func(account ledger.AccountKey, _ int) {
+	t.expiries.visitDue(now, func(account postings.AccountKey, _ int) {
 		if busy := t.find(account); busy.debitCount >= minBusyDebitCount {
 			busy.debitCount = 0
 			t.expiries.add(account, 0)

@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -65,7 +66,7 @@ type demandPolicy struct {
 
 	// activities holds the postings since the last Rebalance.
 	activities  []ledger.Activity
-	dueAccounts []ledger.AccountKey
+	dueAccounts []postings.AccountKey
 
 	now, scanTime time.Duration
 	scoreEpoch    uint8
@@ -94,7 +95,7 @@ func (p *demandPolicy) getAmountModel(currency money.Currency) *amountModel {
 	return model
 }
 
-func (p *demandPolicy) SplitOpening(currency money.Currency, balance int64, regions ledger.RegionList) Amounts {
+func (p *demandPolicy) SplitOpening(currency money.Currency, balance int64, regions postings.RegionList) Amounts {
 	var candidates [config.MaxRegions]bool
 	for region := range p.RegionCount {
 		candidates[region] = regions.Allows(region)
@@ -106,14 +107,14 @@ func (p *demandPolicy) SplitOpening(currency money.Currency, balance int64, regi
 	return p.splitWithReserve(balance, convertToAmount(slices.Max(reserves[:])), &regions)
 }
 
-func (p *demandPolicy) PlanBorrow(account ledger.AccountKey, view *View, shortfall int64) Amounts {
+func (p *demandPolicy) PlanBorrow(account postings.AccountKey, view *View, shortfall int64) Amounts {
 	if p.busy.find(account) != nil && p.mayKeepRights(account) {
 		return p.borrowFromRichest(view, shortfall, busySurplusDivisor)
 	}
 	return p.borrowFromRichest(view, shortfall, 0)
 }
 
-func (p *demandPolicy) GetCreditRate(account ledger.AccountKey) float64 {
+func (p *demandPolicy) GetCreditRate(account postings.AccountKey) float64 {
 	if busy := p.busy.find(account); busy != nil {
 		return busy.localCredits.getRate(p.now)
 	}
@@ -237,8 +238,8 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	}
 	p.scanPlacements()
 	p.ordinaryReviews.visitDue(now, p.reviewOwnAccount)
-	p.prefetches.visitDue(now, func(account ledger.AccountKey, home int) { p.returns.add(account, home) })
-	p.returns.visitDue(now, func(account ledger.AccountKey, home int) {
+	p.prefetches.visitDue(now, func(account postings.AccountKey, home int) { p.returns.add(account, home) })
+	p.returns.visitDue(now, func(account postings.AccountKey, home int) {
 		p.lateReturns.add(account, home)
 		p.reviewOwnAccount(account, home)
 	})
@@ -253,17 +254,17 @@ func (p *demandPolicy) preloadDueViews(now time.Duration) {
 	p.Shard.PreloadViews(p.dueAccounts)
 }
 
-func (p *demandPolicy) reviewOwnAccount(account ledger.AccountKey, visited int) {
+func (p *demandPolicy) reviewOwnAccount(account postings.AccountKey, visited int) {
 	p.reviewAccount(account, visited, false)
 }
 
-func (p *demandPolicy) reviewLate(account ledger.AccountKey, visited int) {
+func (p *demandPolicy) reviewLate(account postings.AccountKey, visited int) {
 	p.reviewAccount(account, visited, true)
 }
 
 // reviewAccount grants this region's surplus of an account whose latest debit was in the region visited. isLate means
 // that the surplus has waited here for lateReturnDelay, or that the placement has changed.
-func (p *demandPolicy) reviewAccount(account ledger.AccountKey, visited int, isLate bool) {
+func (p *demandPolicy) reviewAccount(account postings.AccountKey, visited int, isLate bool) {
 	placement := p.Shard.GetPlacement(account)
 	mayKeep := placement.Regions.Allows(p.Region)
 	if busy := p.busy.find(account); busy != nil {

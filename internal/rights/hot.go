@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/cut"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 
 // HotAccount is a busy account and its recent demand.
 type HotAccount struct {
-	Account ledger.AccountKey
+	Account postings.AccountKey
 	// DebitRates estimates each region's debits per second, as their volume over the account's mean debit.
 	DebitRates [len(Amounts{})]float64
 	totalRate  float64

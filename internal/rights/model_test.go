@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/workload"
 )
@@ -21,8 +22,8 @@ const regionCount = 5
 // alone, a thousand times faster than the simulator.
 type model struct {
 	policies   [regionCount]Policy
-	shares     map[ledger.AccountKey]*Amounts
-	placements map[ledger.AccountKey]ledger.Placement
+	shares     map[postings.AccountKey]*Amounts
+	placements map[postings.AccountKey]ledger.Placement
 	now        time.Duration
 
 	paymentCount, borrowCount, grantCount int
@@ -34,34 +35,34 @@ type modelShard struct {
 }
 
 func newModel(name config.RightsPolicy) *model {
-	m := &model{shares: map[ledger.AccountKey]*Amounts{}, placements: map[ledger.AccountKey]ledger.Placement{}}
+	m := &model{shares: map[postings.AccountKey]*Amounts{}, placements: map[postings.AccountKey]ledger.Placement{}}
 	for region := range m.policies {
 		m.policies[region] = New(name, Options{Shard: modelShard{m, region}, Region: region, RegionCount: regionCount})
 	}
 	return m
 }
 
-func (m *model) GetView(account ledger.AccountKey) View {
+func (m *model) GetView(account postings.AccountKey) View {
 	return View{Shares: *m.shares[account], Reachable: [config.MaxRegions]bool{true, true, true, true, true}}
 }
 
-func (m *model) IsFolding() bool                              { return false }
-func (m *model) PreloadViews([]ledger.AccountKey)             {}
-func (m *model) GetCurrency(ledger.AccountKey) money.Currency { return 0 }
-func (m *model) GetProgress(int) cut.Timestamp                { return cut.Timestamp(m.now) }
+func (m *model) IsFolding() bool                                { return false }
+func (m *model) PreloadViews([]postings.AccountKey)             {}
+func (m *model) GetCurrency(postings.AccountKey) money.Currency { return 0 }
+func (m *model) GetProgress(int) cut.Timestamp                  { return cut.Timestamp(m.now) }
 
-func (m *model) GetPlacement(account ledger.AccountKey) ledger.Placement {
+func (m *model) GetPlacement(account postings.AccountKey) ledger.Placement {
 	return m.placements[account]
 }
 
-func (m *model) ScanPlacements(_ int, visit func(account ledger.AccountKey)) bool {
+func (m *model) ScanPlacements(_ int, visit func(account postings.AccountKey)) bool {
 	for _, account := range slices.Sorted(maps.Keys(m.placements)) {
 		visit(account)
 	}
 	return false
 }
 
-func (s modelShard) Grant(account ledger.AccountKey, amounts *Amounts, reserve int64) {
+func (s modelShard) Grant(account postings.AccountKey, amounts *Amounts, reserve int64) {
 	s.grantCount++
 	shares := s.shares[account]
 	for region, amount := range amounts {
@@ -73,17 +74,17 @@ func (s modelShard) Grant(account ledger.AccountKey, amounts *Amounts, reserve i
 	}
 }
 
-func (s modelShard) Prefetch(account ledger.AccountKey, donor int, amount int64) {
+func (s modelShard) Prefetch(account postings.AccountKey, donor int, amount int64) {
 	var amounts Amounts
 	amounts[s.region] = amount
 	modelShard{s.model, donor}.Grant(account, &amounts, 0)
 }
 
-func (m *model) openAccount(home int, balance int64, rightsRegions ...byte) ledger.AccountKey {
-	account := ledger.AccountKey(len(m.shares)*config.MaxRegions + home)
-	m.shares[account] = new(m.policies[home].SplitOpening(0, balance, ledger.NewRegionList(rightsRegions)))
+func (m *model) openAccount(home int, balance int64, rightsRegions ...byte) postings.AccountKey {
+	account := postings.AccountKey(len(m.shares)*config.MaxRegions + home)
+	m.shares[account] = new(m.policies[home].SplitOpening(0, balance, postings.NewRegionList(rightsRegions)))
 	if len(rightsRegions) > 0 {
-		m.placements[account] = ledger.Placement{Regions: ledger.NewRegionList(rightsRegions)}
+		m.placements[account] = ledger.Placement{Regions: postings.NewRegionList(rightsRegions)}
 	}
 	return account
 }
@@ -99,7 +100,7 @@ func (m *model) advanceTo(now time.Duration) {
 }
 
 // post applies a credit, or a debit after any borrowing, and reports whether the balance covered it.
-func (m *model) post(account ledger.AccountKey, region int, change int64) bool {
+func (m *model) post(account postings.AccountKey, region int, change int64) bool {
 	shares, balance := m.shares[account], int64(0)
 	for _, share := range shares {
 		balance += share
@@ -132,7 +133,7 @@ func (m *model) runWorkload(t *testing.T, name string, options workload.Options,
 	options.Regions = []string{"us", "eu", "sa", "ap", "af"}
 	source, err := workload.New(spec, options)
 	require.NoError(t, err)
-	accounts := make([]ledger.AccountKey, source.GetOptions().AccountCount)
+	accounts := make([]postings.AccountKey, source.GetOptions().AccountCount)
 	for index := range accounts {
 		accounts[index] = m.openAccount(source.GetHome(index), source.GetAccount(index).OpeningBalance)
 	}
@@ -155,6 +156,6 @@ func (m *model) runWorkload(t *testing.T, name string, options workload.Options,
 			}
 		}
 	}
-	require.Empty(t, slices.DeleteFunc(accounts, func(account ledger.AccountKey) bool { return slices.Min(m.shares[account][:]) >= 0 }))
+	require.Empty(t, slices.DeleteFunc(accounts, func(account postings.AccountKey) bool { return slices.Min(m.shares[account][:]) >= 0 }))
 	return 1 - float64(m.borrowCount)/float64(m.paymentCount)
 }

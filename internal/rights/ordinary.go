@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 // The priors describe card payments in cents. They decide the splits until a leader has observed some debits.
@@ -111,12 +111,12 @@ type travelModel struct {
 }
 
 type visit struct {
-	account    ledger.AccountKey
+	account    postings.AccountKey
 	region     int32
 	expiryTime time.Duration
 }
 
-func (m *travelModel) observeDebit(account ledger.AccountKey, region int, isAway bool, now time.Duration) {
+func (m *travelModel) observeDebit(account postings.AccountKey, region int, isAway bool, now time.Duration) {
 	slot := &m.visits[hashAccount(account, visitSampleBits)]
 	if slot.account == account && now < slot.expiryTime {
 		m.repeatRate.addEvent(int(slot.region) == region)

@@ -6,6 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 const (
@@ -55,7 +56,7 @@ func hasUnmetClaim(shares, claims *vector) bool {
 }
 
 // getCandidates returns, by region, whether it is reachable and may keep rights.
-func (v *View) getCandidates(regions *ledger.RegionList) (candidates [config.MaxRegions]bool) {
+func (v *View) getCandidates(regions *postings.RegionList) (candidates [config.MaxRegions]bool) {
 	if len(regions.GetRegions()) == 0 {
 		return v.Reachable
 	}
@@ -67,7 +68,7 @@ func (v *View) getCandidates(regions *ledger.RegionList) (candidates [config.Max
 
 // selectHome returns the first of candidates among the account's home, visited and its other rights regions. If its home is
 // unreachable, the customer is either cut off too, or where the latest debit was.
-func selectHome(account ledger.AccountKey, regions *ledger.RegionList, visited int, candidates []bool) (home int, found bool) {
+func selectHome(account postings.AccountKey, regions *postings.RegionList, visited int, candidates []bool) (home int, found bool) {
 	if home = regions.GetHome(account.GetOwner()); candidates[home] {
 		return home, true
 	}
@@ -90,18 +91,18 @@ func (o *Options) getHome(activity *ledger.Activity) int {
 	return activity.Account.GetOwner()
 }
 
-func (o *Options) getPlacedHome(account ledger.AccountKey) int {
+func (o *Options) getPlacedHome(account postings.AccountKey) int {
 	placement := o.Shard.GetPlacement(account)
 	return placement.Regions.GetHome(account.GetOwner())
 }
 
 // mayKeepRights reports whether the account's rights regions allow this region.
-func (o *Options) mayKeepRights(account ledger.AccountKey) bool {
+func (o *Options) mayKeepRights(account postings.AccountKey) bool {
 	placement := o.Shard.GetPlacement(account)
 	return placement.Regions.Allows(o.Region)
 }
 
-func (p *demandPolicy) ObservePlacementChange(account ledger.AccountKey) {
+func (p *demandPolicy) ObservePlacementChange(account postings.AccountKey) {
 	p.placementChanges.add(account, noVisit)
 }
 
@@ -113,7 +114,7 @@ func (p *demandPolicy) scanPlacements() {
 }
 
 // reviewMisplaced reviews an account only for its placement, on which all regions agree. So a scan cannot make rights circle.
-func (p *demandPolicy) reviewMisplaced(account ledger.AccountKey) {
+func (p *demandPolicy) reviewMisplaced(account postings.AccountKey) {
 	view, placement := p.Shard.GetView(account), p.Shard.GetPlacement(account)
 	shares := view.getShares()
 	if claims, _ := getClaims(placement.Hints, &view, shares.getSum()); hasUnmetClaim(&shares, &claims) || !placement.Regions.Allows(p.Region) {

@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -27,21 +28,21 @@ type View struct {
 
 // Shard is what a Policy may read and do. It is the leader of one shard in one region.
 type Shard interface {
-	GetView(account ledger.AccountKey) View
+	GetView(account postings.AccountKey) View
 	// IsFolding reports whether GetView must first fold a net change into the account, which takes a hundred times as long.
 	IsFolding() bool
 	// PreloadViews overlaps the cache misses of the GetView calls that follow.
-	PreloadViews(accounts []ledger.AccountKey)
-	GetCurrency(account ledger.AccountKey) money.Currency
-	GetPlacement(account ledger.AccountKey) ledger.Placement
+	PreloadViews(accounts []postings.AccountKey)
+	GetCurrency(account postings.AccountKey) money.Currency
+	GetPlacement(account postings.AccountKey) ledger.Placement
 	// ScanPlacements continues a ledger.PlacementScan.
-	ScanPlacements(rowCount int, visit func(account ledger.AccountKey)) (hasMore bool)
+	ScanPlacements(rowCount int, visit func(account postings.AccountKey)) (hasMore bool)
 	// GetProgress returns the timestamp up to which the postings of origin have been observed.
 	GetProgress(origin int) cut.Timestamp
 	// Grant proposes to move amounts to other regions, as far as the local share exceeds reserve.
-	Grant(account ledger.AccountKey, amounts *Amounts, reserve int64)
+	Grant(account postings.AccountKey, amounts *Amounts, reserve int64)
 	// Prefetch asks donor for rights that no debit waits for yet.
-	Prefetch(account ledger.AccountKey, donor int, amount int64)
+	Prefetch(account postings.AccountKey, donor int, amount int64)
 }
 
 // Policy places the rights of one shard's accounts. It lives on the shard's leader for one term, and none of its
@@ -49,13 +50,13 @@ type Shard interface {
 type Policy interface {
 	ledger.Observer
 	// ObserveRead is called for each read of one account in this region.
-	ObserveRead(account ledger.AccountKey)
+	ObserveRead(account postings.AccountKey)
 	// SplitOpening returns the initial shares of an account that this region opens.
-	SplitOpening(currency money.Currency, balance int64, regions ledger.RegionList) Amounts
+	SplitOpening(currency money.Currency, balance int64, regions postings.RegionList) Amounts
 	// PlanBorrow returns the amount to ask of each region to make up shortfall.
-	PlanBorrow(account ledger.AccountKey, view *View, shortfall int64) Amounts
+	PlanBorrow(account postings.AccountKey, view *View, shortfall int64) Amounts
 	// GetCreditRate returns the volume per second of a busy account's recent credits in this region, or 0.
-	GetCreditRate(account ledger.AccountKey) float64
+	GetCreditRate(account postings.AccountKey) float64
 	// Rebalance moves the rights of the accounts that are due. It is called at every tick.
 	Rebalance(now time.Duration)
 }
@@ -124,7 +125,7 @@ func (o *Options) borrowFromRichest(view *View, shortfall, surplusDivisor int64)
 }
 
 // splitWithReserve gives reserve to each rights region of an opening but its home, and the rest of balance to that.
-func (o *Options) splitWithReserve(balance, reserve int64, regions *ledger.RegionList) (shares Amounts) {
+func (o *Options) splitWithReserve(balance, reserve int64, regions *postings.RegionList) (shares Amounts) {
 	home := regions.GetHome(o.Region)
 	for region := range o.RegionCount {
 		if region != home && regions.Allows(region) {

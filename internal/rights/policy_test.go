@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/workload"
 )
 
@@ -19,7 +20,7 @@ func TestOpeningSharesSumToBalance(t *testing.T) {
 	for _, name := range config.ListRightsPolicies() {
 		for count := 1; count <= config.MaxRegions; count++ {
 			for _, balance := range []int64{0, 1, 7, 20_001, 1 << 40, math.MaxInt64} {
-				shares := New(name, Options{Region: count - 1, RegionCount: count}).SplitOpening(0, balance, ledger.RegionList{})
+				shares := New(name, Options{Region: count - 1, RegionCount: count}).SplitOpening(0, balance, postings.RegionList{})
 				require.GreaterOrEqual(t, slices.Min(shares[:]), int64(0))
 				for _, share := range shares[:count] {
 					balance -= share
@@ -216,7 +217,7 @@ func TestEstimatorIsPreciseAndFollowsChange(t *testing.T) {
 func BenchmarkObserveOrdinaryDebit(b *testing.B) {
 	shard := modelShard{model: newModel(config.RightsShortfall)}
 	policy := New(config.RightsDemand, Options{Shard: shard, RegionCount: regionCount})
-	for account := ledger.AccountKey(0); b.Loop(); account += config.MaxRegions {
+	for account := postings.AccountKey(0); b.Loop(); account += config.MaxRegions {
 		policy.ObserveActivity(ledger.Activity{Account: account, Change: -2500, Share: 1_000_000})
 	}
 }

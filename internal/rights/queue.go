@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 const (
@@ -31,7 +31,7 @@ type delayQueue struct {
 }
 
 type delayedAccount struct {
-	account ledger.AccountKey
+	account postings.AccountKey
 	region  int32
 	dueTime time.Duration
 	// previous is the sequence number of the next entry in the chain.
@@ -46,11 +46,11 @@ func (q *delayQueue) countEntries() int { return q.addedCount - q.removedCount }
 
 func (q *delayQueue) getEntry(sequence int) *delayedAccount { return &q.ring[sequence&(len(q.ring)-1)] }
 
-func (q *delayQueue) getChain(account ledger.AccountKey) *int {
+func (q *delayQueue) getChain(account postings.AccountKey) *int {
 	return &q.chains[hashAccount(account, bits.TrailingZeros(uint(len(q.chains))))]
 }
 
-func (q *delayQueue) findEntry(account ledger.AccountKey) *delayedAccount {
+func (q *delayQueue) findEntry(account postings.AccountKey) *delayedAccount {
 	for sequence := *q.getChain(account); sequence > q.removedCount; sequence = q.getEntry(sequence).previous {
 		if entry := q.getEntry(sequence); entry.account == account {
 			return entry
@@ -60,7 +60,7 @@ func (q *delayQueue) findEntry(account ledger.AccountKey) *delayedAccount {
 }
 
 // add returns false if the queue is full.
-func (q *delayQueue) add(account ledger.AccountKey, region int) bool {
+func (q *delayQueue) add(account postings.AccountKey, region int) bool {
 	if entry := q.findEntry(account); entry != nil {
 		entry.region = int32(region)
 		return true
@@ -90,8 +90,8 @@ func (q *delayQueue) doubleCapacity() {
 	}
 }
 
-func (q *delayQueue) listAccounts() []ledger.AccountKey {
-	accounts := make([]ledger.AccountKey, q.countEntries())
+func (q *delayQueue) listAccounts() []postings.AccountKey {
+	accounts := make([]postings.AccountKey, q.countEntries())
 	for index := range accounts {
 		accounts[index] = q.getEntry(q.removedCount + 1 + index).account
 	}
@@ -99,7 +99,7 @@ func (q *delayQueue) listAccounts() []ledger.AccountKey {
 }
 
 // appendDue appends the accounts that visitDue would visit at now.
-func (q *delayQueue) appendDue(accounts []ledger.AccountKey, now time.Duration) []ledger.AccountKey {
+func (q *delayQueue) appendDue(accounts []postings.AccountKey, now time.Duration) []postings.AccountKey {
 	for index := range min(q.countEntries(), maxReviewsPerTick) {
 		entry := q.getEntry(q.removedCount + 1 + index)
 		if entry.dueTime > now {
@@ -110,7 +110,7 @@ func (q *delayQueue) appendDue(accounts []ledger.AccountKey, now time.Duration) 
 	return accounts
 }
 
-func (q *delayQueue) visitDue(now time.Duration, visit func(account ledger.AccountKey, region int)) {
+func (q *delayQueue) visitDue(now time.Duration, visit func(account postings.AccountKey, region int)) {
 	q.now = now
 	for range min(q.countEntries(), maxReviewsPerTick) {
 		entry := *q.getEntry(q.removedCount + 1)

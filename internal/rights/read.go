@@ -3,7 +3,7 @@ package rights
 import (
 	"time"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 const (
@@ -22,7 +22,7 @@ type readModel struct {
 	samples [1 << readSampleBits]visit
 }
 
-func (m *readModel) observeRead(account ledger.AccountKey, now time.Duration) {
+func (m *readModel) observeRead(account postings.AccountKey, now time.Duration) {
 	if slot := &m.samples[hashAccount(account, readSampleBits)]; now >= slot.expiryTime {
 		if slot.expiryTime != 0 {
 			m.followRate.addEvent(false)
@@ -31,7 +31,7 @@ func (m *readModel) observeRead(account ledger.AccountKey, now time.Duration) {
 	}
 }
 
-func (m *readModel) observeDebit(account ledger.AccountKey, now time.Duration) {
+func (m *readModel) observeDebit(account postings.AccountKey, now time.Duration) {
 	if slot := &m.samples[hashAccount(account, readSampleBits)]; slot.account == account && now < slot.expiryTime {
 		m.followRate.addEvent(true)
 		slot.expiryTime = 0
@@ -40,7 +40,7 @@ func (m *readModel) observeDebit(account ledger.AccountKey, now time.Duration) {
 
 // ObserveRead asks for the rights of an ordinary account that is about to be debited here. It has to ask, because the
 // other regions do not see reads.
-func (p *demandPolicy) ObserveRead(account ledger.AccountKey) {
+func (p *demandPolicy) ObserveRead(account postings.AccountKey) {
 	placement := p.Shard.GetPlacement(account)
 	home := placement.Regions.GetHome(account.GetOwner())
 	if home == p.Region || !placement.Regions.Allows(p.Region) || p.busy.find(account) != nil {

@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 const (
@@ -84,7 +85,7 @@ func (v *View) getShares() (shares vector) {
 }
 
 // reviewBusy spreads the whole reachable balance of a busy account over its rights regions, in proportion to demand.
-func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount, placement *ledger.Placement) {
+func (p *demandPolicy) reviewBusy(account postings.AccountKey, busy *busyAccount, placement *ledger.Placement) {
 	view := p.Shard.GetView(account)
 	candidates := view.getCandidates(&placement.Regions)
 	shares, now := view.getShares(), p.Shard.GetProgress(p.Region)
@@ -146,7 +147,7 @@ func (p *demandPolicy) reviewBusy(account ledger.AccountKey, busy *busyAccount, 
 
 // ObserveGrant makes this region retain its share of a busy account for a while. Regions start their estimates at different debits,
 // so the donor may have seen demand that this region has not, and would only grant the rights again.
-func (p *demandPolicy) ObserveGrant(account ledger.AccountKey, share int64) {
+func (p *demandPolicy) ObserveGrant(account postings.AccountKey, share int64) {
 	if busy := p.busy.find(account); busy != nil {
 		busy.retained = float64(share)
 	}
@@ -225,7 +226,7 @@ func (p *demandPolicy) divideSurplus(shares, targets *vector, minFraction float6
 	return changes
 }
 
-func (p *demandPolicy) proposeGrant(account ledger.AccountKey, changes vector, targets *vector) {
+func (p *demandPolicy) proposeGrant(account postings.AccountKey, changes vector, targets *vector) {
 	var amounts Amounts
 	for region := range p.RegionCount {
 		amounts[region] = convertToAmount(math.Ceil(changes[region]))

@@ -7,6 +7,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -25,7 +26,7 @@ func (l *Leader) proposeUnfreeze(operation *call.Operation) {
 	}
 	isKnown, err := true, error(nil)
 	if freezeID != "" {
-		isKnown, err = l.findPayment(operation.Account, freezeID, new(ledger.Record))
+		isKnown, err = l.findPayment(operation.Account, freezeID, new(postings.Record))
 	}
 	if isKnown {
 		l.proposeFirstAttempt(operation)
@@ -35,7 +36,7 @@ func (l *Leader) proposeUnfreeze(operation *call.Operation) {
 }
 
 // findPayment reads into record the posting of a write from this replica's history.
-func (l *Leader) findPayment(accountID, paymentID string, record *ledger.Record) (bool, error) {
+func (l *Leader) findPayment(accountID, paymentID string, record *postings.Record) (bool, error) {
 	_, name := ids.Split(paymentID)
 	return l.ledger.FindPayment([]byte(accountID), l.turn.GetOwner(paymentID), []byte(name), record)
 }
@@ -50,7 +51,7 @@ func (l *Leader) addLiftedFreezes(operation *call.Operation, response *wire.Resp
 	if !confirmsFreezeChange(operation, response) {
 		return nil
 	}
-	var record ledger.Record
+	var record postings.Record
 	found, err := l.findPayment(operation.Account, operation.PaymentId, &record)
 	if found {
 		response.LiftedFreezeIds = l.reader.DescribePayment(&record).LiftedFreezeIds

@@ -3,6 +3,7 @@ package shard
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -33,7 +34,7 @@ func (l *Leader) resolvePayeeList(operation *call.Operation, payees []*pb.Payee)
 	l.callAll(operation, shards, requests, func(responses []*wire.Response) {
 		for position, response := range responses {
 			payee := ledger.Payee{
-				Shard: shards[position], Key: ledger.AccountKey(response.Payee.GetKey()),
+				Shard: shards[position], Key: postings.AccountKey(response.Payee.GetKey()),
 				Currency: money.Currency(response.Payee.GetCurrency()),
 			}
 			l.turn.ObservedClock = max(l.turn.ObservedClock, response.Payee.GetClock())

@@ -3,6 +3,7 @@ package shard
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -18,15 +19,15 @@ func (l *Leader) proposeHint(operation *call.Operation) {
 	l.proposeWrite(operation, pb.Reason_none, 0)
 }
 
-// buildAuthor returns the ledger.Posting.Author of a write. Cluster version 3 cannot store one.
+// buildAuthor returns the postings.Posting.Author of a write. Cluster version 3 cannot store one.
 func (l *Leader) buildAuthor(operation *call.Operation) []byte {
 	tokenName := operation.Terms.GetTokenName()
 	switch {
 	case tokenName == "" || l.turn.ClusterVersion < version.V4:
 		return nil
 	case operation.Replay != nil:
-		return ledger.AppendAuthor(nil, operation.Replay.TokenName, tokenName)
+		return postings.AppendAuthor(nil, operation.Replay.TokenName, tokenName)
 	default:
-		return ledger.AppendAuthor(nil, tokenName, "")
+		return postings.AppendAuthor(nil, tokenName, "")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -57,7 +58,7 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	}
 	for _, freezeID := range replay.LiftedFreezeIds {
 		_, name := ids.Split(freezeID)
-		answer.LiftedFreezes = append(answer.LiftedFreezes, ledger.Freeze{Origin: l.turn.GetOwner(freezeID), Name: name})
+		answer.LiftedFreezes = append(answer.LiftedFreezes, postings.Freeze{Origin: l.turn.GetOwner(freezeID), Name: name})
 	}
 	return answer
 }

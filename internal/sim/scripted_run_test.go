@@ -11,7 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/checker"
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -174,10 +174,10 @@ func (r *scriptedRun) countGrants(batch *wire.StreamBatch, isFirstCopy bool) {
 	for records := batch.Records; len(records) > 0; {
 		payload, size := stream.SplitRecord(records)
 		records = records[size:]
-		if ledger.Kind(payload[0]) != ledger.KindGrant {
+		if postings.Kind(payload[0]) != postings.KindGrant {
 			continue
 		}
-		var posting ledger.Posting
+		var posting postings.Posting
 		require.NoError(r.t, posting.Decode(payload))
 		if r.rightsBytes += size; isFirstCopy {
 			r.grantCount, r.grantedAmount = r.grantCount+1, r.grantedAmount+posting.Amount

@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
@@ -58,7 +59,7 @@ func FindShardDamage(err error) *storage.DamageError {
 // DropUndecodable returns a peer's stream records, or none if they do not decode. That raises an alarm instead of stopping
 // the node, since the peer would resend them to each next leader of the region.
 func (c *Context) DropUndecodable(records []byte) []byte {
-	if err := ledger.ValidateRecords(records, c.RegionCount); err != nil {
+	if err := postings.ValidateRecords(records, c.RegionCount); err != nil {
 		c.RaiseAlarm(fmt.Sprintf("a peer's stream cannot be decoded, and is stopped: %v", err))
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/rights"
@@ -55,7 +56,7 @@ type Options struct {
 	// ProposeWrite proposes a debit. refusal is the reason to record if the local share less reserve does not cover it.
 	ProposeWrite func(operation *call.Operation, refusal pb.Reason, reserve int64)
 	// WatchAccount is credit.Barrier.WatchAccount.
-	WatchAccount func(key ledger.AccountKey, deadline time.Duration, resume func(release func()))
+	WatchAccount func(key postings.AccountKey, deadline time.Duration, resume func(release func()))
 }
 
 // New returns the parts of one term. The Placer's policy observes the ledger.
@@ -63,7 +64,7 @@ func New(options Options) (*Borrower, *Lender, *Placer) {
 	borrower := &Borrower{
 		turn: options.Turn, ledger: options.Ledger, links: options.Links, barrier: options.Barrier,
 		reply: options.Reply, proposeWrite: options.ProposeWrite, watchAccount: options.WatchAccount,
-		queuesByID: map[string]*debitQueue{}, queuesByKey: map[ledger.AccountKey]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{},
+		queuesByID: map[string]*debitQueue{}, queuesByKey: map[postings.AccountKey]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{},
 	}
 	lender := newLender(borrower, options.Proposer)
 	placer := newPlacer(borrower, lender)
@@ -81,12 +82,12 @@ type Borrower struct {
 	policy       rights.Policy
 	reply        call.ReplyFunc
 	proposeWrite func(operation *call.Operation, refusal pb.Reason, reserve int64)
-	watchAccount func(key ledger.AccountKey, deadline time.Duration, resume func(release func()))
+	watchAccount func(key postings.AccountKey, deadline time.Duration, resume func(release func()))
 
 	// queues is in order of creation, and the maps index it.
 	queues      []*debitQueue
 	queuesByID  map[string]*debitQueue
-	queuesByKey map[ledger.AccountKey]*debitQueue
+	queuesByKey map[postings.AccountKey]*debitQueue
 	due         []*debitQueue
 	debitsByID  map[debitID]*waitingDebit
 	// waitingCount includes the repeats.
@@ -98,7 +99,7 @@ type debitID struct{ accountID, paymentID string }
 
 type debitQueue struct {
 	accountID string
-	key       ledger.AccountKey
+	key       postings.AccountKey
 	// debits is in ascending order of priority, so the oldest is first.
 	debits []*waitingDebit
 	// reserve is the sum of the debits that wait for rights, and largestBorrow the largest of them.
@@ -152,7 +153,7 @@ const (
 	debitEnded
 )
 
-func (b *Borrower) getView(key ledger.AccountKey) rights.View {
+func (b *Borrower) getView(key postings.AccountKey) rights.View {
 	view := rights.View{IsBorrowing: b.isBorrowing(key)}
 	for region := range b.turn.RegionCount {
 		if region == b.turn.Region || b.links.GetState(region) != link.Unreachable {
@@ -192,13 +193,13 @@ func (q *debitQueue) getReserve(amount int64) int64 {
 }
 
 // isBorrowing reports whether a debit waits for the account's rights.
-func (b *Borrower) isBorrowing(key ledger.AccountKey) bool {
+func (b *Borrower) isBorrowing(key postings.AccountKey) bool {
 	queue := b.queuesByKey[key]
 	return queue != nil && queue.reserve > 0
 }
 
 // EnqueueDebit adds a debit to its account's queue, or returns it there after a proposal that did not decide it.
-func (b *Borrower) EnqueueDebit(operation *call.Operation, key ledger.AccountKey, amount int64) {
+func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountKey, amount int64) {
 	if operation.IsQueued {
 		debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
 		debit.state, debit.amount = debitUncovered, amount
@@ -399,7 +400,7 @@ func (b *Borrower) findRefusal(debit *waitingDebit, view *rights.View) pb.Reason
 }
 
 // getExpectedCredits returns the volume that this region is expected to credit to an account within creditHorizon.
-func (b *Borrower) getExpectedCredits(key ledger.AccountKey) int64 {
+func (b *Borrower) getExpectedCredits(key postings.AccountKey) int64 {
 	return int64(min(b.policy.GetCreditRate(key)*creditHorizon.Seconds(), math.MaxInt64/2))
 }
 
@@ -426,14 +427,14 @@ func (b *Borrower) sendRequests(queue *debitQueue, view *rights.View, shortfall 
 	}
 }
 
-func (b *Borrower) sendRequest(key ledger.AccountKey, donor int, amount int64, priority cut.Timestamp) {
+func (b *Borrower) sendRequest(key postings.AccountKey, donor int, amount int64, priority cut.Timestamp) {
 	b.barrier.QueueBorrowRequest(donor, &wire.BorrowRequest{Account: uint32(key), Amount: amount, Priority: priority})
 	b.turn.Counters["borrow_requests"]++
 }
 
 // getReserveAgainst returns the rights that this region keeps from a peer's debit with the given priority: those of
 // its own older debits, and at first of those that expect a credit. The oldest debit of all therefore collects the rights.
-func (b *Borrower) getReserveAgainst(key ledger.AccountKey, peer int, priority cut.Timestamp) (reserve int64) {
+func (b *Borrower) getReserveAgainst(key postings.AccountKey, peer int, priority cut.Timestamp) (reserve int64) {
 	queue := b.queuesByKey[key]
 	if queue == nil {
 		return 0

@@ -6,6 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/rights"
 	"woodhaven.example/escrowdb/internal/shard/proposal"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -42,11 +43,11 @@ type unseenGrants struct {
 	floor cut.Timestamp
 	// queue is in order of proposal, and byAccount indexes it.
 	queue     []*grant
-	byAccount map[ledger.AccountKey][]*grant
+	byAccount map[postings.AccountKey][]*grant
 }
 
 type grant struct {
-	account ledger.AccountKey
+	account postings.AccountKey
 	amounts rights.Amounts
 	// timestamp is 0 until the grant is applied.
 	timestamp   cut.Timestamp
@@ -56,14 +57,14 @@ type grant struct {
 func newLender(borrower *Borrower, proposer *proposal.Proposer) *Lender {
 	unseen := make([]unseenGrants, borrower.turn.RegionCount)
 	for peer := range unseen {
-		unseen[peer] = unseenGrants{floor: borrower.ledger.GetLatest(borrower.turn.Region), byAccount: map[ledger.AccountKey][]*grant{}}
+		unseen[peer] = unseenGrants{floor: borrower.ledger.GetLatest(borrower.turn.Region), byAccount: map[postings.AccountKey][]*grant{}}
 	}
 	return &Lender{turn: borrower.turn, ledger: borrower.ledger, borrower: borrower, proposer: proposer, unseen: unseen}
 }
 
 // ReceiveRequest grants rights to peer, which has applied this region's postings up to seen.
 func (l *Lender) ReceiveRequest(peer int, request *wire.BorrowRequest, seen cut.Timestamp) {
-	key, amount := ledger.AccountKey(request.Account), request.Amount
+	key, amount := postings.AccountKey(request.Account), request.Amount
 	if !l.ledger.HasAccount(key) || amount <= 0 || seen < l.unseen[peer].floor {
 		return
 	}
@@ -90,7 +91,7 @@ func (l *Lender) ReceiveRequest(peer int, request *wire.BorrowRequest, seen cut.
 }
 
 // proposeGrant grants amounts, as far as the local share exceeds reserve when the command is applied.
-func (l *Lender) proposeGrant(key ledger.AccountKey, amounts *rights.Amounts, reserve int64) *grant {
+func (l *Lender) proposeGrant(key postings.AccountKey, amounts *rights.Amounts, reserve int64) *grant {
 	proposed, open := &grant{account: key, amounts: *amounts}, l.proposer.OpenCommand()
 	open.Entry, l.proposed = ledger.AppendGrant(open.Entry, key, amounts[:], reserve), append(l.proposed, proposed)
 	for peer := range l.unseen {

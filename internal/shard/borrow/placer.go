@@ -5,6 +5,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/rights"
 	"woodhaven.example/escrowdb/internal/shard/barrier"
@@ -32,24 +33,26 @@ func newPlacer(borrower *Borrower, lender *Lender) *Placer {
 }
 
 // GetView implements rights.Shard.
-func (p *Placer) GetView(key ledger.AccountKey) rights.View { return p.borrower.getView(key) }
+func (p *Placer) GetView(key postings.AccountKey) rights.View { return p.borrower.getView(key) }
 
 // IsFolding implements rights.Shard.
 func (p *Placer) IsFolding() bool { return p.ledger.IsFolding() }
 
 // PreloadViews implements rights.Shard.
-func (p *Placer) PreloadViews(keys []ledger.AccountKey) { p.ledger.PrefetchRows(keys) }
+func (p *Placer) PreloadViews(keys []postings.AccountKey) { p.ledger.PrefetchRows(keys) }
 
 // GetCurrency implements rights.Shard.
-func (p *Placer) GetCurrency(key ledger.AccountKey) money.Currency { return p.ledger.GetCurrency(key) }
+func (p *Placer) GetCurrency(key postings.AccountKey) money.Currency {
+	return p.ledger.GetCurrency(key)
+}
 
 // GetPlacement implements rights.Shard.
-func (p *Placer) GetPlacement(key ledger.AccountKey) ledger.Placement {
+func (p *Placer) GetPlacement(key postings.AccountKey) ledger.Placement {
 	return p.ledger.GetPlacement(key)
 }
 
 // ScanPlacements implements rights.Shard.
-func (p *Placer) ScanPlacements(rowCount int, visit func(key ledger.AccountKey)) bool {
+func (p *Placer) ScanPlacements(rowCount int, visit func(key postings.AccountKey)) bool {
 	return p.ledger.ScanPlacements(&p.scan, rowCount, visit)
 }
 
@@ -62,7 +65,7 @@ func (p *Placer) GetProgress(origin int) cut.Timestamp {
 }
 
 // Grant implements rights.Shard. A closed region keeps its rights for replays.
-func (p *Placer) Grant(key ledger.AccountKey, amounts *rights.Amounts, reserve int64) {
+func (p *Placer) Grant(key postings.AccountKey, amounts *rights.Amounts, reserve int64) {
 	if p.turn.Cluster.IsClosed(p.turn.Region) {
 		return
 	}
@@ -71,7 +74,7 @@ func (p *Placer) Grant(key ledger.AccountKey, amounts *rights.Amounts, reserve i
 }
 
 // Prefetch implements rights.Shard.
-func (p *Placer) Prefetch(key ledger.AccountKey, donor int, amount int64) {
+func (p *Placer) Prefetch(key postings.AccountKey, donor int, amount int64) {
 	p.borrower.sendRequest(key, donor, amount, barrier.PrefetchPriority)
 }
 

@@ -9,6 +9,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/barrier"
 	"woodhaven.example/escrowdb/internal/shard/borrow"
 	"woodhaven.example/escrowdb/internal/shard/call"
@@ -61,7 +62,7 @@ func (l *testLeader) startTerm() {
 	})
 }
 
-func (l *testLeader) watchAccount(_ ledger.AccountKey, _ time.Duration, resume func(release func())) {
+func (l *testLeader) watchAccount(_ postings.AccountKey, _ time.Duration, resume func(release func())) {
 	if !l.defersWatches {
 		resume(func() {})
 		return
@@ -78,7 +79,7 @@ func (l *testLeader) passRound() {
 }
 
 func (l *testLeader) commitDeposit() {
-	deposit := shardtest.NewWrite(ledger.KindDeposit, &wire.Request{Account: accountID, PaymentId: l.GetString("id"), Amount: l.GetInteger("amount")})
+	deposit := shardtest.NewWrite(postings.KindDeposit, &wire.Request{Account: accountID, PaymentId: l.GetString("id"), Amount: l.GetInteger("amount")})
 	require.NoError(l.T, l.Ledger.Apply(ledger.AppendWrite(l.StartEntry(), deposit)))
 }
 
@@ -94,7 +95,7 @@ func (l *testLeader) flushParts() {
 }
 
 func (l *testLeader) proposeWrite(operation *call.Operation, refusal pb.Reason, reserve int64) {
-	write := shardtest.NewWrite(ledger.KindWithdrawal, operation.Request)
+	write := shardtest.NewWrite(postings.KindWithdrawal, operation.Request)
 	write.Refusal, write.Reserve = refusal, reserve
 	require.NoError(l.T, l.Proposer.AddWrite(write))
 	l.proposed = append(l.proposed, operation)

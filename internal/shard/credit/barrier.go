@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/version"
@@ -54,7 +55,7 @@ type Barrier struct {
 	// sources is indexed by shard.
 	sources []source
 	waiters []roundWaiter
-	watches map[ledger.AccountKey]*watch
+	watches map[postings.AccountKey]*watch
 }
 
 type source struct {
@@ -85,7 +86,7 @@ type watch struct {
 func NewBarrier(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger, log Log) *Barrier {
 	return &Barrier{
 		turn: context, outbox: messages, ledger: state, log: log,
-		sources: make([]source, context.ShardCount), watches: map[ledger.AccountKey]*watch{},
+		sources: make([]source, context.ShardCount), watches: map[postings.AccountKey]*watch{},
 	}
 }
 
@@ -113,7 +114,7 @@ func (b *Barrier) addWaiter(waiter roundWaiter) {
 
 // WatchAccount calls resume once the live state of an account is linearizable, which it stays until release is called. It
 // drops resume after deadline.
-func (b *Barrier) WatchAccount(key ledger.AccountKey, deadline time.Duration, resume func(release func())) {
+func (b *Barrier) WatchAccount(key postings.AccountKey, deadline time.Duration, resume func(release func())) {
 	shared := b.watches[key]
 	if shared == nil {
 		shared = &watch{round: b.requestRound()}
@@ -131,7 +132,7 @@ func (b *Barrier) WatchAccount(key ledger.AccountKey, deadline time.Duration, re
 
 // ReadAccount calls respond at a moment when the live state of an account is linearizable. If the account does not change
 // during a round, it was complete when the read arrived. Otherwise the read watches it.
-func (b *Barrier) ReadAccount(key ledger.AccountKey, deadline time.Duration, respond func()) {
+func (b *Barrier) ReadAccount(key postings.AccountKey, deadline time.Duration, respond func()) {
 	if b.watches[key] != nil {
 		b.readWatched(key, deadline, respond)
 		return
@@ -148,7 +149,7 @@ func (b *Barrier) ReadAccount(key ledger.AccountKey, deadline time.Duration, res
 
 // CheckAccount is a faster ReadAccount for a caller that has just copied the account's state. It calls useCopy after a round in
 // which no credit has arrived, since the copy was then complete. Otherwise it watches the account, and calls respond.
-func (b *Barrier) CheckAccount(key ledger.AccountKey, deadline time.Duration, useCopy, respond func()) {
+func (b *Barrier) CheckAccount(key postings.AccountKey, deadline time.Duration, useCopy, respond func()) {
 	if b.watches[key] != nil {
 		b.readWatched(key, deadline, respond)
 		return
@@ -165,11 +166,11 @@ func (b *Barrier) CheckAccount(key ledger.AccountKey, deadline time.Duration, us
 }
 
 // countChanges returns a number that rises with every change of an account. A net change adds no posting.
-func (b *Barrier) countChanges(key ledger.AccountKey) uint64 {
+func (b *Barrier) countChanges(key postings.AccountKey) uint64 {
 	return b.ledger.GetPostingCount(key) + uint64(b.ledger.CountAppliedNets())
 }
 
-func (b *Barrier) readWatched(key ledger.AccountKey, deadline time.Duration, respond func()) {
+func (b *Barrier) readWatched(key postings.AccountKey, deadline time.Duration, respond func()) {
 	b.turn.Counters["watched_reads"]++
 	b.WatchAccount(key, deadline, func(release func()) {
 		respond()

@@ -8,6 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/shard/credit"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
@@ -75,9 +76,9 @@ type testLeader struct {
 
 func (l *testLeader) buildTransfer(from, to string, payeeLedger *ledger.Ledger) (*call.Operation, *ledger.Write) {
 	operation := l.NewOperation(&wire.Request{Account: from, PaymentId: l.GetString("id"), Amount: l.GetInteger("amount")})
-	key, write := l.GetAccountKey(payeeLedger, to), shardtest.NewWrite(ledger.KindDebit, operation.Request)
+	key, write := l.GetAccountKey(payeeLedger, to), shardtest.NewWrite(postings.KindDebit, operation.Request)
 	operation.ResolvedPayees = []ledger.Payee{{Shard: payeeLedger.GetShard(), Key: key, Currency: payeeLedger.GetCurrency(key)}}
-	write.Payees, write.Detail = operation.ResolvedPayees, ledger.AppendPayeeList(nil, []*pb.Payee{{To: to, Amount: operation.Amount}})
+	write.Payees, write.Detail = operation.ResolvedPayees, postings.AppendPayeeList(nil, []*pb.Payee{{To: to, Amount: operation.Amount}})
 	return operation, write
 }
 

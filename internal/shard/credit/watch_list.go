@@ -3,12 +3,12 @@ package credit
 import (
 	"slices"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // UnknownKey stands for a payee whose key has not been resolved. It counts as watched.
-const UnknownKey = ^ledger.AccountKey(0)
+const UnknownKey = ^postings.AccountKey(0)
 
 // watchList is a source's copy of the accounts that another shard's Barrier watches. The zero value watches all.
 type watchList struct {
@@ -16,7 +16,7 @@ type watchList struct {
 	adopted *wire.CreditRound
 }
 
-func (w *watchList) isWatched(key ledger.AccountKey) bool {
+func (w *watchList) isWatched(key postings.AccountKey) bool {
 	_, found := slices.BinarySearch(w.adopted.GetWatchedKeys(), uint32(key))
 	return found || w.adopted == nil || key == UnknownKey
 }

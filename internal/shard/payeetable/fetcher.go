@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -149,7 +149,7 @@ func (f *fetcher) runStep() (hasMore bool) {
 
 // insertPage ignores the accounts of a page that does not start at the cursor, so loss, duplication and reordering are harmless.
 func (f *fetcher) insertPage(page *wire.PayeePage) {
-	shard, start := int(page.Shard), ledger.AccountKey(page.StartKey)
+	shard, start := int(page.Shard), postings.AccountKey(page.StartKey)
 	progress := &f.cursors[shard]
 	owner := start.GetOwner()
 	isNext := len(page.Accounts) > 0 && owner < len(progress.startKeys) && page.StartKey == progress.startKeys[owner]

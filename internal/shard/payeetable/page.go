@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -16,7 +17,7 @@ const (
 )
 
 // encodeAccounts returns the accounts of one page from key start on, and the key after them.
-func encodeAccounts(state *ledger.Ledger, start ledger.AccountKey) (accounts []byte, end ledger.AccountKey) {
+func encodeAccounts(state *ledger.Ledger, start postings.AccountKey) (accounts []byte, end postings.AccountKey) {
 	count := min(state.CountAccountsFrom(start), pageAccountCount)
 	accounts = make([]byte, 0, min(pageSize, count*pageSize/pageAccountCount))
 	for end = start; count > 0; count, end = count-1, end.GetSuccessor() {
@@ -32,7 +33,7 @@ func encodeAccounts(state *ledger.Ledger, start ledger.AccountKey) (accounts []b
 
 // insertAccounts adds the accounts of a page that begins at key start, up to any truncated one. It returns their number, and the
 // key after them.
-func (t *Table) insertAccounts(accounts []byte, start ledger.AccountKey) (count int, end ledger.AccountKey) {
+func (t *Table) insertAccounts(accounts []byte, start postings.AccountKey) (count int, end postings.AccountKey) {
 	var buffer [ledger.PrefetchBatchSize]entry
 	entries := buffer[:0]
 	for end = start; len(accounts) >= accountHeaderSize; count, end = count+1, end.GetSuccessor() {

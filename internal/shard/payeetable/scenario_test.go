@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/config/configtest"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -119,7 +120,7 @@ func (r *testRegion) logEnvelope(sent sentEnvelope, envelope *wire.Envelope) {
 	}
 	for _, page := range envelope.PayeePages {
 		r.LogEventf("from %s: page owner=%s counter=%d bytes=%d last=%t bulk=%t", sent.from.name,
-			shardtest.RegionNames[ledger.AccountKey(page.StartKey).GetOwner()], page.StartKey>>4, len(page.Accounts), page.IsLast, sent.isBulk)
+			shardtest.RegionNames[postings.AccountKey(page.StartKey).GetOwner()], page.StartKey>>4, len(page.Accounts), page.IsLast, sent.isBulk)
 	}
 }
 

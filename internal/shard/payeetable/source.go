@@ -5,6 +5,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -31,7 +32,7 @@ type answer struct {
 	node  config.NodeID
 	shard int
 	// startKeys has the next key of each owner that has accounts to send.
-	startKeys []ledger.AccountKey
+	startKeys []postings.AccountKey
 	pageCount int
 	isBulk    bool
 }
@@ -51,8 +52,8 @@ func (s *source) receiveRequest(from config.NodeID, request *wire.PayeeRequest) 
 		return
 	}
 	for _, key := range request.StartKeys {
-		if count := state.CountAccountsFrom(ledger.AccountKey(key)); count > 0 {
-			next.startKeys, accountCount = append(next.startKeys, ledger.AccountKey(key)), accountCount+count
+		if count := state.CountAccountsFrom(postings.AccountKey(key)); count > 0 {
+			next.startKeys, accountCount = append(next.startKeys, postings.AccountKey(key)), accountCount+count
 		}
 	}
 	s.answers = slices.DeleteFunc(s.answers, func(previous *answer) bool { return previous.node == from && previous.shard == next.shard })

@@ -13,6 +13,7 @@ import (
 	"github.com/dchest/siphash"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -64,7 +65,7 @@ type bucket struct {
 
 // valueClass is the part of an entry that many accounts share.
 type valueClass struct {
-	keyPrefix ledger.AccountKey
+	keyPrefix postings.AccountKey
 	currency  money.Currency
 }
 
@@ -77,7 +78,7 @@ type fingerprint struct {
 // entry is an account that is about to be inserted.
 type entry struct {
 	fingerprint
-	key      ledger.AccountKey
+	key      postings.AccountKey
 	currency money.Currency
 }
 
@@ -115,7 +116,7 @@ func (p *partition) getNextIndex(index int) int {
 }
 
 // FindAccount returns the key and currency of an account, if t has it.
-func (t *Table) FindAccount(accountID string) (key ledger.AccountKey, currency money.Currency, found bool) {
+func (t *Table) FindAccount(accountID string) (key postings.AccountKey, currency money.Currency, found bool) {
 	if t.entryCount == 0 {
 		return 0, 0, false
 	}
@@ -129,7 +130,7 @@ func (t *Table) FindAccount(accountID string) (key ledger.AccountKey, currency m
 		for slot, tag := range b.tags[:b.slotCount] {
 			if tag == target.tag && b.hashes[slot] == target.hash {
 				class := t.classes[b.values[slot]>>keySuffixBits]
-				return class.keyPrefix<<keySuffixBits | ledger.AccountKey(b.values[slot]%(1<<keySuffixBits)), class.currency, true
+				return class.keyPrefix<<keySuffixBits | postings.AccountKey(b.values[slot]%(1<<keySuffixBits)), class.currency, true
 			}
 		}
 		if b.slotCount < slotsPerBucket {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
@@ -27,7 +28,7 @@ func appendAccount(accounts []byte, accountID string, currency money.Currency) [
 func TestTableFindsExactlyItsAccounts(t *testing.T) {
 	const accountCount = 300_000
 	// The keys cross a multiple of 1<<keySuffixBits, and use their highest bit.
-	const firstKey = ledger.AccountKey(1<<31 + 1<<keySuffixBits - 1000<<4 + 3)
+	const firstKey = postings.AccountKey(1<<31 + 1<<keySuffixBits - 1000<<4 + 3)
 	table := newTestTable(1)
 	var accounts []byte
 	for index := range accountCount {
@@ -77,7 +78,7 @@ func TestAccountsBeyondClassLimitAreOmitted(t *testing.T) {
 	require.False(t, found)
 	key, currency, found := table.FindAccount(formatID(maxClassCount + 1))
 	require.True(t, found)
-	require.Equal(t, ledger.AccountKey((maxClassCount+1)<<4), key)
+	require.Equal(t, postings.AccountKey((maxClassCount+1)<<4), key)
 	require.Zero(t, currency)
 }
 
@@ -87,7 +88,7 @@ func FuzzInsertAccounts(f *testing.F) {
 	f.Add(page[:len(page)-1], uint32(17))
 	f.Fuzz(func(t *testing.T, accounts []byte, start uint32) {
 		table := newTestTable(1)
-		count, end := table.insertAccounts(accounts, ledger.AccountKey(start))
+		count, end := table.insertAccounts(accounts, postings.AccountKey(start))
 		require.LessOrEqual(t, table.CountEntries(), count)
 		require.Equal(t, start+uint32(count)<<4, uint32(end))
 	})
@@ -105,7 +106,7 @@ func BenchmarkTable(b *testing.B) {
 }
 
 func measureFill(b *testing.B, accountCount int) *Table {
-	table, key := newTestTable(1), ledger.AccountKey(0)
+	table, key := newTestTable(1), postings.AccountKey(0)
 	var accounts []byte
 	var durations []time.Duration
 	var total time.Duration

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/version"
 )
@@ -14,8 +15,8 @@ import (
 func TestClusterVersionGatesNewKindsAndCommands(t *testing.T) {
 	f := shardtest.NewFixture(t, 2, 1)
 	f.Turn.ClusterVersion = version.Latest - 1
-	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: ledger.Posting{Kind: math.MaxUint8}}), "escrowdb cluster upgrade")
-	newRole := ledger.Posting{Kind: ledger.KindDeposit, Role: ledger.RoleAdvance + 1}
+	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: postings.Posting{Kind: math.MaxUint8}}), "escrowdb cluster upgrade")
+	newRole := postings.Posting{Kind: postings.KindDeposit, Role: postings.RoleAdvance + 1}
 	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: newRole}), "escrowdb cluster upgrade")
 	require.Zero(t, f.Proposer.CountWrites())
 

@@ -12,33 +12,34 @@ import (
 	"woodhaven.example/escrowdb/internal/annotation"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// paymentKinds is indexed by ledger.Posting.GetSource.
-var paymentKinds = map[ledger.Kind]pb.PaymentKind{
-	ledger.KindOpening:    pb.PaymentKind_opening,
-	ledger.KindDeposit:    pb.PaymentKind_deposit,
-	ledger.KindWithdrawal: pb.PaymentKind_withdrawal,
-	ledger.KindDebit:      pb.PaymentKind_transfer,
-	ledger.KindHold:       pb.PaymentKind_hold,
-	ledger.KindCapture:    pb.PaymentKind_capture,
-	ledger.KindVoid:       pb.PaymentKind_hold_void,
-	ledger.KindExpiry:     pb.PaymentKind_hold_expiry,
-	ledger.KindAdjustment: pb.PaymentKind_hold_adjustment,
-	ledger.KindRefund:     pb.PaymentKind_refund,
-	ledger.KindFreeze:     pb.PaymentKind_freeze,
-	ledger.KindUnfreeze:   pb.PaymentKind_unfreeze,
+// paymentKinds is indexed by postings.Posting.GetSource.
+var paymentKinds = map[postings.Kind]pb.PaymentKind{
+	postings.KindOpening:    pb.PaymentKind_opening,
+	postings.KindDeposit:    pb.PaymentKind_deposit,
+	postings.KindWithdrawal: pb.PaymentKind_withdrawal,
+	postings.KindDebit:      pb.PaymentKind_transfer,
+	postings.KindHold:       pb.PaymentKind_hold,
+	postings.KindCapture:    pb.PaymentKind_capture,
+	postings.KindVoid:       pb.PaymentKind_hold_void,
+	postings.KindExpiry:     pb.PaymentKind_hold_expiry,
+	postings.KindAdjustment: pb.PaymentKind_hold_adjustment,
+	postings.KindRefund:     pb.PaymentKind_refund,
+	postings.KindFreeze:     pb.PaymentKind_freeze,
+	postings.KindUnfreeze:   pb.PaymentKind_unfreeze,
 
-	ledger.KindRightsChange:      pb.PaymentKind_rights_change,
-	ledger.KindUnfreezeAll:       pb.PaymentKind_unfreeze,
-	ledger.KindSummaryCredit:     pb.PaymentKind_summary,
-	ledger.KindSummaryDebit:      pb.PaymentKind_summary,
-	ledger.KindSummaryDeposit:    pb.PaymentKind_summary,
-	ledger.KindSummaryWithdrawal: pb.PaymentKind_summary,
+	postings.KindRightsChange:      pb.PaymentKind_rights_change,
+	postings.KindUnfreezeAll:       pb.PaymentKind_unfreeze,
+	postings.KindSummaryCredit:     pb.PaymentKind_summary,
+	postings.KindSummaryDebit:      pb.PaymentKind_summary,
+	postings.KindSummaryDeposit:    pb.PaymentKind_summary,
+	postings.KindSummaryWithdrawal: pb.PaymentKind_summary,
 	// The only grants that are described are feed corrections.
-	ledger.KindGrant: pb.PaymentKind_summary,
+	postings.KindGrant: pb.PaymentKind_summary,
 }
 
 func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
@@ -46,21 +47,21 @@ func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
 }
 
 // formatID returns the ID that the origin of record owns under name, or "" if name is empty.
-func (r *Reader) formatID(record *ledger.Record, name []byte) string {
+func (r *Reader) formatID(record *postings.Record, name []byte) string {
 	if len(name) == 0 {
 		return ""
 	}
-	return r.turn.Cluster.Regions[record.GetOrigin()].Name + "." + string(name)
+	return r.turn.Cluster.Regions[record.Origin].Name + "." + string(name)
 }
 
 // getPaymentID returns the ID of the request that made record. That of an opening is the account's.
-func (r *Reader) getPaymentID(record *ledger.Record) string {
+func (r *Reader) getPaymentID(record *postings.Record) string {
 	switch {
-	case record.Kind == ledger.KindOpening:
+	case record.Kind == postings.KindOpening:
 		return string(record.AccountID)
-	case record.GetSource() == ledger.KindOpening:
+	case record.GetSource() == postings.KindOpening:
 		return string(r.ledger.GetAccountID(record.Account))
-	case record.IsSummary() || record.Kind == ledger.KindGrant:
+	case record.IsSummary() || record.Kind == postings.KindGrant:
 		return r.formatID(record, fmt.Appendf(nil, "restore-summary-%d", record.GetSortKey().Offset))
 	default:
 		return r.formatID(record, []byte(record.PaymentName.String()))
@@ -95,7 +96,7 @@ func (r *Reader) describeAccount(accountID string, account *ledger.Account) (_ *
 		state.Freezes, err = r.describeFreezes(accountID)
 	}
 	if account.IsAnnotated && err == nil {
-		var opening ledger.Record
+		var opening postings.Record
 		_, err = r.ledger.FindPayment([]byte(accountID), r.turn.GetOwner(accountID), nil, &opening)
 		state.Annotation = opening.Annotation
 	}
@@ -103,7 +104,7 @@ func (r *Reader) describeAccount(accountID string, account *ledger.Account) (_ *
 }
 
 // DescribePayment converts a requested posting or an expiry.
-func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
+func (r *Reader) DescribePayment(record *postings.Record) *pb.Payment {
 	payment := &pb.Payment{
 		Id: r.getPaymentID(record), Status: pb.Status_confirmed, Reason: record.Refusal,
 		Kind: paymentKinds[record.GetSource()], Amount: record.Amount, Payees: record.GetPayees(), Time: describeTime(record.GetDecisionTime()),
@@ -121,26 +122,26 @@ func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
 	// The kind separates an expiry from its hold, and an opening from a payment that has the account's ID.
 	payment.ChangeId = payment.AccountId + "/" + payment.Kind.String() + "/" + cmp.Or(payment.Id, payment.RelatedId)
 	// A replayed adjustment may have reopened a hold that then expires again.
-	mayRepeat := record.Kind == ledger.KindExpiry && record.GetProgress().Totals.Amount != 0
-	if mayRepeat || record.Role == ledger.RoleCompletion || (record.IsPartial() && record.Kind == ledger.KindHold) {
+	mayRepeat := record.Kind == postings.KindExpiry && record.GetProgress().Totals.Amount != 0
+	if mayRepeat || record.Role == postings.RoleCompletion || (record.IsPartial() && record.Kind == postings.KindHold) {
 		payment.ChangeId += fmt.Sprint("/", record.GetSortKey().Offset)
 	}
 	switch record.Kind {
-	case ledger.KindSummaryCredit, ledger.KindSummaryDebit, ledger.KindSummaryDeposit, ledger.KindSummaryWithdrawal:
+	case postings.KindSummaryCredit, postings.KindSummaryDebit, postings.KindSummaryDeposit, postings.KindSummaryWithdrawal:
 		payment.Amount, payment.HeldChange = record.GetBalanceChange(), new(record.GetSummaryHeld())
-	case ledger.KindGrant:
+	case postings.KindGrant:
 		payment.Amount, payment.HeldChange = record.GetFeedCorrection(), new(int64(0))
-	case ledger.KindHold:
+	case postings.KindHold:
 		payment.ExpireTime = describeTime(record.GetProgress().Hold.Deadline)
-	case ledger.KindAdjustment:
+	case postings.KindAdjustment:
 		// One that a replay has only recorded has no deadline.
 		progress := record.GetProgress()
 		if payment.HeldChange = new(progress.Drawn); progress.Hold.Deadline != 0 {
 			payment.ExpireTime = describeTime(progress.Hold.Deadline)
 		}
-	case ledger.KindCapture:
+	case postings.KindCapture:
 		payment.Released, payment.Excess = record.GetReleased(), omitZero(record.GetExcess())
-	case ledger.KindVoid, ledger.KindExpiry:
+	case postings.KindVoid, postings.KindExpiry:
 		payment.Released = record.GetProgress().Released
 		payment.Amount = payment.Released
 	default:
@@ -148,14 +149,14 @@ func (r *Reader) DescribePayment(record *ledger.Record) *pb.Payment {
 	return payment
 }
 
-func (r *Reader) describeEntry(record *ledger.Record) *pb.Entry {
+func (r *Reader) describeEntry(record *postings.Record) *pb.Entry {
 	entry := &pb.Entry{
 		PaymentId: r.getPaymentID(record), Amount: record.GetBalanceChange(), Time: describeTime(record.Timestamp),
 		Kind: paymentKinds[record.GetSource()], Payees: record.GetPayees(), RelatedId: r.formatID(record, record.GetRelatedName()),
 	}
 	entry.Reference, entry.Metadata = annotation.Decode(record.Annotation)
 	entry.TokenName, entry.ReplayTokenName = describeAuthor(record)
-	if record.Kind == ledger.KindCredit {
+	if record.Kind == postings.KindCredit {
 		entry.Counterparty = string(record.Detail)
 	} else if len(entry.Payees) == 1 {
 		entry.Counterparty = entry.Payees[0].To

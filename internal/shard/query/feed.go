@@ -1,7 +1,7 @@
 package query
 
 import (
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -28,14 +28,14 @@ type feedPosition = uint64
 
 const feedChecksumBits = 20
 
-func newFeedPosition(index uint64, previous *ledger.Record) feedPosition {
+func newFeedPosition(index uint64, previous *postings.Record) feedPosition {
 	key := previous.GetSortKey()
 	return index<<feedChecksumBits | (key.Timestamp+key.Offset)*0x9e3779b97f4a7c15>>(64-feedChecksumBits)
 }
 
 // getFeedPosition returns the position of an index that is at most the arrival count.
 func (r *Reader) getFeedPosition(index uint64) (_ feedPosition, err error) {
-	var previous ledger.Record
+	var previous postings.Record
 	if index > 0 {
 		err = r.ledger.ReadArrival(index-1, &previous)
 	}
@@ -91,7 +91,7 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 
 func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (hasMore bool, err error) {
 	page, index := scan.page, scan.position>>feedChecksumBits
-	var record ledger.Record
+	var record postings.Record
 	for stepEnd := index + maxArrivalsPerFeedStep; index < scan.endIndex && len(page.Payments) < int(operation.PageSize) &&
 		scan.remainingBytes > 0; {
 		if index == stepEnd {
@@ -100,8 +100,8 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 		if err := r.ledger.ReadArrival(index, &record); err != nil {
 			return false, err
 		}
-		if !record.IsRefused() && record.Kind != ledger.KindCredit && record.Kind != ledger.KindRecorded && !record.IsPlacementOnly() &&
-			(record.Kind != ledger.KindGrant || record.GetFeedCorrection() != 0) && record.Timestamp >= operation.Position.GetFeedStart() {
+		if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&
+			(record.Kind != postings.KindGrant || record.GetFeedCorrection() != 0) && record.Timestamp >= operation.Position.GetFeedStart() {
 			payment := r.DescribePayment(&record)
 			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, scan.position)
 			scan.remainingBytes -= payment.SizeVT()

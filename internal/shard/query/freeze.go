@@ -5,13 +5,13 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/annotation"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 // maxFreezesPerSnapshot keeps the freezes in a shard's part of a snapshot below 2 MiB. One account cannot reach it.
 const maxFreezesPerSnapshot = 4096
 
-func (r *Reader) formatFreezeID(freeze ledger.Freeze) string {
+func (r *Reader) formatFreezeID(freeze postings.Freeze) string {
 	return r.turn.Cluster.Regions[freeze.Origin].Name + "." + freeze.Name
 }
 
@@ -20,7 +20,7 @@ func (r *Reader) describeFreezes(accountID string) (described []*pb.Freeze, _ er
 	key, _ := r.ledger.FindAccount([]byte(accountID))
 	freezes, err := r.ledger.ListFreezes(key)
 	for _, freeze := range freezes {
-		var record ledger.Record
+		var record postings.Record
 		_, lookupErr := r.ledger.FindPayment([]byte(accountID), freeze.Origin, []byte(freeze.Name), &record)
 		err = cmp.Or(err, lookupErr)
 		reference, _ := annotation.Decode(record.Annotation)
@@ -33,7 +33,7 @@ func (r *Reader) describeFreezes(accountID string) (described []*pb.Freeze, _ er
 }
 
 // describeFreezeChange sets the fields of payment that only a freeze or unfreeze has.
-func (r *Reader) describeFreezeChange(record *ledger.Record, payment *pb.Payment) {
+func (r *Reader) describeFreezeChange(record *postings.Record, payment *pb.Payment) {
 	if record.IsTimeOrderedFreeze() {
 		payment.OrderedByTime = new(true)
 	}
@@ -42,7 +42,7 @@ func (r *Reader) describeFreezeChange(record *ledger.Record, payment *pb.Payment
 	}
 	if named, isNamed := record.GetNamedFreeze(); isNamed {
 		payment.RelatedId = r.formatFreezeID(named)
-	} else if record.Kind == ledger.KindUnfreeze && len(payment.LiftedFreezeIds) > 0 {
+	} else if record.Kind == postings.KindUnfreeze && len(payment.LiftedFreezeIds) > 0 {
 		payment.RelatedId = payment.LiftedFreezeIds[0]
 	}
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -53,7 +54,7 @@ func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 	page := new(wire.ListingPage)
 	r.scheduleRead(operation, func() (bool, error) {
 		for range refundsPerStep {
-			var record ledger.Record
+			var record postings.Record
 			sequence := operation.PageStart + uint64(len(page.Refunds)) + 1
 			found, err := r.ledger.FindRefund(key, origin, operation.Payees[0].To, operation.GetRelatedName(), sequence, &record)
 			if err != nil {

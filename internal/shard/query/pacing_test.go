@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
@@ -17,9 +18,9 @@ import (
 )
 
 func appendOpening(entry []byte, index int) []byte {
-	return ledger.AppendWrite(entry, &ledger.Write{Posting: ledger.Posting{
-		Kind: ledger.KindOpening, AccountID: fmt.Append(nil, "us.", index), Amount: 1,
-		Detail: ledger.AppendOpeningDetail(nil, money.PackCurrency("USD"), []int64{1}),
+	return ledger.AppendWrite(entry, &ledger.Write{Posting: postings.Posting{
+		Kind: postings.KindOpening, AccountID: fmt.Append(nil, "us.", index), Amount: 1,
+		Detail: postings.AppendOpeningDetail(nil, money.PackCurrency("USD"), []int64{1}),
 	}})
 }
 
@@ -98,8 +99,8 @@ func TestQueuedReadsOfAnAccountOmitLaterPostings(t *testing.T) {
 	f.reader.StartStatement(f.newOperation(2))
 	require.Empty(t, f.responses)
 	key, _ := f.Ledger.FindAccount([]byte("us.0"))
-	require.NoError(t, f.Ledger.Apply(ledger.AppendWrite(nil, &ledger.Write{Posting: ledger.Posting{
-		Kind: ledger.KindDeposit, AccountID: []byte("us.0"), PaymentName: ledger.NewName([]byte("later")), Amount: 1,
+	require.NoError(t, f.Ledger.Apply(ledger.AppendWrite(nil, &ledger.Write{Posting: postings.Posting{
+		Kind: postings.KindDeposit, AccountID: []byte("us.0"), PaymentName: postings.NewName([]byte("later")), Amount: 1,
 	}})))
 	require.EqualValues(t, 2, f.Ledger.GetPostingCount(key))
 	f.runTick()

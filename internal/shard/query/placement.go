@@ -4,7 +4,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -29,8 +29,8 @@ func (r *Reader) describePlacement(state *wire.AccountState) {
 }
 
 // describeAuthor returns nil for a name that record lacks.
-func describeAuthor(record *ledger.Record) (tokenName, replayTokenName *string) {
-	first, second := ledger.DecodeAuthor(record.Author)
+func describeAuthor(record *postings.Record) (tokenName, replayTokenName *string) {
+	first, second := postings.DecodeAuthor(record.Author)
 	if first != "" {
 		tokenName = new(first)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -103,7 +104,7 @@ func (r *Reader) ReplyWithEntries(operation *call.Operation) {
 	r.scheduleRead(operation, func() (bool, error) { return false, r.sendEntries(operation, key, lastOrdinal) })
 }
 
-func (r *Reader) sendEntries(operation *call.Operation, key ledger.AccountKey, lastOrdinal uint64) error {
+func (r *Reader) sendEntries(operation *call.Operation, key postings.AccountKey, lastOrdinal uint64) error {
 	response, pageSize, startOrdinal := new(wire.Response), int(operation.PageSize), operation.PageStart
 	if operation.NewestFirst {
 		startOrdinal = min(cmp.Or(startOrdinal, lastOrdinal), lastOrdinal)

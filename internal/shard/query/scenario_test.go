@@ -10,6 +10,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -47,15 +48,15 @@ func TestScenarios(t *testing.T) {
 				s.RunBudgets()
 			},
 			Commands: map[string]func(){
-				"deposit":  func() { s.applyWrite(ledger.KindDeposit, s.GetInteger("amount"), nil) },
-				"withdraw": func() { s.applyWrite(ledger.KindWithdrawal, s.GetInteger("amount"), nil) },
+				"deposit":  func() { s.applyWrite(postings.KindDeposit, s.GetInteger("amount"), nil) },
+				"withdraw": func() { s.applyWrite(postings.KindWithdrawal, s.GetInteger("amount"), nil) },
 				"hold":     s.applyHold, "void": s.applyVoid, "mark": s.storePosition, "read": s.readFirstPage, "next-page": s.readNextPage,
 			},
 		}
 	})
 }
 
-func (s *readerScenario) applyWrite(kind ledger.Kind, amount int64, detail []byte, payees ...ledger.Payee) {
+func (s *readerScenario) applyWrite(kind postings.Kind, amount int64, detail []byte, payees ...ledger.Payee) {
 	write := shardtest.NewWrite(kind, &wire.Request{Account: s.GetString("account"), PaymentId: s.GetString("id"), Amount: amount})
 	write.Detail, write.Payees, write.Refusal = detail, payees, pb.Reason_insufficient_funds
 	require.NoError(s.T, s.Ledgers[s.Turn.GetOwner(s.GetString("id"))].Apply(ledger.AppendWrite(s.StartEntry(), write)))
@@ -63,13 +64,13 @@ func (s *readerScenario) applyWrite(kind ledger.Kind, amount int64, detail []byt
 
 func (s *readerScenario) applyHold() {
 	amount, key := s.GetInteger("amount"), s.GetAccountKey(s.Ledger, s.GetString("to"))
-	detail := ledger.AppendHoldDetail(nil, time.Hour, []*pb.Payee{{To: s.GetString("to"), Amount: amount}})
-	s.applyWrite(ledger.KindHold, amount, detail, ledger.Payee{Key: key, Currency: s.Ledger.GetCurrency(key)})
+	detail := postings.AppendHoldDetail(nil, time.Hour, []*pb.Payee{{To: s.GetString("to"), Amount: amount}})
+	s.applyWrite(postings.KindHold, amount, detail, ledger.Payee{Key: key, Currency: s.Ledger.GetCurrency(key)})
 }
 
 func (s *readerScenario) applyVoid() {
 	_, holdName := ids.Split(s.GetString("hold"))
-	s.applyWrite(ledger.KindVoid, 0, ledger.AppendVoidDetail(nil, holdName, 0))
+	s.applyWrite(postings.KindVoid, 0, postings.AppendVoidDetail(nil, holdName, 0))
 }
 
 func (s *readerScenario) storePosition() {

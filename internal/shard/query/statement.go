@@ -5,6 +5,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -36,7 +37,7 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 	}
 	query := ledger.StatementQuery{
 		Account: key, PostingCount: requested.PostingCount, Start: requested.Start, End: requested.End, NewestFirst: operation.NewestFirst,
-		First: ledger.SortKey{Timestamp: requested.FirstTimestamp, Origin: int(requested.FirstOrigin), Offset: requested.FirstOffset},
+		First: postings.SortKey{Timestamp: requested.FirstTimestamp, Origin: int(requested.FirstOrigin), Offset: requested.FirstOffset},
 	}
 	if operation.PageSize > 0 {
 		// One more entry tells where the next page starts.
@@ -53,7 +54,7 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 }
 
 // fixPeriod returns the query of a statement's first page, with what must stay the same on later pages.
-func (r *Reader) fixPeriod(key ledger.AccountKey, requested *wire.StatementQuery) *wire.StatementQuery {
+func (r *Reader) fixPeriod(key postings.AccountKey, requested *wire.StatementQuery) *wire.StatementQuery {
 	query := &wire.StatementQuery{
 		Start: requested.GetStart(), End: requested.GetEnd(), FirstTimestamp: requested.GetStart(),
 		PostingCount: r.ledger.GetPostingCount(key),

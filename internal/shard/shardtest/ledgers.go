@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -32,25 +33,25 @@ func (s *Scenario) GetWallTime() cut.Timestamp { return cut.Timestamp(time.Hour 
 func (s *Scenario) StartEntry() []byte { return ledger.AppendClock(nil, s.GetWallTime()) }
 
 // NewWrite returns the write with the account, payment ID and amount of request.
-func NewWrite(kind ledger.Kind, request *wire.Request) *ledger.Write {
+func NewWrite(kind postings.Kind, request *wire.Request) *ledger.Write {
 	_, name := ids.Split(request.PaymentId)
-	return &ledger.Write{Posting: ledger.Posting{
-		Kind: kind, AccountID: []byte(request.Account), PaymentName: ledger.NewName([]byte(name)), Amount: request.Amount,
+	return &ledger.Write{Posting: postings.Posting{
+		Kind: kind, AccountID: []byte(request.Account), PaymentName: postings.NewName([]byte(name)), Amount: request.Amount,
 	}}
 }
 
 // OpenAccount applies an opening to state. shares is indexed by region.
 func (s *Scenario) OpenAccount(state *ledger.Ledger, accountID string, shares []int64) {
-	write := NewWrite(ledger.KindOpening, &wire.Request{Account: accountID})
+	write := NewWrite(postings.KindOpening, &wire.Request{Account: accountID})
 	for _, share := range shares {
 		write.Amount += share
 	}
-	write.Detail = ledger.AppendOpeningDetail(nil, money.PackCurrency("USD"), shares)
+	write.Detail = postings.AppendOpeningDetail(nil, money.PackCurrency("USD"), shares)
 	require.NoError(s.T, state.Apply(ledger.AppendWrite(s.StartEntry(), write)))
 }
 
 // GetAccountKey returns the key of an account that state must have.
-func (s *Scenario) GetAccountKey(state *ledger.Ledger, accountID string) ledger.AccountKey {
+func (s *Scenario) GetAccountKey(state *ledger.Ledger, accountID string) postings.AccountKey {
 	key, found := state.FindAccount([]byte(accountID))
 	require.True(s.T, found, "account %q does not exist", accountID)
 	return key

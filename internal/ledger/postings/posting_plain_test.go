@@ -1,4 +1,4 @@
-package ledger
+package postings
 
 import (
 	"math/rand/v2"
@@ -32,7 +32,7 @@ func TestPlainDecodingMatchesGeneralDecoding(t *testing.T) {
 		if plain := (Posting{LocalOnly: true}); plain.decodePlain(payload) {
 			var expected Posting
 			reader := codec.NewReader(payload)
-			expected.readFields(&reader, true)
+			expected.ReadFields(&reader, true)
 			require.NoError(t, reader.Err())
 			require.False(t, reader.HasMore())
 			require.Equal(t, expected, plain)

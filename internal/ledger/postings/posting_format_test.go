@@ -1,4 +1,4 @@
-package ledger
+package postings
 
 import (
 	"fmt"
@@ -39,13 +39,13 @@ func TestUnknownReasonIsUnsupported(t *testing.T) {
 
 func TestEveryKindRoundTripsOrIsUnsupported(t *testing.T) {
 	for value := int(KindOpening); value <= math.MaxUint8; value++ {
-		if Kind(value) == kindEscape {
+		if Kind(value) == KindEscape {
 			continue
 		}
 		posting := Posting{Kind: Kind(value), Timestamp: 77, Amount: 5, Detail: []byte{1, 2}, LocalOnly: true}
 		encoded := posting.AppendTo(nil)
 		require.EqualValues(t, 77, GetTimestamp(encoded))
-		require.False(t, isMarker(encoded))
+		require.False(t, IsMarker(encoded))
 		var decoded Posting
 		if err := decoded.Decode(encoded); posting.Kind < kindLimit {
 			require.NoError(t, err)
@@ -58,7 +58,7 @@ func TestEveryKindRoundTripsOrIsUnsupported(t *testing.T) {
 }
 
 func TestEscapedShortKindIsMalformed(t *testing.T) {
-	encoded := (&Posting{Kind: kindEscape + 1}).AppendTo(nil)
-	encoded[headerSize] = byte(KindDeposit)
+	encoded := (&Posting{Kind: KindEscape + 1}).AppendTo(nil)
+	encoded[HeaderSize] = byte(KindDeposit)
 	require.ErrorIs(t, new(Posting).Decode(encoded), codec.ErrMalformed)
 }

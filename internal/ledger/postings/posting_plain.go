@@ -1,4 +1,4 @@
-package ledger
+package postings
 
 import (
 	"encoding/binary"
@@ -11,8 +11,8 @@ import (
 // A plain posting has a recent name, a Detail of under 128 bytes and no flags, and its Account and Amount take at most 8 bytes.
 // Most postings are plain, and every replica of every region decodes them.
 const (
-	plainDetailOffset = headerSize + 12 + 1
-	plainFirstByte    = byte(nameRecent) << nameEncodingShift
+	plainDetailOffset = HeaderSize + 12 + 1
+	plainFirstByte    = byte(NameRecent) << NameEncodingShift
 )
 
 // decodePlain is Decode for a plain posting. It returns false, and leaves p unchanged, for any other payload.
@@ -22,7 +22,7 @@ func (p *Posting) decodePlain(payload []byte) bool {
 	}
 	kind, detailEnd := Kind(payload[0]^plainFirstByte), plainDetailOffset+int(payload[plainDetailOffset-1])
 	tailSize := len(payload) - detailEnd
-	if kind <= KindOpening || kind >= kindEscape || detailEnd >= plainDetailOffset+0x80 || tailSize < 2 || tailSize > 8 {
+	if kind <= KindOpening || kind >= KindEscape || detailEnd >= plainDetailOffset+0x80 || tailSize < 2 || tailSize > 8 {
 		return false
 	}
 	shift := uint(8-tailSize) * 8
@@ -38,8 +38,8 @@ func (p *Posting) decodePlain(payload []byte) bool {
 	}
 	*p = Posting{}
 	p.Kind, p.Timestamp, p.Account, p.Amount = kind, GetTimestamp(payload), AccountKey(account), int64(codec.PackVarintBits(tail>>accountBitCount))
-	p.PaymentName.packed.Low = binary.LittleEndian.Uint64(payload[headerSize:])
-	p.PaymentName.packed.High = restoreRecentHigh(binary.LittleEndian.Uint32(payload[headerSize+8:]), p.Timestamp)
+	p.PaymentName.Packed.Low = binary.LittleEndian.Uint64(payload[HeaderSize:])
+	p.PaymentName.Packed.High = restoreRecentHigh(binary.LittleEndian.Uint32(payload[HeaderSize+8:]), p.Timestamp)
 	p.Detail = payload[plainDetailOffset:detailEnd:detailEnd]
 	return true
 }

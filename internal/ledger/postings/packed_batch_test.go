@@ -1,4 +1,4 @@
-package ledger
+package postings
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -17,8 +18,8 @@ import (
 func unpackRecords(packed []byte) (string, error) {
 	reader := codec.NewReader(packed)
 	// The buffer has stale content, and a long batch outgrows it.
-	state := &Ledger{batchBuffer: bytes.Repeat([]byte{0xa5}, 1<<10)}
-	_, batch := state.readPackedBatch(&reader, 1)
+	state := &BatchUnpacker{buffer: bytes.Repeat([]byte{0xa5}, 1<<10)}
+	_, batch := state.ReadPackedBatch(&reader, 1)
 	return string(batch.Records), reader.Err()
 }
 
@@ -27,11 +28,11 @@ func TestPackedBatchRestoresItsRecords(t *testing.T) {
 		backlog := stream.Backlog{Batch: stream.Batch{Start: stream.Cursor{Offset: 7, Hash: rapid.Uint32().Draw(t, "hash")}}}
 		payloads := rapid.SliceOfN(rapid.SampledFrom([]byte("aaaaaaa.\xff")), 0, 140)
 		for _, payload := range rapid.SliceOfN(payloads, 1, 20).Draw(t, "payloads") {
-			backlog.Append(append(rapid.SliceOfN(rapid.Byte(), headerSize, matchBase).Draw(t, "header"), payload...))
+			backlog.Append(append(rapid.SliceOfN(rapid.Byte(), HeaderSize, matchBase).Draw(t, "header"), payload...))
 		}
 		// A declared hash cannot contradict its record, so the last one is computed.
-		backlog.Append(make([]byte, headerSize))
-		packed := appendPackedBatch(nil, 0, backlog.Batch)
+		backlog.Append(make([]byte, HeaderSize))
+		packed := AppendPackedBatch(nil, 0, backlog.Batch)
 		records, err := unpackRecords(packed)
 		require.NoError(t, err)
 		require.Equal(t, string(backlog.Records), records)
@@ -40,12 +41,12 @@ func TestPackedBatchRestoresItsRecords(t *testing.T) {
 		require.ErrorIs(t, err, codec.ErrMalformed)
 
 		backlog.Records[len(backlog.Records)-stream.HashSize-1]++
-		records, err = unpackRecords(appendPackedBatch(nil, 0, backlog.Batch))
+		records, err = unpackRecords(AppendPackedBatch(nil, 0, backlog.Batch))
 		require.NoError(t, err)
 		require.Empty(t, records, "records that contradict their running hash")
 
 		backlog.Append([]byte("short"))
-		_, err = unpackRecords(append(appendPackedBatch(nil, 0, backlog.Batch), packed...))
+		_, err = unpackRecords(append(AppendPackedBatch(nil, 0, backlog.Batch), packed...))
 		require.ErrorIs(t, err, codec.ErrMalformed)
 	})
 }
@@ -55,12 +56,12 @@ func TestPackedTransferOmitsHashTimestampAndAccountPrefix(t *testing.T) {
 	var backlog stream.Backlog
 	for index := range uint64(recordCount) {
 		payeeID := fmt.Sprintf("%s.customer-%d", []string{"us", "asia"}[index%2], index%10)
-		posting := newTransfer("", mintName(timestamp, index), payeeID, 1000).Posting
-		posting.Timestamp = timestamp + index
+		posting := Posting{Kind: KindDebit, PaymentName: NewName([]byte(mintNameAt(timestamp, index))), Amount: 1000}
+		posting.Timestamp, posting.Detail = timestamp+index, AppendPayeeList(nil, []*pb.Payee{{To: payeeID}})
 		backlog.Append(posting.AppendTo(nil))
 	}
 	require.Equal(t, 45, len(backlog.Records)/recordCount)
-	require.Equal(t, 25, len(appendPackedBatch(nil, 0, backlog.Batch))/recordCount)
+	require.Equal(t, 25, len(AppendPackedBatch(nil, 0, backlog.Batch))/recordCount)
 }
 
 func TestPackedBatchRestoresShortRecordsWithCloseTimestamps(t *testing.T) {
@@ -69,10 +70,10 @@ func TestPackedBatchRestoresShortRecordsWithCloseTimestamps(t *testing.T) {
 		names := rapid.SliceOfN(rapid.SampledFrom([]byte("aaaaaaaaaaaab.")), 70, 70)
 		for range 40 {
 			payload := binary.LittleEndian.AppendUint64([]byte{plainFirstByte}, rapid.Uint64Max(1<<57).Draw(t, "timestamp"))
-			payload = append(payload, rapid.SliceOfN(rapid.Byte(), matchBase-headerSize, matchBase-headerSize).Draw(t, "fields")...)
+			payload = append(payload, rapid.SliceOfN(rapid.Byte(), matchBase-HeaderSize, matchBase-HeaderSize).Draw(t, "fields")...)
 			backlog.Append(append(payload, names.Draw(t, "name")[:rapid.IntRange(0, 70).Draw(t, "length")]...))
 		}
-		packed := appendPackedBatch(nil, 0, backlog.Batch)
+		packed := AppendPackedBatch(nil, 0, backlog.Batch)
 		records, err := unpackRecords(packed)
 		require.NoError(t, err)
 		require.Equal(t, string(backlog.Records), records)

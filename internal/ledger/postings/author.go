@@ -1,4 +1,4 @@
-package ledger
+package postings
 
 import "woodhaven.example/escrowdb/internal/codec"
 

@@ -1,4 +1,4 @@
-package ledger
+package postings
 
 import (
 	"fmt"
@@ -9,27 +9,28 @@ import (
 	"woodhaven.example/escrowdb/internal/version"
 )
 
-// storedReason is the reason of a refusal as postings store it, independent of the API's numbers.
-type storedReason uint8
+// StoredReason is the reason of a refusal as postings store it, independent of the API's numbers.
+type StoredReason uint8
 
+// The values are stored.
 const (
-	reasonNone                 storedReason = 0
-	reasonInsufficientFunds    storedReason = 1
-	reasonRightsUnavailable    storedReason = 2
-	reasonAccountNotFound      storedReason = 3
-	reasonCurrencyMismatch     storedReason = 4
-	reasonAccountFrozen        storedReason = 5
-	reasonHoldNotFound         storedReason = 6
-	reasonHoldClosed           storedReason = 7
-	reasonHoldExpired          storedReason = 8
-	reasonAmountExceedsHold    storedReason = 9
-	reasonPaymentNotFound      storedReason = 10
-	reasonAmountExceedsPayment storedReason = 11
-	reasonFreezeIDRequired     storedReason = 12
-	reasonFreezeNotFound       storedReason = 13
-	reasonTooManyFreezes       storedReason = 14
-	reasonAmountBelowCaptured  storedReason = 15
-	reasonPayeeMismatch        storedReason = 16
+	reasonNone                 StoredReason = 0
+	reasonInsufficientFunds    StoredReason = 1
+	reasonRightsUnavailable    StoredReason = 2
+	reasonAccountNotFound      StoredReason = 3
+	reasonCurrencyMismatch     StoredReason = 4
+	reasonAccountFrozen        StoredReason = 5
+	reasonHoldNotFound         StoredReason = 6
+	reasonHoldClosed           StoredReason = 7
+	reasonHoldExpired          StoredReason = 8
+	reasonAmountExceedsHold    StoredReason = 9
+	reasonPaymentNotFound      StoredReason = 10
+	ReasonAmountExceedsPayment StoredReason = 11
+	reasonFreezeIDRequired     StoredReason = 12
+	reasonFreezeNotFound       StoredReason = 13
+	reasonTooManyFreezes       StoredReason = 14
+	reasonAmountBelowCaptured  StoredReason = 15
+	reasonPayeeMismatch        StoredReason = 16
 )
 
 var apiReasons = [...]pb.Reason{
@@ -44,7 +45,7 @@ var apiReasons = [...]pb.Reason{
 	reasonHoldExpired:          pb.Reason_hold_expired,
 	reasonAmountExceedsHold:    pb.Reason_amount_exceeds_hold,
 	reasonPaymentNotFound:      pb.Reason_payment_not_found,
-	reasonAmountExceedsPayment: pb.Reason_amount_exceeds_payment,
+	ReasonAmountExceedsPayment: pb.Reason_amount_exceeds_payment,
 	reasonFreezeIDRequired:     pb.Reason_freeze_id_required,
 	reasonFreezeNotFound:       pb.Reason_freeze_not_found,
 	reasonTooManyFreezes:       pb.Reason_too_many_freezes,
@@ -52,17 +53,18 @@ var apiReasons = [...]pb.Reason{
 	reasonPayeeMismatch:        pb.Reason_payee_mismatch,
 }
 
-// toStoredReason panics if apiReasons lacks reason, which a test rules out for every value of the API.
-func toStoredReason(reason pb.Reason) storedReason {
+// ToStoredReason panics if apiReasons lacks reason, which a test rules out for every value of the API.
+func ToStoredReason(reason pb.Reason) StoredReason {
 	index := slices.Index(apiReasons[:], reason)
 	if index < 0 {
 		panic(fmt.Sprintf("reason %s has no stored value", reason))
 	}
-	return storedReason(index)
+	return StoredReason(index)
 }
 
-func readReason(reader *codec.Reader) pb.Reason {
-	stored := storedReason(reader.ReadUint8())
+// ReadReason reads a StoredReason. An unknown value fails reader with version.ErrUnsupported.
+func ReadReason(reader *codec.Reader) pb.Reason {
+	stored := StoredReason(reader.ReadUint8())
 	if int(stored) >= len(apiReasons) {
 		reader.FailWith(fmt.Errorf("refusal reason %d is %w", stored, version.ErrUnsupported))
 		return pb.Reason_none

@@ -1,4 +1,5 @@
-package ledger
+// Package postings defines postings and the other records of a stream, with their stored encodings. It has no state.
+package postings
 
 import (
 	"bytes"
@@ -19,7 +20,7 @@ type Kind uint8
 
 // Each comment gives the layout of Posting.Detail.
 const (
-	KindMarker            Kind = 1  // not a posting; see appendMarker
+	KindMarker            Kind = 1  // not a posting; see AppendMarker
 	KindOpening           Kind = 2  // the currency (2 bytes), optionally rights regions (see splitOpeningDetail), then a share list
 	KindDeposit           Kind = 3  // empty
 	KindWithdrawal        Kind = 4  // empty
@@ -33,12 +34,12 @@ const (
 	KindRefund            Kind = 12 // the original payment's name, then a payee list of its payer
 	KindFreeze            Kind = 13 // empty
 	KindUnfreezeAll       Kind = 14 // empty; the unfreeze of cluster versions 2 and 3
-	kindEscape            Kind = 15 // not a kind; see kindMask
-	KindSummaryCredit     Kind = 18 // a summaryDetail
-	KindSummaryDebit      Kind = 19 // a summaryDetail
+	KindEscape            Kind = 15 // not a kind; see KindMask
+	KindSummaryCredit     Kind = 18 // a SummaryDetail
+	KindSummaryDebit      Kind = 19 // a SummaryDetail
 	KindRecorded          Kind = 20 // an encoded posting, which has no effect; see recordWrite
-	KindSummaryDeposit    Kind = 22 // a summaryDetail; see markExternalSummaries
-	KindSummaryWithdrawal Kind = 23 // a summaryDetail
+	KindSummaryDeposit    Kind = 22 // a SummaryDetail; see markExternalSummaries
+	KindSummaryWithdrawal Kind = 23 // a SummaryDetail
 	KindUnfreeze          Kind = 24 // empty, or the origin (1 byte) and the name of a freeze
 	KindAdjustment        Kind = 25 // the hold's name, then the timeout in nanoseconds or 0
 	KindRightsChange      Kind = 28 // one region index per byte
@@ -47,13 +48,13 @@ const (
 )
 
 // The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Amount. For a
-// Kind above kindEscape it holds kindEscape, and the Kind is the byte after the timestamp.
+// Kind above KindEscape it holds KindEscape, and the Kind is the byte after the timestamp.
 const (
-	kindMask          = 0x0f
+	KindMask          = 0x0f
 	hasFlagsBit       = 0x10
-	nameEncodingShift = 5
-	// declaredHashBit marks a record of a dense filler whose running hash is given, not computed.
-	declaredHashBit = 0x80
+	NameEncodingShift = 5
+	// DeclaredHashBit marks a record of a dense filler whose running hash is given, not computed.
+	DeclaredHashBit = 0x80
 )
 
 // Flags of an encoded posting. Each but flagLocalOnly and flagOpensFrozen announces an optional field.
@@ -64,12 +65,12 @@ const (
 	flagAnnotation
 	flagDerived
 	flagOpensFrozen
-	flagRole
+	FlagRole
 	flagAuthor
 )
 
-// headerSize covers the kind and the timestamp, which start every stream record.
-const headerSize = 9
+// HeaderSize covers the kind and the timestamp, which start every stream record.
+const HeaderSize = 9
 
 const currencySize = 2
 
@@ -105,19 +106,19 @@ type Posting struct {
 }
 
 // AppendTo appends the encoded posting to buffer.
-func (p *Posting) AppendTo(buffer []byte) []byte { return p.appendFields(buffer, true) }
+func (p *Posting) AppendTo(buffer []byte) []byte { return p.AppendFields(buffer, true) }
 
-// appendFields is AppendTo, but omits the timestamp of a Write, which has none yet.
-func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
+// AppendFields is AppendTo, but omits the timestamp of a Write, which has none yet.
+func (p *Posting) AppendFields(buffer []byte, hasTimestamp bool) []byte {
 	kindIndex, timestamp := len(buffer), cut.Timestamp(0)
-	if buffer = append(buffer, byte(min(p.Kind, kindEscape))); hasTimestamp {
+	if buffer = append(buffer, byte(min(p.Kind, KindEscape))); hasTimestamp {
 		buffer, timestamp = binary.LittleEndian.AppendUint64(buffer, p.Timestamp), p.Timestamp
 	}
-	if p.Kind > kindEscape {
+	if p.Kind > KindEscape {
 		buffer = append(buffer, byte(p.Kind))
 	}
 	buffer, encoding := p.PaymentName.appendTo(buffer, timestamp)
-	buffer[kindIndex] |= byte(encoding) << nameEncodingShift
+	buffer[kindIndex] |= byte(encoding) << NameEncodingShift
 	buffer = codec.AppendBytes(buffer, p.Detail)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.Account)), uint64(p.Amount))
 	if !p.LocalOnly && !p.OpensFrozen && p.Role == 0 && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived)+len(p.Author) == 0 {
@@ -134,7 +135,7 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	}
 	if p.IsRefused() {
 		buffer[flagsIndex] |= flagRefusal
-		buffer = append(buffer, byte(toStoredReason(p.Refusal)))
+		buffer = append(buffer, byte(ToStoredReason(p.Refusal)))
 	}
 	if len(p.AccountID) > 0 {
 		buffer[flagsIndex] |= flagAccountID
@@ -149,7 +150,7 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 		buffer = codec.AppendBytes(buffer, p.Derived)
 	}
 	if p.Role != 0 {
-		buffer[flagsIndex] |= flagRole
+		buffer[flagsIndex] |= FlagRole
 		buffer = binary.AppendUvarint(append(buffer, byte(p.Role)), uint64(p.WholeAmount))
 	}
 	if len(p.Author) > 0 {
@@ -159,17 +160,17 @@ func (p *Posting) appendFields(buffer []byte, hasTimestamp bool) []byte {
 	return buffer
 }
 
-// readFields decodes what appendFields wrote, and fails the reader if it is malformed.
-func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) (flags uint8) {
+// ReadFields decodes what AppendFields wrote, and fails the reader if it is malformed.
+func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) (flags uint8) {
 	*p = Posting{}
 	first := reader.ReadUint8()
-	if p.Kind = Kind(first & kindMask); hasTimestamp {
+	if p.Kind = Kind(first & KindMask); hasTimestamp {
 		p.Timestamp = reader.ReadUint64()
 	}
-	if p.Kind == kindEscape {
+	if p.Kind == KindEscape {
 		p.Kind = readEscapedKind(reader)
 	}
-	p.PaymentName.readFrom(reader, nameEncoding(first&^declaredHashBit>>nameEncodingShift), p.Timestamp)
+	p.PaymentName.readFrom(reader, NameEncoding(first&^DeclaredHashBit>>NameEncodingShift), p.Timestamp)
 	p.Detail = reader.ReadBytes()
 	p.Account = AccountKey(reader.ReadUvarint(math.MaxUint32))
 	p.Amount = int64(reader.ReadUvarint(math.MaxInt64))
@@ -178,7 +179,7 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 	}
 	p.LocalOnly, p.OpensFrozen = flags&flagLocalOnly != 0, flags&flagOpensFrozen != 0
 	if flags&flagRefusal != 0 {
-		p.Refusal = readReason(reader)
+		p.Refusal = ReadReason(reader)
 	}
 	if flags&flagAccountID != 0 {
 		p.AccountID = reader.ReadBytes()
@@ -189,7 +190,7 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 	if flags&flagDerived != 0 {
 		p.Derived = reader.ReadBytes()
 	}
-	if flags&flagRole != 0 {
+	if flags&FlagRole != 0 {
 		p.Role, p.WholeAmount = RepairRole(reader.ReadUvarint(uint64(RoleUnreserved))), int64(reader.ReadUvarint(math.MaxInt64))
 	}
 	if flags&flagAuthor != 0 {
@@ -203,7 +204,7 @@ func (p *Posting) readFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 
 func readEscapedKind(reader *codec.Reader) Kind {
 	kind := Kind(reader.ReadUint8())
-	if kind <= kindEscape {
+	if kind <= KindEscape {
 		reader.Fail()
 	} else if kind >= kindLimit {
 		reader.FailWith(fmt.Errorf("posting kind %d is %w", kind, version.ErrUnsupported))
@@ -217,7 +218,7 @@ func (p *Posting) Decode(payload []byte) error {
 		return nil
 	}
 	reader := codec.NewReader(payload)
-	p.readFields(&reader, true)
+	p.ReadFields(&reader, true)
 	if reader.HasMore() {
 		reader.Fail()
 	}
@@ -230,25 +231,26 @@ func (p *Posting) Decode(payload []byte) error {
 // IsRefused reports whether p records a refusal.
 func (p *Posting) IsRefused() bool { return p.Refusal != pb.Reason_none }
 
-// isRequested reports whether a client's request made p, so that a retry must find it.
-func (p *Posting) isRequested() bool {
+// IsRequested reports whether a client's request made p, so that a retry must find it.
+func (p *Posting) IsRequested() bool {
 	return p.Kind != KindCredit && p.Kind != KindGrant && p.Kind != KindExpiry && !p.IsSummary() && !p.IsPlacementOnly()
 }
 
 // HasSameBody reports whether p and other, which have the same ID, stand for the same request.
 func (p *Posting) HasSameBody(other *Posting) bool {
-	if (p.Kind != other.Kind && (!p.Kind.isUnfreeze() || !other.Kind.isUnfreeze())) ||
+	if (p.Kind != other.Kind && (!p.Kind.IsUnfreeze() || !other.Kind.IsUnfreeze())) ||
 		p.Amount != other.Amount || p.LocalOnly != other.LocalOnly || p.OpensFrozen != other.OpensFrozen ||
 		!bytes.Equal(p.Annotation, other.Annotation) {
 		return false
 	}
 	if p.Kind == KindOpening {
-		return p.getCurrency() == other.getCurrency() && bytes.Equal(p.GetRightsRegions(), other.GetRightsRegions())
+		return p.GetCurrency() == other.GetCurrency() && bytes.Equal(p.GetRightsRegions(), other.GetRightsRegions())
 	}
 	return bytes.Equal(p.Detail, other.Detail)
 }
 
-func (p *Posting) getCurrency() money.Currency {
+// GetCurrency returns the currency of the opening p.
+func (p *Posting) GetCurrency() money.Currency {
 	return money.Currency(binary.LittleEndian.Uint16(p.Detail))
 }
 
@@ -264,34 +266,28 @@ func (p *Posting) GetBalanceChange() int64 {
 	}
 }
 
-// visitChanges calls visit with each addition to a region's share and held amount that p stands for. These are all of
+// VisitChanges calls visit with each addition to a region's share and held amount that p stands for. These are all of
 // a posting's effects on an account that commute by addition.
-func (p *Posting) visitChanges(origin int, visit func(region int, share, held int64)) {
+func (p *Posting) VisitChanges(origin int, visit func(region int, share, held int64)) {
 	addShare := func(region int, amount int64) { visit(region, amount, 0) }
 	switch p.Kind {
 	case KindOpening:
 		_, shareList := splitOpeningDetail(p.Detail)
-		visitShareList(shareList, addShare)
+		VisitShareList(shareList, addShare)
 	case KindGrant:
 		visit(origin, -p.Amount, 0)
-		visitShareList(p.Detail, addShare)
+		VisitShareList(p.Detail, addShare)
 	case KindHold:
 		visit(origin, -p.Amount, p.Amount)
 	case KindCapture, KindVoid, KindExpiry, KindAdjustment:
 		share := p.getNetReleased()
 		visit(origin, share, p.GetBalanceChange()-share)
 	case KindSummaryCredit, KindSummaryDebit, KindSummaryDeposit, KindSummaryWithdrawal:
-		held := p.getSummaryDetail().held
+		held := p.GetSummaryDetail().Held
 		visit(origin, p.GetBalanceChange()-held, held)
 	default:
 		visit(origin, p.GetBalanceChange(), 0)
 	}
-}
-
-// getShareChange returns what r adds to the sum of its account's shares.
-func (r *Record) getShareChange() (change int64) {
-	r.visitChanges(r.origin, func(_ int, share, _ int64) { change += share })
-	return change
 }
 
 // AppendOpeningDetail appends the Detail of an opening whose balance is split into shares, by region.
@@ -299,10 +295,11 @@ func AppendOpeningDetail(buffer []byte, currency money.Currency, shares []int64,
 	if buffer = binary.LittleEndian.AppendUint16(buffer, uint16(currency)); len(rightsRegions) > 0 {
 		buffer = codec.AppendBytes(append(buffer, openingRegionsTag), rightsRegions)
 	}
-	return appendShareList(buffer, shares)
+	return AppendShareList(buffer, shares)
 }
 
-func appendShareList(buffer []byte, amounts []int64) []byte {
+// AppendShareList appends the positive elements of amounts, each after its region.
+func AppendShareList(buffer []byte, amounts []int64) []byte {
 	for region, amount := range amounts {
 		if amount > 0 {
 			buffer = binary.AppendUvarint(append(buffer, byte(region)), uint64(amount))
@@ -311,7 +308,8 @@ func appendShareList(buffer []byte, amounts []int64) []byte {
 	return buffer
 }
 
-func visitShareList(list []byte, visit func(region int, amount int64)) {
+// VisitShareList decodes the result of AppendShareList.
+func VisitShareList(list []byte, visit func(region int, amount int64)) {
 	for reader := codec.NewReader(list); reader.HasMore(); {
 		visit(int(reader.ReadUvarint(config.MaxRegions-1)), int64(reader.ReadUvarint(math.MaxInt64)))
 	}
@@ -328,8 +326,8 @@ func AppendPayeeList(buffer []byte, payees []*pb.Payee) []byte {
 	return buffer
 }
 
-// visitPayees calls visit with each payee of a debit, hold, capture or refund.
-func (p *Posting) visitPayees(visit func(accountID []byte, amount int64)) {
+// VisitPayees calls visit with each payee of a debit, hold, capture or refund.
+func (p *Posting) VisitPayees(visit func(accountID []byte, amount int64)) {
 	reader := codec.NewReader(p.Detail)
 	switch p.Kind {
 	case KindDebit:
@@ -361,7 +359,7 @@ func visitPayeeList(list []byte, total int64, visit func(accountID []byte, amoun
 // GetPayees returns the payees of a debit, hold, capture or refund.
 func (p *Posting) GetPayees() []*pb.Payee {
 	var payees []*pb.Payee
-	p.visitPayees(func(accountID []byte, amount int64) {
+	p.VisitPayees(func(accountID []byte, amount int64) {
 		payees = append(payees, &pb.Payee{To: string(accountID), Amount: amount})
 	})
 	return payees
@@ -369,25 +367,3 @@ func (p *Posting) GetPayees() []*pb.Payee {
 
 // GetTimestamp returns the timestamp of an encoded posting, or the origin's component of an encoded marker.
 func GetTimestamp(payload []byte) cut.Timestamp { return binary.LittleEndian.Uint64(payload[1:]) }
-
-func isMarker(payload []byte) bool { return Kind(payload[0]) == KindMarker }
-
-// appendMarker appends the stream record of a cut of origin.
-func appendMarker(buffer []byte, marker *cut.Cut, origin, regionCount int) []byte {
-	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(KindMarker)), marker.Vector[origin])
-	buffer = binary.AppendUvarint(buffer, marker.Number)
-	for _, component := range marker.Vector[:regionCount] {
-		buffer = binary.AppendVarint(buffer, int64(component-marker.Vector[origin]))
-	}
-	return buffer
-}
-
-func decodeMarker(payload []byte, regionCount int) (cut.Cut, error) {
-	reader := codec.NewReader(payload[1:])
-	base := reader.ReadUint64()
-	marker := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64)}
-	for origin := range regionCount {
-		marker.Vector[origin] = base + uint64(reader.ReadVarint())
-	}
-	return marker, reader.Err()
-}

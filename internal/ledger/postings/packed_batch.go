@@ -1,4 +1,4 @@
-package ledger
+package postings
 
 import (
 	"bytes"
@@ -20,34 +20,34 @@ import (
 // high 4 bits the position after matchBase.
 const (
 	// matchBase is the position of Detail in a posting with a recent name.
-	matchBase      = headerSize + 12 + 1
+	matchBase      = HeaderSize + 12 + 1
 	maxMatchLength = 15
 	maxMatchOffset = 15
 )
 
-// appendPackedBatch is appendBatch for postings and markers. Malformed records make a malformed command.
-func appendPackedBatch(entry []byte, sender int, batch stream.Batch) []byte {
-	entry = slices.Grow(appendCursor(binary.AppendUvarint(entry, uint64(sender)), batch.Start), len(batch.Records))
+// AppendPackedBatch is appendBatch for postings and markers. Malformed records make a malformed command.
+func AppendPackedBatch(entry []byte, sender int, batch stream.Batch) []byte {
+	entry = slices.Grow(AppendCursor(binary.AppendUvarint(entry, uint64(sender)), batch.Start), len(batch.Records))
 	var previousTimestamp uint64
 	var previousName []byte
 	for records := batch.Records; len(records) > 0; {
 		payload, size := stream.SplitRecord(records)
-		if len(payload) < headerSize {
-			return append(entry, headerSize-1)
+		if len(payload) < HeaderSize {
+			return append(entry, HeaderSize-1)
 		}
 		timestamp := GetTimestamp(payload)
 		entry = append(binary.AppendUvarint(entry, uint64(len(payload))), payload[0])
 		entry = binary.AppendVarint(entry, int64(timestamp-previousTimestamp))
 		if len(payload) <= matchBase {
-			entry = append(entry, payload[headerSize:]...)
+			entry = append(entry, payload[HeaderSize:]...)
 		} else {
 			offset := max(0, bytes.IndexByte(payload[matchBase:min(len(payload), matchBase+maxMatchOffset+1)], '.'))
 			name := payload[matchBase+offset:]
 			length := getMatchLength(name, previousName)
-			entry = append(append(entry, byte(offset<<4|length)), payload[headerSize:matchBase+offset]...)
+			entry = append(append(entry, byte(offset<<4|length)), payload[HeaderSize:matchBase+offset]...)
 			entry, previousName = append(entry, name[length:]...), name
 		}
-		if payload[0]&declaredHashBit != 0 {
+		if payload[0]&DeclaredHashBit != 0 {
 			computed := batch.Start.Advance(batch.Records[:len(batch.Records)-len(records)]).AppendRecord(nil, payload)
 			entry = binary.LittleEndian.AppendUint32(entry, stream.GetHash(computed)^stream.GetHash(records[:size]))
 		}
@@ -68,11 +68,14 @@ func getMatchLength(a, b []byte) (length int) {
 	return length
 }
 
-// readPackedBatch decodes what appendPackedBatch wrote. The records are valid until the next call. If their running
+// BatchUnpacker decodes packed batches into a buffer that it reuses.
+type BatchUnpacker struct{ buffer []byte }
+
+// ReadPackedBatch decodes what AppendPackedBatch wrote. The records are valid until the next call. If their running
 // hashes were wrong, it returns none.
-func (l *Ledger) readPackedBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.Batch) {
-	sender, batch.Start = int(reader.ReadUvarint(uint64(senderCount-1))), readCursor(reader)
-	records := l.batchBuffer[:0]
+func (u *BatchUnpacker) ReadPackedBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.Batch) {
+	sender, batch.Start = int(reader.ReadUvarint(uint64(senderCount-1))), ReadCursor(reader)
+	records := u.buffer[:0]
 	var timestamp uint64
 	var previousName []byte
 	// The first hashedSize bytes of records have their running hashes, and end at hashed.
@@ -88,29 +91,29 @@ func (l *Ledger) readPackedBatch(reader *codec.Reader, senderCount int) (sender 
 		timestamp += uint64(reader.ReadVarint())
 		records = binary.LittleEndian.AppendUint64(records, timestamp)
 		if size <= matchBase {
-			records = append(records, reader.ReadRaw(size-headerSize)...)
+			records = append(records, reader.ReadRaw(size-HeaderSize)...)
 		} else {
 			match := int(reader.ReadUint8())
 			position, length := matchBase+match>>4, min(match&maxMatchLength, len(previousName))
-			records = append(records, reader.ReadRaw(position-headerSize)...)
+			records = append(records, reader.ReadRaw(position-HeaderSize)...)
 			nameStart := len(records)
 			records = append(append(records, previousName[:length]...), reader.ReadRaw(size-position-length)...)
 			previousName = records[nameStart:]
 		}
-		if records = binary.LittleEndian.AppendUint32(records, 0); first&declaredHashBit != 0 {
+		if records = binary.LittleEndian.AppendUint32(records, 0); first&DeclaredHashBit != 0 {
 			hashed = hashed.FillHashes(records[hashedSize:])
 			hashed.Hash, hashedSize = hashed.Hash^reader.ReadUint32(), len(records)
 			binary.LittleEndian.PutUint32(records[hashedSize-stream.HashSize:], hashed.Hash)
 		}
 	}
-	l.batchBuffer = records
+	u.buffer = records
 	if lastHash := reader.ReadUint32(); reader.Err() == nil && hashed.FillHashes(records[hashedSize:]).Hash == lastHash {
 		batch.Records = records
 	}
 	return sender, batch
 }
 
-// unpackShortRecords is the loop of readPackedBatch for as long as each part of a record fits a copy of constant size, which needs no
+// unpackShortRecords is the loop of ReadPackedBatch for as long as each part of a record fits a copy of constant size, which needs no
 // call and no branch. The next part overwrites the excess. The running hashes are left undefined.
 func unpackShortRecords(reader *codec.Reader, records []byte, timestamp uint64, previousName []byte) ([]byte, uint64, []byte) {
 	const windowSize, partSize, matchSize = 96, 32, maxMatchLength + 1
@@ -122,15 +125,15 @@ func unpackShortRecords(reader *codec.Reader, records []byte, timestamp uint64, 
 		matchIndex := 3 + bits.TrailingZeros64(ends)/8
 		match := int(source[matchIndex])
 		position, length := matchBase+match>>4, min(match&maxMatchLength, len(previousName))
-		tailIndex, tailSize := matchIndex+1+position-headerSize, size-position-length
+		tailIndex, tailSize := matchIndex+1+position-HeaderSize, size-position-length
 		// A size of more than one byte exceeds the limit on tailSize.
-		if size <= matchBase || uint(tailSize) > partSize || ends == 0 || source[1]&declaredHashBit != 0 {
+		if size <= matchBase || uint(tailSize) > partSize || ends == 0 || source[1]&DeclaredHashBit != 0 {
 			break
 		}
 		timestamp += uint64(codec.DecodeZigzag(codec.PackVarintBits(word & (ends ^ (ends - 1)))))
 		target[0], target[1] = source[0], source[1]
 		binary.LittleEndian.PutUint64(target[2:], timestamp)
-		copyPart(target[1+headerSize:], source[matchIndex+1:])
+		copyPart(target[1+HeaderSize:], source[matchIndex+1:])
 		*(*[matchSize]byte)(target[1+position:]) = [matchSize]byte(previousName[:matchSize])
 		copyPart(target[1+position+length:], source[tailIndex:])
 		previousName = records[len(records)+1+position : len(records)+1+size]
