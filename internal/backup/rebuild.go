@@ -93,7 +93,7 @@ func (a *Archive) replayShard(built *builtShard, options ledger.Options, enableR
 	}
 	built.rebuilder.Shards[shard] = built.ledger
 	enableReplay(built.ledger)
-	if err = built.ledger.FinishCatchUp(&built.scheduler); err == nil && point != nil {
+	if err = built.ledger.Files.FinishCatchUp(&built.scheduler); err == nil && point != nil {
 		err = built.rebuilder.Resume(shard, point)
 	}
 	for step := 1; err == nil && step <= options.RegionCount; step++ {
@@ -122,7 +122,7 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimesta
 		options.FS, options.ImageArrivals, shards[shard].rebuilder = scratch, 1, *rebuilder
 		return a.replayShard(&shards[shard], options, func(opened *ledger.Ledger) {
 			if cluster.GetClusterVersion() >= version.V4 {
-				opened.EnableReplay(restoreTime)
+				opened.Restores.EnableReplay(restoreTime)
 			}
 		})
 	})
@@ -150,11 +150,11 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimesta
 	checkpoints := make([]replica.Checkpoint, len(a.Shards)+1)
 	err = a.forEachShard(func(shard int) error {
 		built := &shards[shard]
-		if err := cmp.Or(built.scheduler.RunAll(), built.ledger.FinishImage(&built.scheduler)); err != nil {
+		if err := cmp.Or(built.scheduler.RunAll(), built.ledger.Files.FinishImage(&built.scheduler)); err != nil {
 			return err
 		}
 		checkpoints[shard].State = built.ledger.EncodeState()
-		built.ledger.SyncFiles(func(files []byte, release func()) {
+		built.ledger.Files.SyncFiles(func(files []byte, release func()) {
 			checkpoints[shard].Files = files
 			release()
 		})
@@ -174,7 +174,7 @@ func copyFiles(target, source storage.FS, shard *ledger.Ledger) error {
 	for _, name := range names {
 		if index, _, isShardFile := ledger.ParseFileName(name); err == nil && isShardFile && index == shard.GetShard() {
 			var start int64
-			if log := shard.FindHistoryLog(name); log != nil {
+			if log := shard.History.FindHistoryLog(name); log != nil {
 				start = log.GetFileStart()
 			}
 			err = copyFile(target, source, name, start)

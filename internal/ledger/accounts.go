@@ -57,6 +57,9 @@ func hashAccountID(accountID []byte) uint32 { return uint32(xxhash.Sum64(account
 // shortenIDHash returns the part of an ID's hash that a row stores.
 func shortenIDHash(hash uint32) uint32 { return hash >> 8 }
 
+// hashID returns the row.getIDHash of an account, which need not exist.
+func hashID(accountID []byte) uint32 { return shortenIDHash(hashAccountID(accountID)) }
+
 type shareKey struct {
 	account postings.AccountKey
 	region  int32
@@ -71,7 +74,7 @@ const (
 // accountTable holds a shard's accounts in memory that has no pointer per account, so that the garbage collector's
 // work does not depend on their number.
 type accountTable struct {
-	rowWords int
+	region, regionCount, rowWords int
 	// rowChunks and counts are indexed by owner.
 	rowChunks [config.MaxRegions][][]uint64
 	counts    [config.MaxRegions]int
@@ -92,10 +95,16 @@ type accountTable struct {
 	timeOrderedFreezes map[postings.AccountKey][]postings.Freeze
 	// digestCaches is indexed like rowChunks. Only audits use it.
 	digestCaches [config.MaxRegions][]digestCache
+	folds        []fold
+	// foldErr is the error of a fold, which continueFold returns.
+	foldErr error
 }
 
-func newAccountTable(regionCount int) accountTable {
+// newAccountTable returns the empty table of a replica in region.
+func newAccountTable(region, regionCount int) accountTable {
 	return accountTable{
+		region:             region,
+		regionCount:        regionCount,
 		rowWords:           rowHeaderWords + regionCount,
 		wideShares:         map[shareKey]money.Sum{},
 		heldAmounts:        map[shareKey]money.Sum{},
@@ -108,7 +117,7 @@ func newAccountTable(regionCount int) accountTable {
 	}
 }
 
-func (t *accountTable) contains(key postings.AccountKey) bool {
+func (t *accountTable) HasAccount(key postings.AccountKey) bool {
 	return key.GetCounter() < t.counts[key.GetOwner()]
 }
 
@@ -123,7 +132,7 @@ func (t *accountTable) getID(account row) []byte {
 	return stored[1 : 1+int(stored[0])]
 }
 
-func (t *accountTable) find(accountID []byte) (postings.AccountKey, bool) {
+func (t *accountTable) FindAccount(accountID []byte) (postings.AccountKey, bool) {
 	return t.keys.find(hashAccountID(accountID), func(key postings.AccountKey) bool { return bytes.Equal(t.getID(t.getRow(key)), accountID) })
 }
 
@@ -163,7 +172,7 @@ func (t *accountTable) addRow(owner int, accountID []byte, currency money.Curren
 
 // rebuildKeys makes all accounts findable by ID. It sizes the index once, and overlaps the cache misses of the inserts.
 func (t *accountTable) rebuildKeys() {
-	t.keys.resetSlots(t.countAccounts())
+	t.keys.resetSlots(t.CountAccounts())
 	var buffer [PrefetchBatchSize]uint32
 	for owner, count := range t.counts {
 		for first := 0; first < count; first += len(buffer) {
@@ -246,7 +255,7 @@ func (t *accountTable) addChange(key postings.AccountKey, account row, region in
 	return share.High >= 0 && held.High >= 0
 }
 
-func (t *accountTable) countAccounts() int { return t.keys.count }
+func (t *accountTable) CountAccounts() int { return t.keys.count }
 
 // accountIterator visits every account once, and tolerates accounts being added between calls.
 type accountIterator struct{ owner, counter int }
@@ -260,3 +269,32 @@ func (i *accountIterator) takeNextKey(table *accountTable) (postings.AccountKey,
 	}
 	return 0, false
 }
+
+// isFrozen reports whether the account has a freeze that nothing has lifted.
+func (r row) isFrozen() bool { return r[2]&rowFrozen != 0 }
+
+// hasPlacement reports whether the account has rights regions or hints.
+func (r row) hasPlacement() bool { return r[2]&rowPlacementFlags != 0 }
+
+// hasHints reports whether the account has a hint, which may have expired.
+func (r row) hasHints() bool { return r[2]&rowHasHints != 0 }
+
+// getCounts returns the number of accounts by owner.
+func (t *accountTable) getCounts() [config.MaxRegions]int { return t.counts }
+
+// getHeldAmounts returns the held amounts of region that are not 0.
+func (t *accountTable) getHeldAmounts(region int) map[postings.AccountKey]money.Sum {
+	amounts := map[postings.AccountKey]money.Sum{}
+	for key, held := range t.heldAmounts {
+		if int(key.region) == region {
+			amounts[key.account] = held
+		}
+	}
+	return amounts
+}
+
+// isFull reports whether this region has opened postings.MaxAccountsPerOwner accounts.
+func (t *accountTable) isFull() bool { return t.counts[t.region] == postings.MaxAccountsPerOwner }
+
+// removeAll empties the table.
+func (t *accountTable) removeAll() { *t = newAccountTable(t.region, t.regionCount) }

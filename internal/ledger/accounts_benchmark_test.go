@@ -19,11 +19,11 @@ func BenchmarkAccountMemory(b *testing.B) {
 	for _, accountCount := range []int{250_000, 1_000_000, 3_000_000, 10_000_000} {
 		b.Run(fmt.Sprint(accountCount), func(b *testing.B) {
 			for b.Loop() {
-				before, table := getLiveHeapBytes(), newAccountTable(regionCount)
+				before, table := getLiveHeapBytes(), newAccountTable(0, regionCount)
 				for index := range accountCount {
 					table.add(index%regionCount, fmt.Appendf(nil, "%0*d", idLength, index), 1)
 				}
-				b.ReportMetric(float64(getLiveHeapBytes()-before)/float64(table.countAccounts())-idLength, "B/account")
+				b.ReportMetric(float64(getLiveHeapBytes()-before)/float64(table.CountAccounts())-idLength, "B/account")
 				runtime.KeepAlive(&table)
 			}
 		})

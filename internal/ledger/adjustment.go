@@ -4,7 +4,7 @@ import pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 
 // prepareAdjustment is checkWrite for an adjustment of hold, which is open unless write is a replay. It also sets the Progress.
 //
-// An adjustment that sets a deadline takes over the hold's entry in Ledger.openHolds, under its own offset. So the deadline is
+// An adjustment that sets a deadline takes over the hold's entry in holds.Schedule, under its own offset. So the deadline is
 // postponed by the clock's error at the adjustment, not by that at the hold.
 func (l *Ledger) prepareAdjustment(write *Write, hold *Hold) Result {
 	last, captured := hold.Last.GetProgress(), hold.GetCaptured()
@@ -36,9 +36,9 @@ func (l *Ledger) prepareAdjustment(write *Write, hold *Hold) Result {
 		if next.Replaced, next.Hold = last.Hold, l.newOpenHold(write); setsDeadline {
 			totals.DeadlineTime = confirmedTime
 		} else {
-			next.Hold.Deadline = max(l.clock+1, last.Hold.Deadline+l.expiry.getDelay(l.expiry.findPostponement(last.Hold)))
+			next.Hold.Deadline = max(l.clock+1, l.Holds.expiry.getDeadline(last.Hold))
 		}
-		l.expiry.observeHold(next.Hold)
+		l.Holds.expiry.observeHold(next.Hold)
 	}
 	l.setProgress(&write.Posting, &next)
 	return result

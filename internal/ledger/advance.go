@@ -56,13 +56,13 @@ func (t *advanceTable) decodeDebts(debts []*wire.Debt) {
 }
 
 // addReconstructedDebit is called with each RolePartial posting of this region that takes its amount from the share.
-func (l *Ledger) addReconstructedDebit(debit *postings.Posting) {
-	l.replay.Debits = append(l.replay.Debits, &wire.ReconstructedDebit{Account: uint32(debit.Account), Timestamp: debit.Timestamp, Amount: debit.Amount})
+func (s *ReplayState) addReconstructedDebit(debit *postings.Posting) {
+	s.replay.Debits = append(s.replay.Debits, &wire.ReconstructedDebit{Account: uint32(debit.Account), Timestamp: debit.Timestamp, Amount: debit.Amount})
 }
 
 // sumReconstructedDebits returns what restores have taken from an account for writes that follow timestamp.
-func (l *Ledger) sumReconstructedDebits(key postings.AccountKey, timestamp cut.Timestamp) (sum int64) {
-	for _, debit := range l.replay.GetDebits() {
+func (s *ReplayState) sumReconstructedDebits(key postings.AccountKey, timestamp cut.Timestamp) (sum int64) {
+	for _, debit := range s.replay.GetDebits() {
 		if postings.AccountKey(debit.Account) == key && debit.Timestamp > timestamp {
 			sum = money.AddSaturating(sum, debit.Amount)
 		}
@@ -73,8 +73,8 @@ func (l *Ledger) sumReconstructedDebits(key postings.AccountKey, timestamp cut.T
 // advanceReplay deposits what the local share lacks for amount, if reconstructed debits after timestamp have taken that much.
 // Their own funding may in turn depend on the replayed debit, so no order of replays could fund it.
 func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, timestamp cut.Timestamp) (isAdvanced bool, _ error) {
-	shortfall := amount - l.GetShare(key, l.options.Region)
-	if shortfall <= 0 || shortfall > l.sumReconstructedDebits(key, timestamp)-l.advances.debts[key] {
+	shortfall := amount - l.Accounts.GetShare(key, l.options.Region)
+	if shortfall <= 0 || shortfall > l.Restores.sumReconstructedDebits(key, timestamp)-l.Restores.advances.debts[key] {
 		return false, nil
 	}
 	l.clock++
@@ -86,9 +86,9 @@ func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, timestamp 
 
 // repayAdvances withdraws the debts of the changed accounts, as far as their local shares reach.
 func (l *Ledger) repayAdvances() error {
-	for table := &l.advances; len(table.changed) > 0; table.changed = table.changed[1:] {
+	for table := &l.Restores.advances; len(table.changed) > 0; table.changed = table.changed[1:] {
 		key := table.changed[0]
-		amount := min(table.debts[key], l.GetShare(key, l.options.Region))
+		amount := min(table.debts[key], l.Accounts.GetShare(key, l.options.Region))
 		if amount <= 0 {
 			continue
 		}
@@ -103,3 +103,6 @@ func (l *Ledger) repayAdvances() error {
 	}
 	return nil
 }
+
+// hasDebts reports whether any account owes an advance.
+func (t *advanceTable) hasDebts() bool { return len(t.debts) > 0 }

@@ -16,9 +16,9 @@ func (l *Ledger) encodeAmountLimit(write *Write, result *Result) []byte {
 	var limit int64
 	switch result.Refusal {
 	case pb.Reason_insufficient_funds:
-		limit = new(l.GetAccount(write.Account)).GetAvailable().Clamp()
+		limit = new(l.Accounts.GetAccount(write.Account)).GetAvailable().Clamp()
 	case pb.Reason_rights_unavailable:
-		limit = max(0, l.getLocalShare(write.Account, l.accounts.getRow(write.Account)).AddAmount(-write.Reserve).Clamp())
+		limit = max(0, l.Accounts.getLocalShare(write.Account, l.Accounts.getRow(write.Account)).AddAmount(-write.Reserve).Clamp())
 	case pb.Reason_amount_exceeds_hold, pb.Reason_amount_exceeds_payment:
 		limit = result.Remaining
 	default:

@@ -38,7 +38,7 @@ func (c *archivingCluster) getShard(region int) *testReplica { return c.getRepli
 func (c *archivingCluster) clearCache(region int) {
 	target := c.getShard(region)
 	target.options.Archive = archive.NewCache(c.stores[region], func(string, error) {})
-	target.archive.cache, c.stores[region].RoundCount = target.options.Archive, 0
+	target.History.archive.cache, c.stores[region].RoundCount = target.options.Archive, 0
 }
 
 // repeatAfterMisses returns the first result of read that is no miss, or the error of the store.
@@ -56,7 +56,7 @@ func (c *archivingCluster) repeatAfterMisses(read func() error) error {
 				answerCall()
 			}
 			for region, store := range c.stores {
-				if cache := c.getShard(region).GetArchive(); store != nil && !store.RunRound() {
+				if cache := c.getShard(region).History.GetArchive(); store != nil && !store.RunRound() {
 					cache.Tick(time.Duration(c.now))
 				}
 			}
@@ -69,12 +69,12 @@ func (c *archivingCluster) repeatAfterMisses(read func() error) error {
 
 // connectPeer lets the shard of us ask that of eu.
 func (c *archivingCluster) connectPeer() {
-	c.getShard(us).SetPeerFinder(func(query *wire.KeyQuery, done func([]*wire.FoundPosting, error)) {
+	c.getShard(us).Index.SetPeerFinder(func(query *wire.KeyQuery, done func([]*wire.FoundPosting, error)) {
 		c.peerCalls = append(c.peerCalls, func() {
 			var postings []*wire.FoundPosting
-			require.True(c.t, c.getShard(eu).CanFindPostings(query))
+			require.True(c.t, c.getShard(eu).Index.CanFindPostings(query))
 			err := c.repeatAfterMisses(func() (err error) {
-				postings, err = c.getShard(eu).FindPostings(query)
+				postings, err = c.getShard(eu).Index.FindPostings(query)
 				return err
 			})
 			done(postings, err)
@@ -85,9 +85,9 @@ func (c *archivingCluster) connectPeer() {
 // archiveHistory moves all of the shard's history to one more segment, and deletes it.
 func (c *archivingCluster) archiveHistory(region int) {
 	c.now += cut.Timestamp(time.Second)
-	target, number := c.getShard(region), c.getShard(region).GetArchiveProgress().SealedCount
+	target, number := c.getShard(region), c.getShard(region).History.GetArchiveProgress().SealedCount
 	c.applyEntry(target, AppendSeal(c.startEntry(), number))
-	builder := target.NewSegmentBuilder(1)
+	builder := target.Index.NewSegmentBuilder(1)
 	upload := archive.NewSegmentUpload(c.stores[region], archive.Location{Shard: target.GetShard(), Number: uint64(number), UploadID: 1})
 	for !builder.IsFinished() {
 		section, data, err := builder.RunStep()
@@ -99,11 +99,11 @@ func (c *archivingCluster) archiveHistory(region int) {
 	}
 	c.applyEntry(target, AppendHorizon(AppendCatalog(nil, builder.Objects), number+1))
 	c.finishBackgroundWork(region)
-	require.Equal(c.t, number+1, target.GetArchiveProgress().DeletedCount)
+	require.Equal(c.t, number+1, target.History.GetArchiveProgress().DeletedCount)
 	// replicate cannot wait for the records that the other region lacks.
 	require.NoError(c.t, c.repeatAfterMisses(func() error {
-		start := c.getShard(1 - region).GetReceiveCursor(region).Offset
-		_, err := stream.ReadRecords(new(target.GetSpan(region, start)), start, math.MaxInt32)
+		start := c.getShard(1 - region).History.GetReceiveCursor(region).Offset
+		_, err := stream.ReadRecords(new(target.History.GetSpan(region, start)), start, math.MaxInt32)
 		return err
 	}))
 	c.now += cut.Timestamp(time.Second)
@@ -112,21 +112,21 @@ func (c *archivingCluster) archiveHistory(region int) {
 // finishBackgroundWork replays, fills the filter, writes an image and deletes.
 func (c *archivingCluster) finishBackgroundWork(region int) {
 	target := c.getShard(region)
-	for !target.IsCurrent() || len(target.folds) > 0 || target.canContinueImage() || target.HasFilterStep() {
-		step := target.RunBackgroundWork
-		if target.HasFilterStep() {
-			step = target.RunFilterStep
+	for !target.Files.IsCurrent() || target.Accounts.IsFolding() || target.Files.canContinueImage() || target.Index.HasFilterStep() {
+		step := target.Files.RunBackgroundWork
+		if target.Index.HasFilterStep() {
+			step = target.Index.RunFilterStep
 		}
 		require.NoError(c.t, c.repeatAfterMisses(step))
 		require.NoError(c.t, target.scheduler.RunAll())
 	}
-	target.DeleteSegments()
+	target.Files.DeleteSegments()
 }
 
 // proposeWrite commits a write of alice in us, with its evidence.
 func (c *archivingCluster) proposeWrite(write Write) (Result, error) {
 	target := c.getShard(us)
-	if err := c.repeatAfterMisses(func() error { return target.CollectEvidence(&write, target.GetArchiveProgress().Horizon) }); err != nil {
+	if err := c.repeatAfterMisses(func() error { return target.CollectEvidence(&write, target.History.GetArchiveProgress().Horizon) }); err != nil {
 		return Result{}, err
 	}
 	return c.applyWrites(us, write)[0], nil
@@ -140,7 +140,7 @@ func (c *archivingCluster) requireResult(write Write) Result {
 }
 
 func (c *archivingCluster) readStatement(region int, query StatementQuery) *Statement {
-	page := c.getShard(region).StartStatement(query, new(SummaryCache))
+	page := c.getShard(region).Listings.StartStatement(query, new(SummaryCache))
 	for isDone := false; !isDone; {
 		require.NoError(c.t, c.repeatAfterMisses(func() (err error) {
 			isDone, err = page.RunStep(4096)

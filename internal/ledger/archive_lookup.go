@@ -14,48 +14,48 @@ import (
 //
 // The state machine finds only the links above the horizon and those of its evidence, so every replica finds the same. Any other
 // reader finds all, but may fail with an archive.Miss.
-func (l *Ledger) findCandidates(key historyKey) (err error) {
-	l.archivedItems = nil
-	if l.candidates, err = l.index.Find(key.IndexKey, l.candidates[:0]); err != nil || (l.archive.horizon == 0 && !l.evidence.isCollecting) {
+func (x *LookupIndex) findCandidates(key historyKey) (err error) {
+	x.archivedItems = nil
+	if x.candidates, err = x.keys.Find(key.IndexKey, x.candidates[:0]); err != nil || (x.history.archive.horizon == 0 && !x.evidence.isCollecting) {
 		return err
 	}
-	if l.evidence.isApplying {
-		l.dropCandidates(l.archive.horizon)
-		l.candidates = l.evidence.appendLinks(l.candidates, key)
+	if x.evidence.isApplying {
+		x.dropCandidates(x.history.archive.horizon)
+		x.candidates = x.evidence.appendLinks(x.candidates, key)
 		return nil
 	}
-	if l.dropCandidates(l.archive.deletedCount); l.archive.deletedCount > 0 {
-		l.archivedItems, err = l.findArchivedItems(key)
+	if x.dropCandidates(x.history.archive.deletedCount); x.history.archive.deletedCount > 0 {
+		x.archivedItems, err = x.findArchivedItems(key)
 	}
-	for _, item := range l.archivedItems {
-		l.candidates = append(l.candidates, item.link)
+	for _, item := range x.archivedItems {
+		x.candidates = append(x.candidates, item.link)
 	}
-	if err == nil && l.evidence.isCollecting {
-		err = l.collectCandidates(key)
+	if err == nil && x.evidence.isCollecting {
+		err = x.collectCandidates(key)
 	}
 	return err
 }
 
 // dropCandidates removes the candidates in the first segmentCount segments.
-func (l *Ledger) dropCandidates(segmentCount int) {
-	for count := len(l.candidates); count > 0 && l.candidates[count-1] <= l.countArchivedArrivals(segmentCount); count-- {
-		l.candidates = l.candidates[:count-1]
+func (x *LookupIndex) dropCandidates(segmentCount int) {
+	for count := len(x.candidates); count > 0 && x.candidates[count-1] <= x.history.countArchivedArrivals(segmentCount); count-- {
+		x.candidates = x.candidates[:count-1]
 	}
 }
 
 // findArchivedItems returns the postings of the deleted segments that may have key, newest first.
-func (l *Ledger) findArchivedItems(key historyKey) (items []evidenceItem, _ error) {
-	table := &l.archive.segmentTable
-	if l.retainedHolds.current != nil {
-		for _, item := range slices.Backward(l.retainedHolds.current) {
-			if item.link <= l.countArchivedArrivals(table.deletedCount) && item.hash == key.Hash {
+func (x *LookupIndex) findArchivedItems(key historyKey) (items []evidenceItem, _ error) {
+	table := &x.history.archive.segmentTable
+	if x.retainedHolds.current != nil {
+		for _, item := range slices.Backward(x.retainedHolds.current) {
+			if item.link <= x.history.countArchivedArrivals(table.deletedCount) && item.hash == key.Hash {
 				items = append(items, item)
 			}
 		}
 		return items, nil
 	}
-	numbers, err := l.listFilterHits(storage.IndexKey{Hash: key.Hash, Order: key.time})
-	if err == nil && key.time > l.archive.firstOrder && key.time <= getTimeOrder(table.getEnd(table.deletedCount).Clock) {
+	numbers, err := x.listFilterHits(storage.IndexKey{Hash: key.Hash, Order: key.time})
+	if err == nil && key.time > x.history.archive.firstOrder && key.time <= getTimeOrder(table.getEnd(table.deletedCount).Clock) {
 		// A segment indexes by time the IDs of its own period and of the one before.
 		var first int
 		first, err = table.findSegmentNumber(func(record *wire.Segment) bool { return getTimeOrder(record.Clock) >= key.time })
@@ -66,7 +66,7 @@ func (l *Ledger) findArchivedItems(key historyKey) (items []evidenceItem, _ erro
 	}
 	slices.Sort(numbers)
 	for _, number := range slices.Backward(slices.Compact(numbers)) {
-		found, loadErr := l.loadItemsOrAskPeer(int(number), key)
+		found, loadErr := x.loadItemsOrAskPeer(int(number), key)
 		for _, item := range found {
 			if !slices.ContainsFunc(items, func(other evidenceItem) bool { return bytes.Equal(other.record, item.record) }) {
 				items = append(items, item) // A peer's answers for two segments may overlap.
@@ -78,38 +78,38 @@ func (l *Ledger) findArchivedItems(key historyKey) (items []evidenceItem, _ erro
 }
 
 // listFilterHits returns the numbers of the deleted segments that the filter has for key.
-func (l *Ledger) listFilterHits(key storage.IndexKey) ([]uint64, error) {
-	if l.archive.cache == nil {
+func (x *LookupIndex) listFilterHits(key storage.IndexKey) ([]uint64, error) {
+	if x.history.archive.cache == nil {
 		return nil, errNoArchive
 	}
-	if !l.HasCompleteFilter() {
-		return nil, l.archive.cache.NewMiss(l.options.Shard)
+	if !x.HasCompleteFilter() {
+		return nil, x.history.archive.cache.NewMiss(x.shard)
 	}
-	numbers, err := l.filter.index.Find(storage.IndexKey{Hash: key.Hash & storedHashMask, Order: key.Order}, nil)
-	return slices.DeleteFunc(numbers, func(number uint64) bool { return number >= uint64(l.archive.deletedCount) }), err
+	numbers, err := x.filter.index.Find(storage.IndexKey{Hash: key.Hash & storedHashMask, Order: key.Order}, nil)
+	return slices.DeleteFunc(numbers, func(number uint64) bool { return number >= uint64(x.history.archive.deletedCount) }), err
 }
 
 // loadSegmentItems returns the postings that the index of a deleted segment has under hash, newest first.
-func (l *Ledger) loadSegmentItems(number int, hash uint64) ([]evidenceItem, error) {
-	links, err := l.searchSegment(number, hash)
+func (x *LookupIndex) loadSegmentItems(number int, hash uint64) ([]evidenceItem, error) {
+	links, err := x.searchSegment(number, hash)
 	if err != nil {
 		return nil, err
 	}
 	// An anchor may have the hash of a subtotal, whose value is no link.
-	return l.loadItems(hash, slices.DeleteFunc(links, func(target uint64) bool { return target == 0 }))
+	return x.loadItems(hash, slices.DeleteFunc(links, func(target uint64) bool { return target == 0 }))
 }
 
 // searchWindowEntries is the number of index entries per read of searchIndexPart.
 const searchWindowEntries = 2048
 
 // searchSegment returns the values that the index of a segment has under hash, in descending order.
-func (l *Ledger) searchSegment(number int, hash uint64) (values []uint64, _ error) {
-	searched, err := l.archive.readSegment(number)
+func (x *LookupIndex) searchSegment(number int, hash uint64) (values []uint64, _ error) {
+	searched, err := x.history.archive.readSegment(number)
 	if err != nil {
 		return nil, err
 	}
 	for first, count := uint64(0), searched.end.Objects.IndexEntryCount; first < count; first += indexPartEntries {
-		found, searchErr := searched.searchIndexPart(first, min(indexPartEntries, count-first), hash&storedHashMask)
+		found, searchErr := searchIndexPart(&searched, first, min(indexPartEntries, count-first), hash&storedHashMask)
 		values, err = append(values, found...), archive.SelectError(err, searchErr)
 	}
 	slices.Sort(values)
@@ -119,7 +119,7 @@ func (l *Ledger) searchSegment(number int, hash uint64) (values []uint64, _ erro
 
 // searchIndexPart searches count entries from the entry first on. Hashes are uniform, so it starts at the proportional position,
 // and widens its range until that encloses hash.
-func (s *segment) searchIndexPart(first, count, hash uint64) (values []uint64, _ error) {
+func searchIndexPart(s *segment, first, count, hash uint64) (values []uint64, _ error) {
 	position, _ := bits.Mul64(hash, count)
 	for radius := uint64(searchWindowEntries / 2); ; radius *= 2 {
 		start, end := position-min(position, radius), min(position+radius, count)

@@ -64,13 +64,13 @@ func (c *archivingCluster) archiveWritesOfEachKind() (writes []Write, results []
 
 func (c *archivingCluster) requireSameResults(writes []Write, expected []Result) {
 	c.t.Helper()
-	arrivalCount := c.getShard(us).GetArrivalCount()
+	arrivalCount := c.getShard(us).History.GetArrivalCount()
 	for index, write := range writes {
 		require.Equal(c.t, expected[index], c.requireResult(write), "retry of %s", write.PaymentName)
 		write.Amount++
 		require.Equal(c.t, Conflict, c.requireResult(write).Outcome, "conflict of %s", write.PaymentName)
 	}
-	require.Equal(c.t, arrivalCount, c.getShard(us).GetArrivalCount())
+	require.Equal(c.t, arrivalCount, c.getShard(us).History.GetArrivalCount())
 }
 
 func TestArchivedIDsAreDecidedOnce(t *testing.T) {
@@ -80,7 +80,7 @@ func TestArchivedIDsAreDecidedOnce(t *testing.T) {
 	c.restartReplica(us, c.getShard(us).GetShard())
 	c.requireSameResults(writes, results)
 	c.replaceReplica(us, c.getShard(us).GetShard())
-	require.False(t, c.getShard(us).HasCompleteFilter())
+	require.False(t, c.getShard(us).Index.HasCompleteFilter())
 	c.finishBackgroundWork(us)
 	c.requireSameResults(writes, results)
 }
@@ -111,7 +111,7 @@ func TestHoldOfAnotherRegionIsReadFromAPeerWhileTheStoreIsDown(t *testing.T) {
 	c.connectPeer()
 	var hold Hold
 	require.NoError(t, c.repeatAfterMisses(func() error {
-		_, err := c.getShard(us).FindHold([]byte(alice), eu, []byte("hold"), &hold)
+		_, err := c.getShard(us).Index.FindHold([]byte(alice), eu, []byte("hold"), &hold)
 		return err
 	}))
 	require.EqualValues(t, 3, hold.GetCaptured())
@@ -133,7 +133,7 @@ func TestTimeOrderedIDsStayOutOfTheFilter(t *testing.T) {
 		c.requireResult(newDeposit(name, 1))
 	}
 	c.archiveHistory(us)
-	objects := c.getShard(us).archive.getEnd(2).Objects
+	objects := c.getShard(us).History.archive.getEnd(2).Objects
 	require.Equal(t, []uint64{4, 1}, []uint64{objects.IndexEntryCount, objects.FilterKeyCount})
 }
 
@@ -157,12 +157,12 @@ func TestOpenHoldsSettleWhileTheStoreIsDown(t *testing.T) {
 	require.True(t, new(c.requireResult(newVoid(alice, "void", "voided"))).isConfirmed())
 	c.now += uint64(testHoldTimeout)
 	target := c.getShard(us)
-	entry, err := target.AppendDueExpiries(c.startEntry(), c.now, 10, target.GetArchiveProgress().Horizon)
+	entry, err := target.AppendDueExpiries(c.startEntry(), c.now, 10, target.History.GetArchiveProgress().Horizon)
 	require.NoError(t, err)
 	c.applyEntry(target, entry)
 	require.Zero(t, c.getAccount(us, alice).Held)
-	require.Empty(t, target.retainedHolds.byHash)
-	require.Empty(t, target.retainedHolds.hashByOffset)
+	require.Empty(t, target.Index.retainedHolds.byHash)
+	require.Empty(t, target.Index.retainedHolds.hashByOffset)
 
 	c.stores[us].IsDown = false
 	require.Equal(t, pb.Reason_hold_closed, c.requireResult(newCapture(alice, "late", names[0], 1, false)).Refusal)
@@ -174,10 +174,10 @@ func TestRestartKeepsOnlyRecentCatalogRecordsInMemory(t *testing.T) {
 		c.addDeposits(5)
 		c.archiveHistory(us)
 	}
-	require.Len(t, c.getShard(us).archive.recent, 2)
+	require.Len(t, c.getShard(us).History.archive.recent, 2)
 	c.restartReplica(us, c.getShard(us).GetShard())
-	require.Len(t, c.getShard(us).archive.recent, 2)
-	require.Empty(t, c.getShard(us).archive.older)
+	require.Len(t, c.getShard(us).History.archive.recent, 2)
+	require.Empty(t, c.getShard(us).History.archive.older)
 }
 
 // TestArchivedStatementTakesFewRoundTrips spreads an account over one segment per posting. An answer within 1 s may take 25 of 40 ms.
@@ -190,7 +190,7 @@ func TestArchivedStatementTakesFewRoundTrips(t *testing.T) {
 		c.replicate()
 		var added []postings.Record
 		require.NoError(t, c.repeatAfterMisses(func() (err error) {
-			added, err = target.ListPostings(key, uint64(len(sorted)+1), math.MaxInt32)
+			added, err = target.Index.ListPostings(key, uint64(len(sorted)+1), math.MaxInt32)
 			return err
 		}))
 		sorted = append(sorted, added...)
@@ -202,7 +202,7 @@ func TestArchivedStatementTakesFewRoundTrips(t *testing.T) {
 		first := random.IntN(len(sorted)-500) * min(attempt, 1)
 		period := sorted[first : first+200+random.IntN(len(sorted)-first-200)]
 		query := StatementQuery{
-			Account: key, PostingCount: target.GetPostingCount(key), Start: period[0].Timestamp, End: period[len(period)-1].Timestamp + 1,
+			Account: key, PostingCount: target.Accounts.GetPostingCount(key), Start: period[0].Timestamp, End: period[len(period)-1].Timestamp + 1,
 			Limit: 101, NewestFirst: attempt%2 == 1,
 		}
 		var opening, closing money.Sum

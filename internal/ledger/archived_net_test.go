@@ -16,12 +16,12 @@ import (
 func (c *archivingCluster) catchUpByNet() (origin, receiver *testShard) {
 	origin, receiver = &testShard{c.getShard(us).Ledger, c.t, c.getShard(us).scheduler}, &testShard{c.getShard(eu).Ledger, c.t, c.getShard(eu).scheduler}
 	c.applyCut(us)
-	receiver.stageNet(origin.buildNet(receiver.GetReceiveCursor(us).Offset), 1000)
+	receiver.stageNet(origin.buildNet(receiver.History.GetReceiveCursor(us).Offset), 1000)
 	c.applyCut(us)
-	c.applyEntry(c.getShard(eu), AppendReplicate(nil, us, origin.readBatch(receiver.GetReceiveCursor(us), origin.GetStreamEnd(us), math.MaxInt32)))
-	staged, _ := receiver.GetStagedNet(us)
-	c.applyEntry(c.getShard(eu), AppendCut(nil, &cut.Cut{Number: receiver.cut.Number + 1, Vector: cut.Vector{staged.Marker.Vector[us], c.now}}, testRegionCount))
-	require.Positive(c.t, receiver.GetMissingHistory(us).Size)
+	c.applyEntry(c.getShard(eu), AppendReplicate(nil, us, origin.readBatch(receiver.History.GetReceiveCursor(us), origin.History.GetStreamEnd(us), math.MaxInt32)))
+	staged, _ := receiver.History.GetStagedNet(us)
+	c.applyEntry(c.getShard(eu), AppendCut(nil, &cut.Cut{Number: receiver.History.cut.Number + 1, Vector: cut.Vector{staged.Marker.Vector[us], c.now}}, testRegionCount))
+	require.Positive(c.t, receiver.History.GetMissingHistory(us).Size)
 	return origin, receiver
 }
 
@@ -39,12 +39,12 @@ func TestReplicaWithoutAnImageReplaysArchivedNetChanges(t *testing.T) {
 	receiver.receiveBackfillBatch(origin, math.MaxInt32)
 	c.archiveHistory(eu)
 	target := c.getShard(eu)
-	require.Positive(t, target.origins[us].nets.file.GetStart())
+	require.Positive(t, target.History.origins[us].nets.file.GetStart())
 	expected := c.getAccount(eu, alice)
 
-	target.DiscardImage()
+	target.Files.DiscardImage()
 	var files []byte
-	target.SyncFiles(func(synced []byte, _ func()) { files = synced })
+	target.Files.SyncFiles(func(synced []byte, _ func()) { files = synced })
 	require.NoError(t, target.scheduler.RunAll())
 	var err error
 	target.Ledger, err = OpenWithoutReplay(target.options, target.EncodeState(), files, DamagedFiles{})
@@ -53,7 +53,7 @@ func TestReplicaWithoutAnImageReplaysArchivedNetChanges(t *testing.T) {
 	require.Equal(t, expected, c.getAccount(eu, alice))
 
 	// The period ends after the deposits of us and before those of eu.
-	key, end := c.getKey(eu, alice), origin.GetLatest(us)+1
-	page := c.readStatement(eu, StatementQuery{Account: key, PostingCount: target.GetPostingCount(key), Start: end, End: end, First: postings.SortKey{Timestamp: end}})
+	key, end := c.getKey(eu, alice), origin.History.GetLatest(us)+1
+	page := c.readStatement(eu, StatementQuery{Account: key, PostingCount: target.Accounts.GetPostingCount(key), Start: end, End: end, First: postings.SortKey{Timestamp: end}})
 	require.Equal(t, money.NewSum(150+50), page.Closing)
 }

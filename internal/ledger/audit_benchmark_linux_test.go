@@ -22,14 +22,14 @@ func BenchmarkAudit(b *testing.B) {
 	s := &benchmarkShard{b: b, now: uint64(time.Now().UnixNano())}
 	s.Ledger, err = Open(Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: &s.scheduler}, nil, nil)
 	require.NoError(b, err)
-	for s.CountAccounts() < *benchmarkAccountCount {
+	for s.Accounts.CountAccounts() < *benchmarkAccountCount {
 		s.applyPostings(s.newOpening)
 	}
 	timer := &stepTimer{durations: map[string][]time.Duration{}}
 	runAudit := func(task string, hasPostings bool) {
-		audit, postingCount := s.StartAudit(Snapshot{Cut: s.cut.Vector, Floor: s.GetArrivalCount()}), uint64(0)
+		audit, postingCount := s.Audits.StartAudit(Snapshot{Cut: s.History.cut.Vector, Floor: s.History.GetArrivalCount()}), uint64(0)
 		for result := (*wire.ShardAudit)(nil); result == nil; {
-			for ; hasPostings && 100*postingCount < audit.accountCount; postingCount += postingsPerEntry {
+			for ; hasPostings && 100*float64(postingCount) < audit.GetProgress()*float64(s.Accounts.CountAccounts()); postingCount += postingsPerEntry {
 				s.applyPostings(s.newPayment)
 			}
 			timer.timeStep(task, func() { result, err = audit.RunStep(AuditStepSize) })
@@ -40,11 +40,11 @@ func BenchmarkAudit(b *testing.B) {
 	for b.Loop() {
 		runAudit("update", false)
 		runAudit("idle", false)
-		for range 7 * s.CountAccounts() / 100 / postingsPerEntry {
+		for range 7 * s.Accounts.CountAccounts() / 100 / postingsPerEntry {
 			s.applyPostings(s.newPayment)
 		}
 		runAudit("loaded", true)
-		timer.timeStep("roofline", func() { runtime.KeepAlive(sumFirstWords(&s.accounts)) })
+		timer.timeStep("roofline", func() { runtime.KeepAlive(sumFirstWords(&s.Accounts)) })
 	}
 	delete(timer.durations, "update")
 	for task, durations := range timer.durations {
@@ -55,7 +55,7 @@ func BenchmarkAudit(b *testing.B) {
 		if task == "first" {
 			total *= time.Duration(b.N)
 		}
-		b.ReportMetric(float64(total)/float64(b.N*s.CountAccounts()), task+"-ns/account")
+		b.ReportMetric(float64(total)/float64(b.N*s.Accounts.CountAccounts()), task+"-ns/account")
 	}
 }
 

@@ -78,12 +78,36 @@ func sumPlainRows(words []uint64, rowWords int, cached []uint32, currency money.
 	return total, count
 }
 
-// addChunk adds the rowCount accounts from a.next on, which starts a chunk. It returns its cost, in the unit of AuditStepSize.
-func (a *Audit) addChunk(rowCount int) (cost int) {
-	table, owner, first := &a.ledger.accounts, a.next.owner, a.next.counter
-	if cost = rowCount; len(a.ledger.folds) > 0 {
+// hashCost is the cost of hashing one account, in units of reading one account's row.
+const hashCost = 8
+
+// balanceSummer sums and hashes the balances of a table for an audit, a chunk at a time.
+type balanceSummer struct {
+	table *accountTable
+	// corrections applies to the accounts with a posting after the first floor arrivals.
+	floor uint64
+	// corrections undoes the uncovered postings of accounts that are not yet visited.
+	corrections map[postings.AccountKey]money.Sum
+	// balanceSums is complete after finishRun.
+	balanceSums map[money.Currency]money.Sum
+	// runSum is the sum of the latest consecutive accounts in runCurrency, which balanceSums does not include yet.
+	runCurrency   money.Currency
+	runSum        money.Sum
+	accountCount  uint64
+	balanceDigest uint64
+}
+
+// newSummer returns a summer of a snapshot that covers the first floor arrivals.
+func (t *accountTable) newSummer(floor uint64) balanceSummer {
+	return balanceSummer{table: t, floor: floor, corrections: map[postings.AccountKey]money.Sum{}, balanceSums: map[money.Currency]money.Sum{}}
+}
+
+// addChunk adds the rowCount accounts from start on, which starts a chunk. It returns its cost, in units of reading one row.
+func (s *balanceSummer) addChunk(start accountIterator, rowCount int) (cost int) {
+	table, owner, first := s.table, start.owner, start.counter
+	if cost = rowCount; table.IsFolding() {
 		for index := range rowCount {
-			a.ledger.foldAccount(postings.NewAccountKey(owner, first+index))
+			s.table.foldAccount(postings.NewAccountKey(owner, first+index))
 		}
 		cost += rowCount * hashCost
 	}
@@ -94,14 +118,14 @@ func (a *Audit) addChunk(rowCount int) (cost int) {
 	cache := table.getDigestCache(owner, first/rowsPerChunk, rowCount)
 	var irregular [rowsPerChunk]uint16
 	currency := row(words).getCurrency()
-	total, irregularCount, floor := uint64(0), 0, min(a.snapshot.Floor, 1<<48-1)
+	total, irregularCount, floor := uint64(0), 0, min(s.floor, 1<<48-1)
 	for index := 0; index < rowCount; index++ {
 		sum, count := sumPlainRows(words[index*table.rowWords:], table.rowWords, cache.balances[index:], currency, floor)
 		if total, index = total+sum, index+count; index < rowCount {
 			irregular[irregularCount], irregularCount = uint16(index), irregularCount+1
 		}
 	}
-	a.addBalance(currency, money.Sum{Low: total})
+	s.addBalance(currency, money.Sum{Low: total})
 
 	touched := 0
 	for _, index := range irregular[:irregularCount] { // The cache misses of the IDs overlap.
@@ -109,29 +133,44 @@ func (a *Audit) addChunk(rowCount int) (cost int) {
 	}
 	runtime.KeepAlive(touched)
 	for _, index := range irregular[:irregularCount] {
-		a.addIrregularAccount(postings.NewAccountKey(owner, first+int(index)), cache)
+		s.addIrregularAccount(postings.NewAccountKey(owner, first+int(index)), cache)
 	}
-	a.accountCount, a.balanceDigest = a.accountCount+uint64(rowCount), a.balanceDigest+cache.digest
+	s.accountCount, s.balanceDigest = s.accountCount+uint64(rowCount), s.balanceDigest+cache.digest
 	return cost + irregularCount*hashCost
 }
 
 // addIrregularAccount adds an account's balance, and corrects its part of cache.digest: in the cache if the balance fits there.
-func (a *Audit) addIrregularAccount(key postings.AccountKey, cache *digestCache) {
-	account := a.ledger.accounts.getRow(key)
-	balance, currency := a.ledger.getBalance(key, account), account.getCurrency()
-	if uint64(account.getNewest()) > a.snapshot.Floor {
-		balance = balance.Add(a.corrections[key])
+func (s *balanceSummer) addIrregularAccount(key postings.AccountKey, cache *digestCache) {
+	account := s.table.getRow(key)
+	balance, currency := s.table.getBalance(key, account), account.getCurrency()
+	if uint64(account.getNewest()) > s.floor {
+		balance = balance.Add(s.corrections[key])
 	}
-	a.addBalance(currency, balance)
+	s.addBalance(currency, balance)
 	cached := &cache.balances[key.GetCounter()%rowsPerChunk]
 	if balance == (money.Sum{Low: uint64(*cached)}) {
 		return
 	}
-	idHash := xxhash.Sum64(a.ledger.accounts.getID(account))
+	idHash := xxhash.Sum64(s.table.getID(account))
 	change := hashBalance(idHash, currency, balance) - hashBalance(idHash, currency, money.Sum{Low: uint64(*cached)})
 	if balance.High == 0 && balance.Low <= math.MaxUint32 {
 		*cached, cache.digest = uint32(balance.Low), cache.digest+change
 	} else {
-		a.balanceDigest += change
+		s.balanceDigest += change
 	}
+}
+
+func (s *balanceSummer) addBalance(currency money.Currency, balance money.Sum) {
+	if currency != s.runCurrency {
+		s.finishRun()
+		s.runCurrency = currency
+	}
+	s.runSum = s.runSum.Add(balance)
+}
+
+func (s *balanceSummer) finishRun() {
+	if s.runCurrency != 0 {
+		s.balanceSums[s.runCurrency] = s.balanceSums[s.runCurrency].Add(s.runSum)
+	}
+	s.runSum = money.Sum{}
 }

@@ -21,31 +21,31 @@ func TestRepeatedAuditsReadEveryStoredBalance(t *testing.T) {
 		for range 200 {
 			owner := random.IntN(5)
 			if random.IntN(50) == 0 {
-				l.accounts.add(owner, []byte{byte(round), byte(random.Uint32()), byte(random.Uint32())}, currencies[random.IntN(2)])
+				l.Accounts.add(owner, []byte{byte(round), byte(random.Uint32()), byte(random.Uint32())}, currencies[random.IntN(2)])
 			}
-			key := postings.NewAccountKey(owner, l.accounts.counts[owner]-1-random.IntN(100))
-			set := l.accounts.setShare
+			key := postings.NewAccountKey(owner, l.Accounts.counts[owner]-1-random.IntN(100))
+			set := l.Accounts.setShare
 			if random.IntN(10) == 0 {
-				set = l.accounts.setHeld
+				set = l.Accounts.setHeld
 			}
-			set(key, l.accounts.getRow(key), random.IntN(2)*4, amounts[random.IntN(len(amounts))])
+			set(key, l.Accounts.getRow(key), random.IntN(2)*4, amounts[random.IntN(len(amounts))])
 		}
-		audit := l.StartAudit(Snapshot{})
+		audit := l.Audits.StartAudit(Snapshot{})
 		audit.accountCounts[0] -= random.IntN(10) // An audit at an earlier cut has fewer accounts than the cache.
 		var digest uint64
 		sums := map[money.Currency]money.Sum{}
 		for owner, count := range audit.accountCounts {
 			for counter := range count {
 				key := postings.NewAccountKey(owner, counter)
-				account := l.GetAccount(key)
+				account := l.Accounts.GetAccount(key)
 				balance := account.GetBalance()
 				sums[account.Currency] = sums[account.Currency].Add(balance)
-				digest += postings.MixHash(postings.MixHash(xxhash.Sum64(l.GetAccountID(key)), balance.Low), uint64(balance.High)<<16|uint64(account.Currency))
+				digest += postings.MixHash(postings.MixHash(xxhash.Sum64(l.Accounts.GetAccountID(key)), balance.Low), uint64(balance.High)<<16|uint64(account.Currency))
 			}
 		}
 		result, err := audit.RunStep(math.MaxInt)
 		require.NoError(t, err)
 		require.Equal(t, digest, result.BalanceDigest, "round %d", round)
-		require.Equal(t, sums, audit.balanceSums, "round %d", round)
+		require.Equal(t, sums, audit.balances.balanceSums, "round %d", round)
 	}
 }

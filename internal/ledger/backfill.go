@@ -18,17 +18,17 @@ type MissingHistory struct {
 
 // GetMissingHistory returns what the history of origin lacks. If it is complete, Size is 0 and both cursors are the
 // end of the stream.
-func (l *Ledger) GetMissingHistory(origin int) MissingHistory {
-	log := &l.origins[origin]
+func (s *Store) GetMissingHistory(origin int) MissingHistory {
+	log := &s.origins[origin]
 	missing := MissingHistory{Size: log.getNettedSize(len(log.ranges)) - log.backfill.length, Timestamp: log.historyTimestamp}
 	missing.Start, missing.End = log.getMissing()
 	return missing
 }
 
 // FindIncompleteOrigin returns an origin whose history is incomplete, or false if all applied postings are in the history.
-func (l *Ledger) FindIncompleteOrigin() (int, bool) {
-	for origin := range l.origins {
-		if log := &l.origins[origin]; log.filledCount < len(log.ranges) {
+func (s *Store) FindIncompleteOrigin() (int, bool) {
+	for origin := range s.origins {
+		if log := &s.origins[origin]; log.filledCount < len(log.ranges) {
 			return origin, true
 		}
 	}
@@ -40,10 +40,10 @@ func AppendBackfill(entry []byte, origin int, batch stream.Batch) []byte {
 	return appendBatch(append(entry, commandBackfill), origin, batch)
 }
 
-// receiveBackfill adds the records that continue the first missing range to the history. Their net change has already
-// changed the accounts, and has added the postings that are not summable.
-func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
-	log := &l.origins[origin]
+// receiveBackfill adds the records that continue the first missing range to the history, and passes their postings to apply. Their
+// net change has already changed the accounts, and has added the postings that are not summable.
+func (s *Store) receiveBackfill(origin int, batch stream.Batch, apply func(record *postings.Record) error) error {
+	log := &s.origins[origin]
 	start, end := log.getMissing()
 	records := acceptBatch(start, batch)
 	next := start.Advance(records)
@@ -58,7 +58,7 @@ func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
 		count := 0
 		for count < applyBatchSize && len(records) > 0 {
 			payload, size := stream.SplitRecord(records)
-			if record := &l.recordBatch[count]; len(payload) >= postings.HeaderSize && (postings.IsMarker(payload) || postings.IsPadding(payload)) {
+			if record := &s.recordBatch[count]; len(payload) >= postings.HeaderSize && (postings.IsMarker(payload) || postings.IsPadding(payload)) {
 				if postings.IsMarker(payload) {
 					log.historyTimestamp = postings.GetTimestamp(payload)
 				}
@@ -69,7 +69,7 @@ func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
 			}
 			records, offset = records[size:], offset+uint64(size)
 		}
-		if err := l.visitPrefetched(l.recordBatch[:count], l.applyRecord); err != nil {
+		if err := s.accounts.visitPrefetched(s.recordBatch[:count], apply); err != nil {
 			return err
 		}
 	}
@@ -77,7 +77,7 @@ func (l *Ledger) receiveBackfill(origin int, batch stream.Batch) error {
 }
 
 // isBackfilled reports whether the effects of record came with a net change.
-func (l *Ledger) isBackfilled(record *postings.Record) bool {
-	_, isNetted := l.origins[record.Origin].findRange(record.Offset)
+func (s *Store) isBackfilled(record *postings.Record) bool {
+	_, isNetted := s.origins[record.Origin].findRange(record.Offset)
 	return isNetted
 }

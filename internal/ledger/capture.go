@@ -37,7 +37,7 @@ func (l *Ledger) checkSplitPayees(write *Write, hold *Hold) pb.Reason {
 		return pb.Reason_payee_mismatch
 	case len(write.Payees) == 0:
 		return pb.Reason_account_not_found
-	case !write.paysCurrency(l.GetCurrency(write.Account)):
+	case !write.paysCurrency(l.Accounts.GetCurrency(write.Account)):
 		return pb.Reason_currency_mismatch
 	default:
 		return pb.Reason_none

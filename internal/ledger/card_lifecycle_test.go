@@ -42,7 +42,7 @@ func newHeldCluster(t *testing.T) *testCluster {
 func (c *testCluster) requireHold(region int, expected string) {
 	c.t.Helper()
 	var hold Hold
-	found, err := c.getReplica(region, payer).FindHold([]byte(payer), us, []byte("hold"), &hold)
+	found, err := c.getReplica(region, payer).Index.FindHold([]byte(payer), us, []byte("hold"), &hold)
 	require.NoError(c.t, err)
 	require.True(c.t, found)
 	last := hold.Last.GetProgress()
@@ -69,7 +69,7 @@ func TestAdjustmentSetsTheTotalIncludingCaptures(t *testing.T) {
 	c.requireConfirmed(us, newAdjustment("close", 40, time.Hour))
 	c.requireOutcome(us, newAdjustment("reopen", 41, 0), pb.Reason_hold_closed)
 	c.requireBalance(us, payer, 960, 0)
-	require.Zero(t, c.getReplica(us, payer).CountOpenHolds())
+	require.Zero(t, c.getReplica(us, payer).Holds.CountOpenHolds())
 }
 
 func TestOnlyTheDrawnPartIsADebit(t *testing.T) {
@@ -85,7 +85,7 @@ func TestOnlyTheDrawnPartIsADebit(t *testing.T) {
 		unfunded.Refusal = pb.Reason_insufficient_funds
 		c.requireOutcome(us, unfunded, pb.Reason_insufficient_funds)
 		var refusal postings.Record
-		_, err := c.getReplica(us, payer).FindPayment([]byte(payer), us, []byte("unfunded"), &refusal)
+		_, err := c.getReplica(us, payer).Index.FindPayment([]byte(payer), us, []byte("unfunded"), &refusal)
 		require.NoError(t, err)
 		require.Equal(t, new(int64(1000)), refusal.GetAmountLimit())
 
@@ -108,7 +108,7 @@ func TestAdjustmentMovesTheDeadline(t *testing.T) {
 		c.replaceReplica(us, 0)
 		c.advanceAndExpire(2 * time.Second)
 		c.requireBalance(us, payer, 1000, 0)
-		require.Zero(t, c.getReplica(us, payer).CountOpenHolds())
+		require.Zero(t, c.getReplica(us, payer).Holds.CountOpenHolds())
 		c.requireOutcome(us, newAdjustment("late", 100, time.Hour), pb.Reason_hold_expired)
 	}
 }
@@ -219,7 +219,7 @@ func TestSummaryMayHideAnyPartOfAnAdjustedHold(t *testing.T) {
 				ends := c.getStreamLengths()
 				answered = append(answered, c.executeWrites(writes[end:]...)...)
 				c.restoreFromNets(c.sendAsNetsUntil(ends), 0)
-				require.Zero(t, c.getReplica(us, payer).CountOpenHolds())
+				require.Zero(t, c.getReplica(us, payer).Holds.CountOpenHolds())
 				c.requireBalance(us, payer, 980, 0)
 
 				for _, write := range answered {

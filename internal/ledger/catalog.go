@@ -227,8 +227,8 @@ func (t *segmentTable) prefetchLog(first, log int, offset, length uint64) error 
 }
 
 // DescribeSegment returns the objects of an uploaded segment.
-func (l *Ledger) DescribeSegment(number int) (archive.Segment, error) {
-	found, err := l.archive.readSegment(number)
+func (s *Store) DescribeSegment(number int) (archive.Segment, error) {
+	found, err := s.archive.readSegment(number)
 	if err != nil {
 		return archive.Segment{}, err
 	}
@@ -250,14 +250,14 @@ type StreamRange struct {
 }
 
 // LocateInStreams returns the longest StreamRange that archive.SectionStreams of an uploaded segment stores from offset on.
-func (l *Ledger) LocateInStreams(number int, offset uint64) (StreamRange, error) {
-	found, err := l.archive.readSegment(number)
-	for log := 0; log < l.countLogs() && err == nil; log++ {
-		if l.archive.getSection(log) != archive.SectionStreams {
+func (s *Store) LocateInStreams(number int, offset uint64) (StreamRange, error) {
+	found, err := s.archive.readSegment(number)
+	for log := 0; log < s.countLogs() && err == nil; log++ {
+		if s.archive.getSection(log) != archive.SectionStreams {
 			continue
 		}
 		if offset < found.getLogSize(log) {
-			located := l.locateLogOffset(log, getLogEnd(found.start, log)+offset)
+			located := s.locateLogOffset(log, getLogEnd(found.start, log)+offset)
 			located.Size = min(located.Size, found.getLogSize(log)-offset)
 			return located, nil
 		}
@@ -267,14 +267,14 @@ func (l *Ledger) LocateInStreams(number int, offset uint64) (StreamRange, error)
 }
 
 // locateLogOffset is the inverse of the mapping in Span.Read, for a stream log or a backfill log.
-func (l *Ledger) locateLogOffset(log int, offset uint64) StreamRange {
-	if log > len(l.origins) {
-		origin := (log - len(l.origins) - 1) / 2
-		ranges := l.origins[origin].ranges
+func (s *Store) locateLogOffset(log int, offset uint64) StreamRange {
+	if log > len(s.origins) {
+		origin := (log - len(s.origins) - 1) / 2
+		ranges := s.origins[origin].ranges
 		netted := &ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].getBackfillEnd() > offset })]
 		return StreamRange{origin, netted.start.Offset + offset - netted.backfillOffset, netted.getBackfillEnd() - offset}
 	}
-	source := &l.origins[log]
+	source := &s.origins[log]
 	ranges, end := source.ranges, source.end.Offset
 	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].start.Offset-ranges[index].backfillOffset > offset })
 	if offset += source.getNettedSize(index); index < len(ranges) {
@@ -282,3 +282,10 @@ func (l *Ledger) locateLogOffset(log int, offset uint64) StreamRange {
 	}
 	return StreamRange{log, offset, end - offset}
 }
+
+const (
+	// An index entry of a segment is 48 hash bits and then a link, or the index of a subtotal. A filter key is 48 hash bits and 48 of
+	// the time. Both are big-endian.
+	segmentEntrySize = 11
+	filterKeySize    = 12
+)

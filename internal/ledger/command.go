@@ -153,8 +153,8 @@ func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.
 // Apply executes the commands of one committed entry. After an error the Ledger must not be used.
 func (l *Ledger) Apply(entry []byte) error {
 	l.results, l.grants = l.results[:0], l.grants[:0]
-	l.evidence.isApplying = true
-	defer func() { l.evidence = evidence{} }()
+	l.Index.startApply()
+	defer l.Index.finishApply()
 	for reader := codec.NewReader(entry); reader.HasMore(); {
 		err := l.applyCommand(&reader)
 		if err == nil {
@@ -193,7 +193,7 @@ func (l *Ledger) applyWrites(reader *codec.Reader) error {
 	err := reader.Err()
 	l.prefetchWrites(l.writeBatch[:count])
 	for index := 0; index < count && err == nil; index++ {
-		if err = l.applyWrite(&l.writeBatch[index]); err == nil && len(l.advances.changed) > 0 {
+		if err = l.applyWrite(&l.writeBatch[index]); err == nil && len(l.Restores.advances.changed) > 0 {
 			err = l.repayAdvances()
 		}
 	}
@@ -206,9 +206,9 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
 	case commandAgreedTime:
-		l.expiry.applyAgreedTime(reader.ReadUint64())
+		l.Holds.expiry.applyAgreedTime(reader.ReadUint64())
 	case commandElapsedTime, commandLaggingTime:
-		l.applyElapsedTime(reader.ReadUint64(), command == commandLaggingTime)
+		l.Holds.expiry.applyElapsedTime(reader.ReadUint64(), command == commandLaggingTime, l.clock)
 	case commandVersion:
 		l.version = max(l.version, version.Number(reader.ReadUvarint(math.MaxUint32)))
 	case commandWrite:
@@ -231,36 +231,35 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandTrimCredits:
 		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
 	case commandReplicate:
-		if origin, batch := l.unpacker.ReadPackedBatch(reader, len(l.origins)); reader.Err() == nil {
-			return l.receivePostings(origin, batch)
+		if origin, batch := l.unpacker.ReadPackedBatch(reader, l.options.RegionCount); reader.Err() == nil {
+			return l.History.receivePostings(origin, batch)
 		}
 	case commandNet:
-		source := int(reader.ReadUvarint(uint64(len(l.origins) - 1)))
-		if origin, batch := readBatch(reader, len(l.origins)); reader.Err() == nil {
-			return l.receiveNet(origin, source, batch)
+		source := int(reader.ReadUvarint(uint64(l.options.RegionCount - 1)))
+		if origin, batch := readBatch(reader, l.options.RegionCount); reader.Err() == nil {
+			return l.History.receiveNet(origin, source, batch)
 		}
 	case commandBackfill:
-		if origin, batch := readBatch(reader, len(l.origins)); reader.Err() == nil {
-			return l.receiveBackfill(origin, batch)
+		if origin, batch := readBatch(reader, l.options.RegionCount); reader.Err() == nil {
+			return l.History.receiveBackfill(origin, batch, l.applyRecord)
 		}
 	case commandPeerOffset:
-		peer := &l.origins[reader.ReadUvarint(uint64(len(l.origins)-1))]
-		peer.peerOffset = max(peer.peerOffset, reader.ReadUvarint(math.MaxUint64))
+		l.History.raisePeerOffset(int(reader.ReadUvarint(uint64(l.options.RegionCount-1))), reader.ReadUvarint(math.MaxUint64))
 	case commandSeal:
 		if number := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
 			return l.applySeal(number)
 		}
 	case commandCatalog:
 		if objects := reader.ReadBytes(); reader.Err() == nil {
-			return l.archive.applyCatalog(objects)
+			return l.History.archive.applyCatalog(objects)
 		}
 	case commandHorizon:
-		l.archive.horizon = max(l.archive.horizon, int(reader.ReadUvarint(uint64(l.archive.countUploaded()))))
+		l.History.archive.horizon = max(l.History.archive.horizon, int(reader.ReadUvarint(uint64(l.History.archive.countUploaded()))))
 	case commandEvidence:
-		return l.applyEvidence(reader)
+		return l.Index.applyEvidence(reader)
 	case commandCut:
 		next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64(), NetEpoch: reader.ReadUvarint(math.MaxUint64)}
-		for origin := range l.origins {
+		for origin := range l.options.RegionCount {
 			next.Vector[origin] = reader.ReadUint64()
 		}
 		if reader.Err() == nil {

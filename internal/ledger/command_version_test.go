@@ -50,7 +50,7 @@ func applyLocalOnlyCommands(t *testing.T, number version.Number) (results []Resu
 		entryResults, _ := target.GetResults()
 		results = append(results, Result{Outcome: entryResults[0].Outcome, Refusal: entryResults[0].Refusal})
 	}
-	return results, target.GetStreamEnd(us)
+	return results, target.History.GetStreamEnd(us)
 }
 
 // The expected values are those of 72d9fb2. A replica that decided otherwise would diverge during an upgrade.

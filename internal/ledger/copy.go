@@ -4,15 +4,17 @@ package ledger
 const AccountMemorySize = 100
 
 // EstimateMemorySize returns the number of bytes of memory that another replica of the shard would need.
-func (l *Ledger) EstimateMemorySize() uint64 { return uint64(l.CountAccounts()) * AccountMemorySize }
+func (t *accountTable) EstimateMemorySize() uint64 {
+	return uint64(t.CountAccounts()) * AccountMemorySize
+}
 
 // IsFolding reports whether the account table still lacks a part of an applied net change.
-func (l *Ledger) IsFolding() bool { return len(l.folds) > 0 }
+func (t *accountTable) IsFolding() bool { return len(t.folds) > 0 }
 
 // RunShortReplayStep is RunBackgroundWork, in a step that fits the background budget, for a replica that is not current.
-func (l *Ledger) RunShortReplayStep() error {
-	if l.images.isLoading {
-		return l.continueImageLoad()
+func (f *Files) RunShortReplayStep() error {
+	if f.images.isLoading {
+		return f.continueImageLoad()
 	}
-	return l.replayArrivals(arrivalsPerStep / 16)
+	return f.replayArrivals(arrivalsPerStep / 16)
 }

@@ -58,49 +58,48 @@ func ParseFileName(name string) (shard int, kind FileKind, isShardFile bool) {
 
 // GetStreamFileName returns the name of the file with the stream of origin, less its netted ranges.
 func GetStreamFileName(shard, origin int) string {
-	closed := &Ledger{options: Options{Shard: shard}, origins: make([]originLog, origin+1)}
-	return closed.getFileName(closed.getLogName(origin))
+	return getLogFileName(shard, origin+1, origin)
 }
 
 // AppendFileRanges appends the parts of the shard's files that a checkpoint would refer to.
-func (l *Ledger) AppendFileRanges(ranges []storage.FileRange) []storage.FileRange {
-	for index := range l.countLogs() {
-		ranges = l.getLog(index).file.AppendRanges(ranges)
+func (f *Files) AppendFileRanges(ranges []storage.FileRange) []storage.FileRange {
+	for index := range f.history.countLogs() {
+		ranges = f.history.getLog(index).file.AppendRanges(ranges)
 	}
-	if l.images.currentFile != nil && !l.images.isLoading {
-		ranges = l.images.currentFile.AppendRanges(ranges)
+	if f.images.currentFile != nil && !f.images.isLoading {
+		ranges = f.images.currentFile.AppendRanges(ranges)
 	}
-	return l.filter.index.AppendRanges(l.index.AppendRanges(ranges))
+	return f.index.filter.index.AppendRanges(f.index.keys.AppendRanges(ranges))
 }
 
 // DiscardImage omits the current account image from later checkpoints. A new one is written after the next posting.
-func (l *Ledger) DiscardImage() {
-	if images := &l.images; images.current != nil {
+func (f *Files) DiscardImage() {
+	if images := &f.images; images.current != nil {
 		images.obsolete, images.minStart = append(images.obsolete, images.currentFile), images.current.Start+1
 		images.current, images.currentFile = nil, nil
 	}
 }
 
 // FindHistoryLog returns the history log in the file name, or nil.
-func (l *Ledger) FindHistoryLog(name string) *storage.Log {
-	if log := l.findLog(name); log != nil {
+func (s *Store) FindHistoryLog(name string) *storage.Log {
+	if log := s.findLog(name); log != nil {
 		return log.file
 	}
 	return nil
 }
 
-func (l *Ledger) findLog(name string) *historyLog {
-	for index := range l.countLogs() {
-		if name == l.getFileName(l.getLogName(index)) {
-			return l.getLog(index)
+func (s *Store) findLog(name string) *historyLog {
+	for index := range s.countLogs() {
+		if name == getLogFileName(s.shard, len(s.origins), index) {
+			return s.getLog(index)
 		}
 	}
 	return nil
 }
 
 // CopyBlocks is storage.Log.CopyBlocks for the history log in the file name. Any other name has no blocks.
-func (l *Ledger) CopyBlocks(name string, start, end int64) ([]byte, error) {
-	log := l.findLog(name)
+func (s *Store) CopyBlocks(name string, start, end int64) ([]byte, error) {
+	log := s.findLog(name)
 	if log == nil {
 		return nil, nil
 	}
@@ -118,9 +117,8 @@ func CopyClosedBlocks(options Options, files []byte, name string, start, end int
 	if err := stored.UnmarshalVT(files); err != nil {
 		return nil, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
 	}
-	closed := &Ledger{options: options, origins: make([]originLog, options.RegionCount)}
 	for index, log := range stored.Logs {
-		if name == closed.getFileName(closed.getLogName(index)) && !decodeLogFile(log).IsBlockDeleted(start) {
+		if name == getLogFileName(options.Shard, options.RegionCount, index) && !decodeLogFile(log).IsBlockDeleted(start) {
 			return storage.CopyClosedLogBlocks(options.FS, name, log.Length, start, end)
 		}
 	}

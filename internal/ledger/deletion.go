@@ -25,36 +25,36 @@ const (
 )
 
 // HasCompleteFilter reports whether the IDs of all deleted segments can be found. Until then the replica must not lead.
-func (l *Ledger) HasCompleteFilter() bool { return l.isFiltered(l.archive.deletedCount) }
+func (x *LookupIndex) HasCompleteFilter() bool { return x.isFiltered(x.history.archive.deletedCount) }
 
 // isFiltered reports whether the filter's runs have the keys of the first segmentCount segments.
-func (l *Ledger) isFiltered(segmentCount int) bool {
-	return l.filter.index.GetCoveredLimit() >= uint64(segmentCount)
+func (x *LookupIndex) isFiltered(segmentCount int) bool {
+	return x.filter.index.GetCoveredLimit() >= uint64(segmentCount)
 }
 
 // HasFilterStep reports whether RunFilterStep has work.
-func (l *Ledger) HasFilterStep() bool {
-	return !l.isFiltered(l.archive.horizon) && !l.filter.index.IsBusy()
+func (x *LookupIndex) HasFilterStep() bool {
+	return !x.isFiltered(x.history.archive.horizon) && !x.filter.index.IsBusy()
 }
 
 // RunFilterStep adds the next keys below the horizon to the filter. The error may be an archive.Miss.
-func (l *Ledger) RunFilterStep() error {
-	filter := &l.filter
+func (x *LookupIndex) RunFilterStep() error {
+	filter := &x.filter
 	if coveredCount := int(filter.index.GetCoveredLimit()); filter.segmentCount < coveredCount {
 		filter.segmentCount, filter.keyCount = coveredCount, 0
 	}
-	if filter.segmentCount == l.archive.horizon {
-		filter.index.FlushBelow(uint64(l.archive.horizon))
+	if filter.segmentCount == x.history.archive.horizon {
+		filter.index.FlushBelow(uint64(x.history.archive.horizon))
 		return nil
 	}
-	source, err := l.archive.readSegment(filter.segmentCount)
+	source, err := x.history.archive.readSegment(filter.segmentCount)
 	if err != nil {
 		return err
 	}
 	count := min(filterKeysPerStep, source.end.Objects.FilterKeyCount-filter.keyCount)
 	keys, err := source.readSection(archive.SectionFilterKeys, filter.keyCount*filterKeySize, int(count)*filterKeySize)
 	if archive.FindMiss(err) != nil {
-		return archive.SelectError(err, l.prefetchFilterKeys())
+		return archive.SelectError(err, x.prefetchFilterKeys())
 	} else if err != nil {
 		return err
 	}
@@ -67,88 +67,92 @@ func (l *Ledger) RunFilterStep() error {
 	return nil
 }
 
-func (l *Ledger) prefetchFilterKeys() error {
-	offset, remainingSize := l.filter.keyCount*filterKeySize, uint64(filterPrefetchSize)
-	for number := l.filter.segmentCount; number < min(l.archive.horizon, l.filter.segmentCount+filterPrefetchCount); number++ {
-		source, err := l.archive.readSegment(number)
+func (x *LookupIndex) prefetchFilterKeys() error {
+	offset, remainingSize := x.filter.keyCount*filterKeySize, uint64(filterPrefetchSize)
+	for number := x.filter.segmentCount; number < min(x.history.archive.horizon, x.filter.segmentCount+filterPrefetchCount); number++ {
+		source, err := x.history.archive.readSegment(number)
 		if err != nil {
 			return err
 		}
 		size := min(remainingSize, source.end.Objects.FilterKeyCount*filterKeySize-offset)
-		l.archive.cache.Prefetch(source.getLocation().SelectSection(archive.SectionFilterKeys), offset, size)
+		x.history.archive.cache.Prefetch(source.getLocation().SelectSection(archive.SectionFilterKeys), offset, size)
 		offset, remainingSize = 0, remainingSize-size
 	}
 	return nil
 }
 
 // countImagedArrivals returns the number of arrivals that an image includes which can be sent to a new replica.
-func (l *Ledger) countImagedArrivals() uint64 {
-	if l.images.current.GetChecksum() == 0 {
+func (f *Files) countImagedArrivals() uint64 {
+	if f.images.current.GetChecksum() == 0 {
 		return 0
 	}
-	return l.images.current.Start
+	return f.images.current.Start
 }
 
 // imageBytesPerAccount approximates the size of an image.
 const imageBytesPerAccount = 32
 
 // isImaged reports whether the image includes the postings and the net changes of the first segmentCount segments.
-func (l *Ledger) isImaged(segmentCount int) bool {
-	for origin := range l.origins {
+func (f *Files) isImaged(segmentCount int) bool {
+	for origin := range f.history.countOrigins() {
 		var imagedCount uint64
-		if l.countImagedArrivals() > 0 {
-			imagedCount = l.images.current.NetCounts[origin]
+		if f.countImagedArrivals() > 0 {
+			imagedCount = f.images.current.NetCounts[origin]
 		}
-		if ranges := l.origins[origin].ranges; imagedCount < uint64(len(ranges)) &&
-			ranges[imagedCount].netOffset < getLogEnd(l.archive.getEnd(segmentCount), len(l.origins)+2+2*origin) {
+		if f.history.hasArchivedNet(origin, imagedCount, segmentCount) {
 			return false
 		}
 	}
-	return l.countArchivedArrivals(segmentCount) <= l.countImagedArrivals()
+	return f.history.countArchivedArrivals(segmentCount) <= f.countImagedArrivals()
 }
 
 // isImageNeededForDeletion reports whether a new image would free more history than it writes.
-func (l *Ledger) isImageNeededForDeletion() bool {
-	return l.archive.horizon > 0 && !l.isImaged(l.archive.horizon) && l.replayed > l.images.current.GetStart() && (!l.isImaged(l.archive.deletedCount) ||
-		l.GetSizeAfter(l.archive.deletedCount)-l.GetSizeAfter(l.archive.horizon) >= imageBytesPerAccount*uint64(l.CountAccounts()+l.openHolds.Len()))
+func (f *Files) isImageNeededForDeletion() bool {
+	return f.history.archive.horizon > 0 && !f.isImaged(f.history.archive.horizon) && f.replayed > f.images.current.GetStart() && (!f.isImaged(f.history.archive.deletedCount) ||
+		f.history.GetSizeAfter(f.history.archive.deletedCount)-f.history.GetSizeAfter(f.history.archive.horizon) >= imageBytesPerAccount*uint64(f.accounts.CountAccounts()+f.holds.openHolds.Len()))
 }
 
 // DeleteSegments deletes the segments below the horizon that the image and the filter cover, and returns their number. The next
 // checkpoint frees their disk space.
-func (l *Ledger) DeleteSegments() int {
-	count := l.archive.deletedCount
-	for !l.isBasePinned && count < l.archive.horizon && l.isFiltered(count+1) && l.isImaged(count+1) && l.countArchivedArrivals(count+1) <= l.replayed {
+func (f *Files) DeleteSegments() int {
+	count := f.history.archive.deletedCount
+	for !f.isBasePinned && count < f.history.archive.horizon && f.index.isFiltered(count+1) && f.isImaged(count+1) && f.history.countArchivedArrivals(count+1) <= f.replayed {
 		count++
 	}
-	addedCount := count - l.archive.deletedCount
+	addedCount := count - f.history.archive.deletedCount
 	if addedCount > 0 {
-		l.setDeletedCount(count)
+		f.setDeletedCount(count)
 	}
 	return addedCount
 }
 
-func (l *Ledger) setDeletedCount(count int) {
-	l.archive.deletedCount = count
-	l.archive.dropRecords(count)
-	for index := range l.countLogs() {
-		log := l.getLog(index)
-		log.deletedLength = getLogEnd(l.archive.getEnd(count), index)
+func (f *Files) setDeletedCount(count int) {
+	f.history.deletePrefixes(count)
+	f.index.keys.DropRunsBelow(f.history.countArchivedArrivals(count) + 1)
+}
+
+// deletePrefixes makes the logs read their parts in the first count segments from the archive.
+func (s *Store) deletePrefixes(count int) {
+	s.archive.deletedCount = count
+	s.archive.dropRecords(count)
+	for index := range s.countLogs() {
+		log := s.getLog(index)
+		log.deletedLength = getLogEnd(s.archive.getEnd(count), index)
 		log.file.DeletePrefix(log.deletedLength)
 	}
-	l.index.DropRunsBelow(l.countArchivedArrivals(count) + 1)
 }
 
 // NeedsCheckpoint reports whether deleted history, or a merged run of the filter, still takes disk space.
-func (l *Ledger) NeedsCheckpoint() bool {
-	return l.archive.freedCount < l.archive.deletedCount || l.filter.index.HasObsoleteRuns()
+func (f *Files) NeedsCheckpoint() bool {
+	return f.history.archive.freedCount < f.history.archive.deletedCount || f.index.filter.index.HasObsoleteRuns()
 }
 
 // freeDeletedHistory is called once a checkpoint with files is durable.
-func (l *Ledger) freeDeletedHistory(files *wire.LedgerFiles) {
-	if int(files.DeletedSegmentCount) > l.archive.freedCount {
-		l.archive.freedCount = int(files.DeletedSegmentCount)
+func (s *Store) freeDeletedHistory(files *wire.LedgerFiles) {
+	if int(files.DeletedSegmentCount) > s.archive.freedCount {
+		s.archive.freedCount = int(files.DeletedSegmentCount)
 		for index, file := range files.Logs {
-			l.getLog(index).file.FreePrefix(file.Start)
+			s.getLog(index).file.FreePrefix(file.Start)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 // reduces rest.Payees to the unpaid ones.
 func (l *Ledger) prepareDetachedCompletion(rest *Write, partial *postings.Posting) (Result, error) {
 	var hold Hold
-	found, err := l.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
+	found, err := l.Index.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
 	if err != nil || !found || hold.IsPartial() {
 		return Result{Refusal: pb.Reason_hold_not_found}, err
 	}
@@ -19,7 +19,7 @@ func (l *Ledger) prepareDetachedCompletion(rest *Write, partial *postings.Postin
 		return Result{Refusal: pb.Reason_amount_exceeds_hold}, nil
 	}
 	next := last.GetNextAfterCapture(&whole)
-	isEnded, err := l.isEndedForReplay(&hold)
+	isEnded, err := l.Index.isEndedForReplay(&hold)
 	if isEnded {
 		next = postings.Progress{Drawn: whole.Amount}
 	}

@@ -61,49 +61,49 @@ func decodeItem(r *postings.Record, item *evidenceItem) error {
 }
 
 // readCandidate reads one of l.candidates.
-func (l *Ledger) readCandidate(candidate uint64, record *postings.Record) error {
-	items := l.archivedItems
-	if l.evidence.isApplying {
-		items = l.evidence.items
+func (x *LookupIndex) readCandidate(candidate uint64, record *postings.Record) error {
+	items := x.archivedItems
+	if x.evidence.isApplying {
+		items = x.evidence.items
 	}
 	if index := slices.IndexFunc(items, func(item evidenceItem) bool { return item.link == candidate }); index >= 0 {
 		return decodeItem(record, &items[index])
 	}
-	return l.readRecord(postings.Link(candidate), record)
+	return x.history.readRecord(postings.Link(candidate), record)
 }
 
 // readOwnPosting reads the posting at offset in this region's stream, and collects it if it is below the horizon.
-func (l *Ledger) readOwnPosting(offset uint64, record *postings.Record) (err error) {
-	items, item := l.retainedHolds.current, evidenceItem{Arrival: postings.Arrival{Origin: l.options.Region, Offset: offset}}
-	if l.evidence.isApplying {
-		items = l.evidence.items
+func (x *LookupIndex) readOwnPosting(offset uint64, record *postings.Record) (err error) {
+	items, item := x.retainedHolds.current, evidenceItem{Arrival: postings.Arrival{Origin: x.region, Offset: offset}}
+	if x.evidence.isApplying {
+		items = x.evidence.items
 	}
 	if index := slices.IndexFunc(items, func(other evidenceItem) bool { return other.Origin == item.Origin && other.Offset == offset }); index >= 0 {
 		item.record = items[index].record
-	} else if offset >= l.origins[item.Origin].length {
+	} else if offset >= x.history.getOwnLength() {
 		return fmt.Errorf("%w: there is no posting at offset %d", ErrInvariant, offset)
-	} else if item.record, err = l.readStreamRecord(item.Arrival); err != nil {
+	} else if item.record, err = x.history.readStreamRecord(item.Arrival); err != nil {
 		return err
 	}
-	if l.evidence.isCollecting && offset < l.GetOwnStreamEnd(l.evidence.horizon) {
-		l.evidence.items = append(l.evidence.items, item)
+	if x.evidence.isCollecting && offset < x.history.GetOwnStreamEnd(x.evidence.horizon) {
+		x.evidence.items = append(x.evidence.items, item)
 	}
 	return decodeItem(record, &item)
 }
 
-func (l *Ledger) readStreamRecord(position postings.Arrival) ([]byte, error) {
-	records, err := l.readStreamRecords(position, typicalRecordSize)
+func (s *Store) readStreamRecord(position postings.Arrival) ([]byte, error) {
+	records, err := s.readStreamRecords(position, typicalRecordSize)
 	_, size := stream.SplitRecord(records)
 	return records[:size], err
 }
 
 // loadItems reads the postings at links, which are indexed under hash. It continues after a miss.
-func (l *Ledger) loadItems(hash uint64, links []uint64) (items []evidenceItem, missErr error) {
+func (x *LookupIndex) loadItems(hash uint64, links []uint64) (items []evidenceItem, missErr error) {
 	for _, target := range links {
 		item := evidenceItem{segmentEntry: segmentEntry{hash, target}}
 		var err error
-		if item.Arrival, err = l.readArrival(postings.Link(target)); err == nil {
-			item.record, err = l.readStreamRecord(item.Arrival)
+		if item.Arrival, err = x.history.readArrival(postings.Link(target)); err == nil {
+			item.record, err = x.history.readStreamRecord(item.Arrival)
 		}
 		if missErr = archive.SelectError(missErr, err); err == nil {
 			items = append(items, item)
@@ -113,31 +113,37 @@ func (l *Ledger) loadItems(hash uint64, links []uint64) (items []evidenceItem, m
 }
 
 // collectCandidates adds the local candidates of key that are below the horizon, and the archived ones, unless an earlier lookup has.
-func (l *Ledger) collectCandidates(key historyKey) error {
-	if len(l.candidates) == 0 || len(l.evidence.appendLinks(nil, key)) > 0 {
+func (x *LookupIndex) collectCandidates(key historyKey) error {
+	if len(x.candidates) == 0 || len(x.evidence.appendLinks(nil, key)) > 0 {
 		return nil
 	}
-	links := l.candidates[:len(l.candidates)-len(l.archivedItems)]
-	for len(links) > 0 && links[0] > l.countArchivedArrivals(l.evidence.horizon) {
+	links := x.candidates[:len(x.candidates)-len(x.archivedItems)]
+	for len(links) > 0 && links[0] > x.history.countArchivedArrivals(x.evidence.horizon) {
 		links = links[1:]
 	}
-	items, err := l.loadItems(key.Hash, links)
-	l.evidence.items = append(append(l.evidence.items, items...), l.archivedItems...)
+	items, err := x.loadItems(key.Hash, links)
+	x.evidence.items = append(append(x.evidence.items, items...), x.archivedItems...)
 	return err
 }
 
-// appendEvidence appends the command with the postings below horizon that lookUp finds, if there are any.
-func (l *Ledger) appendEvidence(entry []byte, horizon int, lookUp func() error) ([]byte, error) {
+// startApply restricts the lookups until finishApply to what every replica finds: the history above the horizon, and the evidence.
+func (x *LookupIndex) startApply() { x.evidence.isApplying = true }
+
+// finishApply discards the evidence of the entry.
+func (x *LookupIndex) finishApply() { x.evidence = evidence{} }
+
+// appendEvidence appends a command of the type command with the postings below horizon that lookUp finds, if there are any.
+func (x *LookupIndex) appendEvidence(entry []byte, command byte, horizon int, lookUp func() error) ([]byte, error) {
 	if horizon == 0 {
 		return entry, nil
 	}
-	l.evidence = evidence{isCollecting: true, horizon: horizon}
+	x.evidence = evidence{isCollecting: true, horizon: horizon}
 	err := lookUp()
-	items := l.evidence.items
-	if l.evidence = (evidence{}); err != nil || len(items) == 0 {
+	items := x.evidence.items
+	if x.evidence = (evidence{}); err != nil || len(items) == 0 {
 		return entry, err
 	}
-	entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, commandEvidence), uint64(horizon)), uint64(len(items)))
+	entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, command), uint64(horizon)), uint64(len(items)))
 	for _, item := range items {
 		entry = item.appendTo(entry)
 	}
@@ -145,17 +151,17 @@ func (l *Ledger) appendEvidence(entry []byte, horizon int, lookUp func() error) 
 }
 
 // applyEvidence replaces the evidence of the commands that follow in the entry.
-func (l *Ledger) applyEvidence(reader *codec.Reader) error {
-	if horizon := reader.ReadUvarint(math.MaxUint64); horizon == 0 || horizon != uint64(l.archive.horizon) {
-		return fmt.Errorf("%w: evidence is for horizon %d, but the horizon is %d", ErrInvariant, horizon, l.archive.horizon)
+func (x *LookupIndex) applyEvidence(reader *codec.Reader) error {
+	if horizon := reader.ReadUvarint(math.MaxUint64); horizon == 0 || horizon != uint64(x.history.archive.horizon) {
+		return fmt.Errorf("%w: evidence is for horizon %d, but the horizon is %d", ErrInvariant, horizon, x.history.archive.horizon)
 	}
-	l.evidence.items = nil
+	x.evidence.items = nil
 	for count := reader.ReadUvarint(math.MaxUint32); count > 0 && reader.Err() == nil; count-- {
 		item := readEvidenceItem(reader)
-		if item.Origin >= len(l.origins) {
+		if item.Origin >= x.history.countOrigins() {
 			reader.Fail()
 		}
-		l.evidence.items = append(l.evidence.items, item)
+		x.evidence.items = append(x.evidence.items, item)
 	}
 	return reader.Err()
 }
@@ -163,18 +169,18 @@ func (l *Ledger) applyEvidence(reader *codec.Reader) error {
 // CollectEvidence adds to write what AppendWrite must include of the history below horizon, the last one that was proposed. The
 // error may be an archive.Miss.
 func (l *Ledger) CollectEvidence(write *Write, horizon int) (err error) {
-	write.evidence, err = l.appendEvidence(nil, horizon, func() error { return l.lookUpWrite(write) })
+	write.evidence, err = l.Index.appendEvidence(nil, commandEvidence, horizon, func() error { return l.lookUpWrite(write) })
 	return err
 }
 
 // lookUpWrite makes every lookup that applyWrite or replayWrite may make for write.
 func (l *Ledger) lookUpWrite(write *Write) error {
-	idHash, region := shortenIDHash(hashAccountID(write.AccountID)), l.options.Region
-	err := l.findCandidates(newPaymentKey(idHash, region, &write.PaymentName))
+	idHash, region := hashID(write.AccountID), l.options.Region
+	err := l.Index.findCandidates(newPaymentKey(idHash, region, &write.PaymentName))
 	var relatedErr error
 	switch {
 	case write.Kind == postings.KindOpening && write.OpensFrozen:
-		relatedErr = l.findCandidates(newPaymentKey(idHash, region, &openingFreezeName))
+		relatedErr = l.Index.findCandidates(newPaymentKey(idHash, region, &openingFreezeName))
 	case write.Kind == postings.KindHold:
 		relatedErr = l.lookUpHold(write, []byte(write.PaymentName.String()))
 	case write.Kind.FollowsHold():
@@ -190,7 +196,7 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 			freezes = append(freezes, write.Answer.LiftedFreezes...)
 		}
 		for _, freeze := range freezes {
-			relatedErr = cmp.Or(relatedErr, l.findCandidates(newPaymentKey(idHash, freeze.Origin, new(postings.NewName([]byte(freeze.Name))))))
+			relatedErr = cmp.Or(relatedErr, l.Index.findCandidates(newPaymentKey(idHash, freeze.Origin, new(postings.NewName([]byte(freeze.Name))))))
 		}
 	}
 	return cmp.Or(err, relatedErr)
@@ -198,24 +204,24 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 
 func (l *Ledger) lookUpHold(write *Write, holdName []byte) error {
 	var hold Hold
-	found, err := l.FindHold(write.AccountID, l.options.Region, holdName, &hold)
+	found, err := l.Index.FindHold(write.AccountID, l.options.Region, holdName, &hold)
 	if write.Answer == nil {
 		return err
 	}
 	if found && err == nil {
-		_, err = l.isVoidedByRestore(&hold)
+		_, err = l.Index.isVoidedByRestore(&hold)
 	}
-	key, _ := l.accounts.find(write.AccountID)
+	key, _ := l.Accounts.FindAccount(write.AccountID)
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: key, Detail: postings.AppendVoidDetail(nil, string(holdName), 0)}
-	return cmp.Or(err, l.findCandidates(newExpiryKey(&sibling, l.options.Region)))
+	return cmp.Or(err, l.Index.findCandidates(newExpiryKey(&sibling, l.options.Region)))
 }
 
 func (l *Ledger) lookUpRefunds(refund Write) (err error) {
 	var exists bool
-	if refund.Account, exists = l.accounts.find(refund.AccountID); !exists {
+	if refund.Account, exists = l.Accounts.FindAccount(refund.AccountID); !exists {
 		return nil
 	}
-	if _, err = l.findLastFollowUp(&refund.Posting, l.options.Region, 0, new(postings.Record)); err == nil && l.replay != nil {
+	if _, err = l.Index.findLastFollowUp(&refund.Posting, l.options.Region, 0, new(postings.Record)); err == nil && l.Restores.replay != nil {
 		_, err = l.sumRefunds(&refund)
 	}
 	return err

@@ -52,19 +52,21 @@ func AppendTime(entry []byte, reading walltime.Reading) []byte {
 	return binary.LittleEndian.AppendUint64(append(AppendClock(entry, reading.Timestamp), command), value)
 }
 
-func (l *Ledger) getExpiryTime() cut.Timestamp { return cmp.Or(l.expiry.time, l.clock) }
+// getTime returns the expiry time. clock is the hybrid logical clock, here and below.
+func (c *expiryClock) getTime(clock cut.Timestamp) cut.Timestamp { return cmp.Or(c.time, clock) }
 
 // PredictExpiryTime returns the time by which an entry with reading would expire holds.
 func (l *Ledger) PredictExpiryTime(reading walltime.Reading) cut.Timestamp {
-	return cmp.Or(reading.Agreed, l.getExpiryTime()+uint64(reading.Elapsed))
+	return cmp.Or(reading.Agreed, l.Holds.expiry.getTime(l.clock)+uint64(reading.Elapsed))
 }
 
-func (l *Ledger) applyElapsedTime(elapsed uint64, mayLag bool) {
-	if l.expiry.mayLag = mayLag; l.expiry.pending == nil {
-		l.expiry.pending = new(wire.Postponement)
+// applyElapsedTime advances the clock in an entry without an agreed time.
+func (c *expiryClock) applyElapsedTime(elapsed uint64, mayLag bool, clock cut.Timestamp) {
+	if c.mayLag = mayLag; c.pending == nil {
+		c.pending = new(wire.Postponement)
 	}
-	if l.clock >= cut.MinWallTimestamp {
-		l.expiry.time = min(l.getExpiryTime()+elapsed, l.clock)
+	if clock >= cut.MinWallTimestamp {
+		c.time = min(c.getTime(clock)+elapsed, clock)
 	}
 }
 
@@ -117,20 +119,14 @@ func (c *expiryClock) observeHold(hold postings.OpenHold) {
 func (l *Ledger) restartLaggingHolds() (err error) {
 	var lagging []postings.OpenHold
 	oldest := l.clock
-	l.openHolds.Ascend(func(open postings.OpenHold) bool {
+	l.Holds.openHolds.Ascend(func(open postings.OpenHold) bool {
 		var hold Hold
-		if hold, err = l.readOwnHold(open.Offset); err == nil && !hold.GetProgress().HasAgreedDate {
+		if hold, err = l.Index.readOwnHold(open.Offset); err == nil && !hold.GetProgress().HasAgreedDate {
 			lagging, oldest = append(lagging, open), min(oldest, hold.Timestamp)
 		}
 		return err == nil
 	})
-	if len(lagging) > 0 {
-		l.expiry = expiryClock{time: oldest, pending: new(wire.Postponement)}
-	}
-	slices.SortFunc(lagging, func(a, b postings.OpenHold) int { return cmp.Compare(a.Offset, b.Offset) })
-	for _, open := range lagging {
-		l.expiry.observeHold(open)
-	}
+	l.Holds.expiry.restart(oldest, lagging)
 	return err
 }
 
@@ -149,17 +145,18 @@ func (c *expiryClock) getDelay(number int) uint64 {
 	return c.postponements[number-1].Delay
 }
 
-func (l *Ledger) isHoldDue(hold postings.OpenHold) bool {
-	return l.getExpiryTime() >= hold.Deadline+l.expiry.getDelay(l.expiry.findPostponement(hold))
+// getDeadline returns the deadline of hold after its postponement.
+func (c *expiryClock) getDeadline(hold postings.OpenHold) cut.Timestamp {
+	return hold.Deadline + c.getDelay(c.findPostponement(hold))
 }
 
 // AppendDueExpiries appends the commands to expire the holds of this region that are due at the expiry time now, at
 // most limit of them. Applying one has no result, and no effect if the hold has been closed meanwhile. horizon is
 // that of CollectEvidence. After an archive.Miss, the result has the expiries of the other holds.
 func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horizon int) (_ []byte, err error) {
-	l.visitDueHolds(now, limit, func(offset uint64) bool {
-		extended, lookupErr := l.appendEvidence(entry, horizon, func() error {
-			_, err := l.readOwnHold(offset)
+	l.Holds.visitDueHolds(now, l.clock, limit, func(offset uint64) bool {
+		extended, lookupErr := l.Index.appendEvidence(entry, commandEvidence, horizon, func() error {
+			_, err := l.Index.readOwnHold(offset)
 			return err
 		})
 		if lookupErr == nil {
@@ -172,18 +169,18 @@ func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horiz
 }
 
 // visitDueHolds calls visit with the offsets of the holds that are due, until it has accepted limit of them.
-func (l *Ledger) visitDueHolds(now cut.Timestamp, limit int, visit func(offset uint64) (isAccepted bool)) {
-	for number := 0; number <= len(l.expiry.postponements) && limit > 0; number++ {
-		start, delay, hasVisited, skippedCount := &l.expiry.searchStarts[number], l.expiry.getDelay(number), false, 0
-		l.openHolds.AscendGreaterOrEqual(*start, func(hold postings.OpenHold) bool {
+func (s *Schedule) visitDueHolds(now, clock cut.Timestamp, limit int, visit func(offset uint64) (isAccepted bool)) {
+	for number := 0; number <= len(s.expiry.postponements) && limit > 0; number++ {
+		start, delay, hasVisited, skippedCount := &s.expiry.searchStarts[number], s.expiry.getDelay(number), false, 0
+		s.openHolds.AscendGreaterOrEqual(*start, func(hold postings.OpenHold) bool {
 			if hold.Deadline+delay > now {
 				return false
 			}
 			// The deadline of a later hold is above the hybrid logical clock.
-			if !hasVisited && hold.Deadline <= l.clock {
+			if !hasVisited && hold.Deadline <= clock {
 				*start = hold
 			}
-			if l.expiry.findPostponement(hold) != number {
+			if s.expiry.findPostponement(hold) != number {
 				skippedCount++
 			} else if hasVisited = true; visit(hold.Offset) {
 				limit--
@@ -197,7 +194,7 @@ func (l *Ledger) visitDueHolds(now cut.Timestamp, limit int, visit func(offset u
 
 // HasDueHold reports whether AppendDueExpiries has a hold to expire.
 func (l *Ledger) HasDueHold(now cut.Timestamp) (isDue bool) {
-	l.visitDueHolds(now, 1, func(uint64) bool {
+	l.Holds.visitDueHolds(now, l.clock, 1, func(uint64) bool {
 		isDue = true
 		return true
 	})
@@ -218,4 +215,15 @@ func decodeExpiryClock(state *wire.ExpiryClock) expiryClock {
 		decoded.addPostponement(postponement)
 	}
 	return decoded
+}
+
+// restart sets the clock back to oldest, with the holds in lagging as pending, unless there are none.
+func (c *expiryClock) restart(oldest cut.Timestamp, lagging []postings.OpenHold) {
+	if len(lagging) > 0 {
+		*c = expiryClock{time: oldest, pending: new(wire.Postponement)}
+	}
+	slices.SortFunc(lagging, func(a, b postings.OpenHold) int { return cmp.Compare(a.Offset, b.Offset) })
+	for _, open := range lagging {
+		c.observeHold(open)
+	}
 }

@@ -53,20 +53,20 @@ func TestHoldsNeverExpireEarlyWhenTheExpiryClockJumps(t *testing.T) {
 		}
 		c.applyReading(reading, 1+random.IntN(5))
 		target := c.getReplica(us, alice)
-		mostPostponements = max(mostPostponements, len(target.expiry.postponements))
+		mostPostponements = max(mostPostponements, len(target.Holds.expiry.postponements))
 		hasDueHold := false
 		for name, deadline := range deadlines {
 			var hold Hold
-			_, err := target.FindHold([]byte(alice), us, []byte(name), &hold)
+			_, err := target.Index.FindHold([]byte(alice), us, []byte(name), &hold)
 			if require.NoError(t, err); hold.Last.Kind == postings.KindExpiry {
 				require.GreaterOrEqual(t, trueTime, deadline, "hold %s", name)
 				delete(deadlines, name)
 			} else {
 				require.Less(t, trueTime, deadline+2*uint64(testHoldTimeout), "hold %s", name)
-				hasDueHold = hasDueHold || target.isHoldDue(hold.GetProgress().Hold)
+				hasDueHold = hasDueHold || target.PredictExpiryTime(walltime.Reading{}) >= target.Holds.expiry.getDeadline(hold.GetProgress().Hold)
 			}
 		}
-		require.Equal(t, hasDueHold, target.HasDueHold(target.getExpiryTime()), "step %d", step)
+		require.Equal(t, hasDueHold, target.HasDueHold(target.PredictExpiryTime(walltime.Reading{})), "step %d", step)
 		c.requireConfirmed(us, newHold(alice, fmt.Sprint(step), shop, 1))
 		deadlines[fmt.Sprint(step)] = trueTime + uint64(testHoldTimeout)
 	}
@@ -86,9 +86,9 @@ func TestManyPostponedHoldsDoNotBlockALaterOne(t *testing.T) {
 	for range 4 {
 		c.applyReading(walltime.Reading{Agreed: c.now + uint64(time.Second)}, 10)
 	}
-	require.Equal(t, postponedCount, c.getReplica(us, alice).CountOpenHolds())
+	require.Equal(t, postponedCount, c.getReplica(us, alice).Holds.CountOpenHolds())
 	c.applyReading(walltime.Reading{Agreed: c.now + uint64(testHoldTimeout)}, postponedCount)
-	require.Zero(t, c.getReplica(us, alice).CountOpenHolds())
+	require.Zero(t, c.getReplica(us, alice).Holds.CountOpenHolds())
 }
 
 func TestRestoreKeepsHoldsFromExpiringEarly(t *testing.T) {
@@ -112,7 +112,7 @@ func TestRestoreKeepsHoldsFromExpiringEarly(t *testing.T) {
 			c.requireOutcome(us, newCapture(alice, "c1", "due", 1, true), pb.Reason_hold_expired)
 			c.requireConfirmed(us, newCapture(alice, "c2", "lagging", 1, true))
 			c.applyReading(walltime.Reading{Agreed: holdTime + uint64(testHoldTimeout+2*time.Second)}, 10)
-			require.Zero(t, c.getReplica(us, alice).CountOpenHolds())
+			require.Zero(t, c.getReplica(us, alice).Holds.CountOpenHolds())
 		})
 	}
 }

@@ -9,11 +9,11 @@ import (
 
 // ReadStream returns at most sizeLimit bytes of the stream of origin from offset, which need not be a record boundary.
 // It returns none past the end, or where the history is still missing.
-func (l *Ledger) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, error) {
-	if offset >= l.GetReceiveCursor(origin).Offset {
+func (s *Store) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, error) {
+	if offset >= s.GetReceiveCursor(origin).Offset {
 		return nil, nil
 	}
-	span := l.GetSpan(origin, offset)
+	span := s.GetSpan(origin, offset)
 	if offset < span.GetStart().Offset || offset >= span.GetEnd().Offset {
 		return nil, nil
 	}
@@ -22,8 +22,8 @@ func (l *Ledger) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, e
 
 // ReadNet returns at most sizeLimit bytes, from position, of the net change that stands for the missing history of origin at
 // offset. It returns false if that history is not missing.
-func (l *Ledger) ReadNet(origin int, offset, position uint64, sizeLimit int) ([]byte, bool, error) {
-	log := &l.origins[origin]
+func (s *Store) ReadNet(origin int, offset, position uint64, sizeLimit int) ([]byte, bool, error) {
+	log := &s.origins[origin]
 	index, isNetted := log.findRange(offset)
 	if missing, _ := log.getMissing(); !isNetted || offset < missing.Offset {
 		return nil, false, nil

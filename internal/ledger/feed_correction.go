@@ -24,7 +24,7 @@ func (r *Rebuilder) postFeedCorrections() error {
 	}
 	for _, accountID := range slices.Sorted(maps.Keys(unlisted)) {
 		l := r.getShard(accountID)
-		key, found := l.FindAccount([]byte(accountID))
+		key, found := l.Accounts.FindAccount([]byte(accountID))
 		if !found {
 			return fmt.Errorf("%w: the payee %q of a debit is unknown", ErrInvariant, accountID)
 		}
@@ -43,7 +43,7 @@ func (l *Ledger) addUnlistedCredits(unlisted map[string]money.Sum) error {
 	addAmount := func(accountID []byte, amount int64) {
 		unlisted[string(accountID)] = unlisted[string(accountID)].AddAmount(amount)
 	}
-	span := l.GetSpan(l.options.Region, 0)
+	span := l.History.GetSpan(l.options.Region, 0)
 	for offset := uint64(0); offset < span.GetEnd().Offset; {
 		records, err := stream.ReadRecords(&span, offset, scanChunkSize)
 		if err != nil {
@@ -54,9 +54,9 @@ func (l *Ledger) addUnlistedCredits(unlisted map[string]money.Sum) error {
 			switch {
 			case posting.IsRefused() || posting.Kind == postings.KindHold:
 			case posting.Kind == postings.KindCredit:
-				addAmount(l.GetAccountID(posting.Account), posting.Amount)
+				addAmount(l.Accounts.GetAccountID(posting.Account), posting.Amount)
 			case posting.Kind == postings.KindGrant:
-				addAmount(l.GetAccountID(posting.Account), -posting.GetFeedCorrection())
+				addAmount(l.Accounts.GetAccountID(posting.Account), -posting.GetFeedCorrection())
 			default:
 				posting.VisitPayees(func(payeeID []byte, amount int64) { addAmount(payeeID, -amount) })
 			}

@@ -24,13 +24,13 @@ const (
 var fileTaskOrder = [...]fileTask{taskIndex, taskSync, taskIndex, taskImage, taskIndex, taskImageRemoval, taskIndex, taskFilter}
 
 // findFileTask returns the next task that can run a step, and the number of tasks before it that cannot.
-func (l *Ledger) findFileTask() (task fileTask, skippedCount int, found bool) {
+func (f *Files) findFileTask() (task fileTask, skippedCount int, found bool) {
 	isReady := [...]bool{
-		taskIndex: l.index.HasPendingStep(), taskFilter: l.filter.index.HasPendingStep(), taskSync: len(l.steps.syncs) > 0,
-		taskImage: l.canContinueImage(), taskImageRemoval: l.steps.imageRemover.HasPendingStep(),
+		taskIndex: f.index.keys.HasPendingStep(), taskFilter: f.index.filter.index.HasPendingStep(), taskSync: len(f.steps.syncs) > 0,
+		taskImage: f.canContinueImage(), taskImageRemoval: f.steps.imageRemover.HasPendingStep(),
 	}
 	for skippedCount := range fileTaskOrder {
-		if task := fileTaskOrder[(l.steps.stepCount+skippedCount)%len(fileTaskOrder)]; isReady[task] {
+		if task := fileTaskOrder[(f.steps.stepCount+skippedCount)%len(fileTaskOrder)]; isReady[task] {
 			return task, skippedCount, true
 		}
 	}
@@ -38,48 +38,48 @@ func (l *Ledger) findFileTask() (task fileTask, skippedCount int, found bool) {
 }
 
 // HasFileStep reports whether RunFileStep has work.
-func (l *Ledger) HasFileStep() bool {
-	_, _, found := l.findFileTask()
+func (f *Files) HasFileStep() bool {
+	_, _, found := f.findFileTask()
 	return found
 }
 
 // RunFileStep does or schedules one short step of the index, a checkpoint or an account image. See Options.IsPaced.
-func (l *Ledger) RunFileStep() error {
-	task, skippedCount, found := l.findFileTask()
+func (f *Files) RunFileStep() error {
+	task, skippedCount, found := f.findFileTask()
 	if !found {
 		return nil
 	}
-	switch l.steps.stepCount += skippedCount + 1; task {
+	switch f.steps.stepCount += skippedCount + 1; task {
 	case taskIndex:
-		l.index.StartStep()
+		f.index.keys.StartStep()
 	case taskFilter:
-		l.filter.index.StartStep()
+		f.index.filter.index.StartStep()
 	case taskSync:
-		l.steps.syncs[0]()
-		l.steps.syncs[0], l.steps.syncs = nil, l.steps.syncs[1:]
+		f.steps.syncs[0]()
+		f.steps.syncs[0], f.steps.syncs = nil, f.steps.syncs[1:]
 	case taskImage:
-		return l.continueImage()
+		return f.continueImage()
 	case taskImageRemoval:
-		l.steps.imageRemover.StartStep(l.options.FS, l.options.Scheduler, storage.LaneHistory)
+		f.steps.imageRemover.StartStep(f.options.FS, f.options.Scheduler, storage.LaneHistory)
 	}
 	return nil
 }
 
 // syncLog is log.Sync, but leaves any I/O of a paced ledger to RunFileStep.
-func (l *Ledger) syncLog(log *storage.Log, done func(storage.LogState)) {
-	if !l.options.IsPaced || !log.NeedsSync() {
+func (f *Files) syncLog(log *storage.Log, done func(storage.LogState)) {
+	if !f.options.IsPaced || !log.NeedsSync() {
 		log.Sync(done)
 		return
 	}
 	state := log.GetState() // A later sync covers it too.
-	l.steps.syncs = append(l.steps.syncs, func() { log.Sync(func(storage.LogState) { done(state) }) })
+	f.steps.syncs = append(f.steps.syncs, func() { log.Sync(func(storage.LogState) { done(state) }) })
 }
 
-func (l *Ledger) removeImage(image *storage.Log) {
-	if !l.options.IsPaced {
+func (f *Files) removeImage(image *storage.Log) {
+	if !f.options.IsPaced {
 		image.Remove()
 		return
 	}
 	image.Close()
-	l.steps.imageRemover.AddFiles(image.GetName())
+	f.steps.imageRemover.AddFiles(image.GetName())
 }

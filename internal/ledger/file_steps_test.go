@@ -13,11 +13,12 @@ import (
 
 func TestPacedCheckpointHasTheStateAtItsStart(t *testing.T) {
 	c := newFundedCluster(t)
+	c.getReplica(us, bob).options.IsPaced = true
+	c.restartReplica(us, c.getReplica(us, bob).GetShard())
 	target, depositCount := c.getReplica(us, bob), 0
-	target.Ledger.options.IsPaced = true
 	runSteps := func() {
-		for target.HasFileStep() {
-			require.NoError(t, target.RunFileStep())
+		for target.Files.HasFileStep() {
+			require.NoError(t, target.Files.RunFileStep())
 			require.NoError(t, target.scheduler.RunAll())
 		}
 	}
@@ -33,7 +34,7 @@ func TestPacedCheckpointHasTheStateAtItsStart(t *testing.T) {
 		runSteps()
 		state, expected := target.EncodeState(), c.getAccount(us, bob)
 		var files []byte
-		target.SyncFiles(func(synced []byte, release func()) {
+		target.Files.SyncFiles(func(synced []byte, release func()) {
 			files = synced
 			release()
 		})
@@ -42,8 +43,8 @@ func TestPacedCheckpointHasTheStateAtItsStart(t *testing.T) {
 		runSteps()
 		require.NotNil(t, files)
 		reopened := openTestReplica(t, target.options, target.disk.Clone(), state, files)
-		require.NotNil(t, reopened.images.current)
-		require.Equal(t, expected, reopened.GetAccount(c.getKey(us, bob)))
+		require.NotNil(t, reopened.Files.images.current)
+		require.Equal(t, expected, reopened.Accounts.GetAccount(c.getKey(us, bob)))
 	}
 	names, err := target.disk.List()
 	require.NoError(t, err)

@@ -34,10 +34,10 @@ func (c *testCluster) sendAsNets() [testShardCount]*Net {
 func (c *testCluster) sendAsNetsUntil(ends streamLengths) (nets [testShardCount]*Net) {
 	for shard, source := range c.replicas[us] {
 		target, budget := c.replicas[eu][shard], math.MaxInt
-		if ends[shard] == target.GetStreamEnd(us).Offset {
+		if ends[shard] == target.History.GetStreamEnd(us).Offset {
 			continue
 		}
-		builder, err := source.NewNetBuilder(us, target.GetStreamEnd(us).Offset, 16)
+		builder, err := source.NetChanges.NewNetBuilder(us, target.History.GetStreamEnd(us).Offset, 16)
 		require.NoError(c.t, err)
 		require.NoError(c.t, builder.MoveEnd(ends[shard]))
 		require.NoError(c.t, builder.RunStep(&budget))
@@ -49,10 +49,10 @@ func (c *testCluster) sendAsNetsUntil(ends streamLengths) (nets [testShardCount]
 	}
 	c.applyCut(us)
 	for shard, target := range c.replicas[eu] {
-		start := target.GetReceiveCursor(us)
+		start := target.History.GetReceiveCursor(us)
 		c.applyEntry(target, AppendReplicate(nil, us, stream.Batch{Start: start, Records: c.readStream(us, shard)[start.Offset:]}))
-		next := *target.GetCut()
-		next.Number, next.Vector[us] = next.Number+1, c.replicas[us][shard].GetCut().Vector[us]
+		next := *target.History.GetCut()
+		next.Number, next.Vector[us] = next.Number+1, c.replicas[us][shard].History.GetCut().Vector[us]
 		c.applyEntry(target, AppendCut(nil, &next, testRegionCount))
 	}
 	return nets
@@ -95,7 +95,7 @@ func (c *testCluster) restoreFromNets(nets [testShardCount]*Net, backfilledCount
 		batch := stream.Batch{Start: net.RangeStart, Records: c.readStream(us, shard)[net.RangeStart.Offset:net.RangeEnd.Offset]}
 		require.NoError(c.t, postings.ValidateRecords(batch.Records, testRegionCount))
 		c.applyEntry(c.replicas[eu][shard], AppendBackfill(nil, us, batch))
-		require.Zero(c.t, c.replicas[eu][shard].GetMissingHistory(us).Size)
+		require.Zero(c.t, c.replicas[eu][shard].History.GetMissingHistory(us).Size)
 	}
 	return repairs
 }
@@ -142,7 +142,7 @@ func TestFillerHasTheEffectOfTheLostRecords(t *testing.T) {
 		c.describeAccounts()
 		for _, accountID := range accountIDs {
 			for region := range testRegionCount {
-				records, err := c.getReplica(region, accountID).ListPostings(c.getKey(region, accountID), 1, 1000)
+				records, err := c.getReplica(region, accountID).Index.ListPostings(c.getKey(region, accountID), 1, 1000)
 				require.NoError(t, err)
 				var entrySum money.Sum
 				for _, record := range records {
@@ -189,9 +189,9 @@ func TestReplayedCaptureLeavesASummarizedHoldUnknown(t *testing.T) {
 
 	var hold Hold
 	source := c.getReplica(us, payer)
-	_, err := source.FindHold([]byte(payer), us, []byte("hold"), &hold)
+	_, err := source.Index.FindHold([]byte(payer), us, []byte("hold"), &hold)
 	require.NoError(t, err)
-	require.True(t, source.IsHoldStateUnknown(&hold))
+	require.True(t, source.Index.IsHoldStateUnknown(&hold))
 }
 
 func TestGapOfOnlyMarkersLeavesHoldsOpen(t *testing.T) {
@@ -205,8 +205,8 @@ func TestGapOfOnlyMarkersLeavesHoldsOpen(t *testing.T) {
 
 	var hold Hold
 	source := c.getReplica(us, payer)
-	_, err := source.FindHold([]byte(payer), us, []byte("hold"), &hold)
+	_, err := source.Index.FindHold([]byte(payer), us, []byte("hold"), &hold)
 	require.NoError(t, err)
-	require.False(t, source.IsHoldStateUnknown(&hold))
+	require.False(t, source.Index.IsHoldStateUnknown(&hold))
 	c.requireConfirmed(us, newCapture(payer, "capture", "hold", 50, false))
 }

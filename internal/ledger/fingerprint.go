@@ -17,7 +17,8 @@ const fingerprintWindowSize = 512
 // account table. Consecutive rounds take consecutive windows, so that all accounts are covered at a bounded cost per
 // call. Replicas that have applied the same entries return the same values.
 func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
-	window = uint32(round % uint64(slices.Max(l.accounts.counts[:])/fingerprintWindowSize+1))
+	counts := l.Accounts.getCounts()
+	window = uint32(round % uint64(slices.Max(counts[:])/fingerprintWindowSize+1))
 	state := l.buildState()
 	state.TimeMarks = nil
 	for _, origin := range state.Origins {
@@ -26,13 +27,13 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 	digest, buffer := xxhash.New(), wire.Marshal(state)
 	_, _ = digest.Write(buffer)
 	start := int(window) * fingerprintWindowSize
-	for owner, count := range l.accounts.counts {
+	for owner, count := range counts {
 		for counter := start; counter < min(count, start+fingerprintWindowSize); counter++ {
 			key := postings.NewAccountKey(owner, counter)
-			account := l.GetAccount(key)
-			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.accounts.getID(l.accounts.getRow(key))...),
+			account := l.Accounts.GetAccount(key)
+			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.Accounts.GetAccountID(key)...),
 				uint16(account.Currency))
-			for _, share := range account.Shares[:len(l.origins)] {
+			for _, share := range account.Shares[:l.options.RegionCount] {
 				buffer = postings.AppendSum(buffer, share)
 			}
 			if buffer = postings.AppendSum(buffer, account.Held); account.Frozen {

@@ -75,13 +75,13 @@ func (c *testCluster) getReplica(region int, accountID string) *testReplica {
 }
 
 func (c *testCluster) getKey(region int, accountID string) postings.AccountKey {
-	key, found := c.getReplica(region, accountID).FindAccount([]byte(accountID))
+	key, found := c.getReplica(region, accountID).Accounts.FindAccount([]byte(accountID))
 	require.True(c.t, found, "account %s in region %d", accountID, region)
 	return key
 }
 
 func (c *testCluster) getAccount(region int, accountID string) Account {
-	return c.getReplica(region, accountID).GetAccount(c.getKey(region, accountID))
+	return c.getReplica(region, accountID).Accounts.GetAccount(c.getKey(region, accountID))
 }
 
 func (c *testCluster) requireBalance(region int, accountID string, balance, held int64) {
@@ -109,16 +109,16 @@ func (c *testCluster) applyWrites(region int, writes ...Write) []Result {
 	for _, write := range writes {
 		for _, payee := range listNamedPayees(&write) {
 			target := c.getReplica(region, payee.To)
-			key, found := target.FindAccount([]byte(payee.To))
+			key, found := target.Accounts.FindAccount([]byte(payee.To))
 			if !found {
 				write.Payees = nil
 				break
 			}
-			write.Payees = append(write.Payees, Payee{Shard: target.options.Shard, Key: key, Currency: target.GetCurrency(key)})
+			write.Payees = append(write.Payees, Payee{Shard: target.options.Shard, Key: key, Currency: target.Accounts.GetCurrency(key)})
 		}
 		// The leader of an account's owner region proposes every write with this reason to fall back on.
 		write.Refusal = cmp.Or(write.Refusal, pb.Reason_account_not_found)
-		if _, found := payer.FindAccount(write.AccountID); found && write.LocalOnly && write.Answer == nil && c.version >= version.V4 {
+		if _, found := payer.Accounts.FindAccount(write.AccountID); found && write.LocalOnly && write.Answer == nil && c.version >= version.V4 {
 			write.Refusal = pb.Reason_rights_unavailable // No credit is pending here, so this is the leader's second proposal.
 		}
 		entry = AppendWrite(entry, &write)
@@ -178,11 +178,11 @@ func (c *testCluster) expireHolds(region, limit int) {
 
 // applyCut applies a cut that covers all of a region's postings, and the other region's last received cut.
 func (c *testCluster) applyCut(region int) cut.Vector {
-	next := *c.replicas[region][0].GetCut()
+	next := *c.replicas[region][0].History.GetCut()
 	next.Number++
 	for _, target := range c.replicas[region] {
 		c.now = max(c.now, target.GetClock())
-		next.Vector[1-region] = target.GetMarker(1 - region).Vector[1-region]
+		next.Vector[1-region] = target.History.GetMarker(1 - region).Vector[1-region]
 	}
 	entry := c.startEntry()
 	next.Vector[region], next.Clock = c.now, c.now
@@ -197,8 +197,8 @@ func (c *testCluster) replicate() {
 	for origin := range testRegionCount {
 		c.applyCut(origin)
 		for shard, target := range c.replicas[1-origin] {
-			start := target.GetReceiveCursor(origin)
-			span := c.replicas[origin][shard].GetSpan(origin, start.Offset)
+			start := target.History.GetReceiveCursor(origin)
+			span := c.replicas[origin][shard].History.GetSpan(origin, start.Offset)
 			records, err := stream.ReadRecords(&span, start.Offset, math.MaxInt32)
 			require.NoError(c.t, err)
 			require.NoError(c.t, postings.ValidateRecords(records, testRegionCount))
@@ -213,7 +213,7 @@ func (c *testCluster) restartReplica(region, shard int) {
 	old := c.replicas[region][shard]
 	var files []byte
 	state := old.EncodeState()
-	old.SyncFiles(func(synced []byte, _ func()) { files = synced })
+	old.Files.SyncFiles(func(synced []byte, _ func()) { files = synced })
 	require.NoError(c.t, old.scheduler.RunAll())
 	c.replicas[region][shard] = openTestReplica(c.t, old.options, old.disk.Clone(), state, files)
 }
@@ -223,17 +223,17 @@ func (c *testCluster) replaceReplica(region, shard int) {
 	old := c.replicas[region][shard]
 	state, fresh := old.EncodeState(), openTestReplica(c.t, old.options, memfs.New(), nil, nil)
 	for {
-		chunk, err := fresh.FindMissingHistory(state)
+		chunk, err := fresh.Files.FindMissingHistory(state)
 		if require.NoError(c.t, err); chunk == nil {
 			break
 		}
-		chunk.Data, err = old.ReadHistory(chunk, 1<<12)
+		chunk.Data, err = old.Files.ReadHistory(chunk, 1<<12)
 		require.NoError(c.t, err)
-		require.True(c.t, fresh.ExtendHistory(chunk))
+		require.True(c.t, fresh.Files.ExtendHistory(chunk))
 	}
 	require.NoError(c.t, fresh.RestoreState(state))
-	for !fresh.IsCurrent() {
-		require.NoError(c.t, fresh.RunBackgroundWork())
+	for !fresh.Files.IsCurrent() {
+		require.NoError(c.t, fresh.Files.RunBackgroundWork())
 	}
 	c.replicas[region][shard] = fresh
 }
@@ -243,7 +243,7 @@ func (c *testCluster) auditRegion(region int, vector cut.Vector) string {
 	var surplus money.Sum
 	var accountCount, paymentCount, balanceDigest, historyDigest uint64
 	for _, target := range c.replicas[region] {
-		audit := target.StartAudit(Snapshot{Cut: vector})
+		audit := target.Audits.StartAudit(Snapshot{Cut: vector})
 		result, err := audit.RunStep(10)
 		for result == nil && err == nil {
 			result, err = audit.RunStep(10)

@@ -20,7 +20,7 @@ func newFollowUpKey(followUp *postings.Posting, origin int, sequence uint64) his
 
 // findLastFollowUp reads into last the newest follow-up with the account and subject of sibling and a sequence number above
 // base, if there is one. It doubles the distance from base until one is missing, and then bisects.
-func (l *Ledger) findLastFollowUp(sibling *postings.Posting, origin int, base uint64, last *postings.Record) (bool, error) {
+func (x *LookupIndex) findLastFollowUp(sibling *postings.Posting, origin int, base uint64, last *postings.Record) (bool, error) {
 	var present, missing uint64
 	for missing != present+1 {
 		sequence := (present + missing) / 2
@@ -28,7 +28,7 @@ func (l *Ledger) findLastFollowUp(sibling *postings.Posting, origin int, base ui
 			sequence = max(1, 2*present)
 		}
 		var record postings.Record
-		found, err := l.findFollowUp(sibling, origin, base+sequence, &record)
+		found, err := x.findFollowUp(sibling, origin, base+sequence, &record)
 		switch {
 		case err != nil:
 			return false, err
@@ -41,8 +41,8 @@ func (l *Ledger) findLastFollowUp(sibling *postings.Posting, origin int, base ui
 	return present > 0, nil
 }
 
-func (l *Ledger) findFollowUp(sibling *postings.Posting, origin int, sequence uint64, record *postings.Record) (bool, error) {
-	found, err := l.findRecord(newFollowUpKey(sibling, origin, sequence), record, func() bool {
+func (x *LookupIndex) findFollowUp(sibling *postings.Posting, origin int, sequence uint64, record *postings.Record) (bool, error) {
+	found, err := x.findRecord(newFollowUpKey(sibling, origin, sequence), record, func() bool {
 		return record.Account == sibling.Account && record.Origin == origin && !record.IsRefused() &&
 			record.Kind.FollowsHold() == sibling.Kind.FollowsHold() && record.Kind != postings.KindCredit &&
 			bytes.Equal(record.GetSubject(), sibling.GetSubject()) && record.GetSequence() == sequence
@@ -56,12 +56,12 @@ func (l *Ledger) prepareRefund(write *Write, exists bool) (Result, error) {
 		return Result{Refusal: pb.Reason_payment_not_found}, nil
 	}
 	var last postings.Record
-	found, err := l.findLastFollowUp(&write.Posting, l.options.Region, 0, &last)
+	found, err := l.Index.findLastFollowUp(&write.Posting, l.options.Region, 0, &last)
 	progress := postings.Progress{Remaining: write.OriginalAmount}
 	if found {
 		progress = last.GetProgress()
 	}
-	if err == nil && l.replay != nil && (write.Answer != nil || last.IsPartial()) {
+	if err == nil && l.Restores.replay != nil && (write.Answer != nil || last.IsPartial()) {
 		progress, err = l.sumRefunds(write)
 	}
 	if err != nil || write.Amount > progress.Remaining {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -13,11 +14,11 @@ import (
 func (w *Write) RefuseAtFreezeLimit() { w.Derived = []byte{postings.RefusesAtLimitFormat} }
 
 // ListFreezes returns the freezes of an account that nothing has lifted, oldest first.
-func (l *Ledger) ListFreezes(key postings.AccountKey) (freezes []postings.Freeze, err error) {
-	if l.accounts.freezeRegisters[key].frozen {
-		freezes, err = l.listTimeOrderedFreezes(key)
+func (r *FreezeResolver) ListFreezes(key postings.AccountKey) (freezes []postings.Freeze, err error) {
+	if r.accounts.getFreezeRegister(key).frozen {
+		freezes, err = r.listTimeOrderedFreezes(key)
 	}
-	freezes = slices.Concat(freezes, postings.DecodeFreezeList(l.accounts.freezeLists[key]))
+	freezes = slices.Concat(freezes, r.accounts.getFreezeList(key))
 	slices.SortFunc(freezes, postings.CompareFreezes)
 	return freezes, err
 }
@@ -32,13 +33,13 @@ func (l *Ledger) prepareFreezeChange(write *Write, exists bool) (Result, error) 
 	var err error
 	switch write.Kind {
 	case postings.KindFreeze:
-		lifted = slices.DeleteFunc(postings.DecodeFreezeList(l.accounts.freezeLists[write.Account]),
+		lifted = slices.DeleteFunc(l.Accounts.getFreezeList(write.Account),
 			func(freeze postings.Freeze) bool { return freeze.Origin != l.options.Region })
 		if lifted = lifted[min(len(lifted), postings.MaxFreezesPerOrigin-1):]; len(lifted) > 0 && write.Derived[0] == postings.RefusesAtLimitFormat {
 			result.Refusal = pb.Reason_too_many_freezes
 		}
 	case postings.KindUnfreezeAll:
-		lifted, err = l.listFreezesOfVersion3(write.Account)
+		lifted, err = l.Freezes.listFreezesOfVersion3(write.Account)
 	default:
 		lifted, result.Refusal, err = l.selectFreeze(write)
 	}
@@ -48,7 +49,7 @@ func (l *Ledger) prepareFreezeChange(write *Write, exists bool) (Result, error) 
 
 // selectFreeze returns the one freeze that unfreeze lifts, or none if there is nothing left to lift, or a refusal.
 func (l *Ledger) selectFreeze(unfreeze *Write) ([]postings.Freeze, pb.Reason, error) {
-	freezes, err := l.ListFreezes(unfreeze.Account)
+	freezes, err := l.Freezes.ListFreezes(unfreeze.Account)
 	named, isNamed := unfreeze.GetNamedFreeze()
 	if isNamed {
 		freezes = slices.DeleteFunc(freezes, func(freeze postings.Freeze) bool { return freeze.Origin != named.Origin || freeze.Name != named.Name })
@@ -59,7 +60,7 @@ func (l *Ledger) selectFreeze(unfreeze *Write) ([]postings.Freeze, pb.Reason, er
 		return freezes, pb.Reason_none, err
 	}
 	var record postings.Record
-	found, err := l.FindPayment(unfreeze.AccountID, named.Origin, []byte(named.Name), &record)
+	found, err := l.Index.FindPayment(unfreeze.AccountID, named.Origin, []byte(named.Name), &record)
 	if !found || record.Kind != postings.KindFreeze || record.IsRefused() {
 		return nil, pb.Reason_freeze_not_found, err
 	}
@@ -68,8 +69,8 @@ func (l *Ledger) selectFreeze(unfreeze *Write) ([]postings.Freeze, pb.Reason, er
 
 // applyFreezeChange must be called once with each confirmed freeze and unfreeze, in causal order, after record has
 // become the newest posting of account.
-func (l *Ledger) applyFreezeChange(record *postings.Record, account row) error {
-	freezes, liftsUnlisted := postings.DecodeFreezeList(l.accounts.freezeLists[record.Account]), false
+func (r *FreezeResolver) applyFreezeChange(record *postings.Record, account row) error {
+	freezes, liftsUnlisted := r.accounts.getFreezeList(record.Account), false
 	for _, lifted := range record.GetLiftedFreezes() {
 		liftsUnlisted = liftsUnlisted || !slices.Contains(freezes, lifted)
 		freezes = slices.DeleteFunc(freezes, func(freeze postings.Freeze) bool { return freeze == lifted })
@@ -77,8 +78,8 @@ func (l *Ledger) applyFreezeChange(record *postings.Record, account row) error {
 	if record.Kind == postings.KindFreeze && !record.IsTimeOrderedFreeze() {
 		freezes = append(freezes, record.GetFreeze())
 	}
-	register, err := l.computeFreezeRegister(record, liftsUnlisted)
-	l.accounts.setFreezes(record.Account, account, register, freezes)
+	register, err := r.computeFreezeRegister(record, liftsUnlisted)
+	r.accounts.setFreezes(record.Account, account, register, freezes)
 	return err
 }
 
@@ -126,4 +127,19 @@ func (t *accountTable) loadImageFreezes(reader *codec.Reader, key postings.Accou
 		freezes, register.frozen = postings.DecodeFreezeList(reader.ReadBytes()), reader.ReadUint8() == 1
 	}
 	t.setFreezes(key, account, register, freezes)
+}
+
+// getFreezeList returns the freezes of an account that nothing has lifted, other than time-ordered ones, in their order of arrival.
+func (t *accountTable) getFreezeList(key postings.AccountKey) []postings.Freeze {
+	return postings.DecodeFreezeList(t.freezeLists[key])
+}
+
+// getFreezeRegister returns the zero value if the account has had no time-ordered freeze or unfreeze.
+func (t *accountTable) getFreezeRegister(key postings.AccountKey) freezeRegister {
+	return t.freezeRegisters[key]
+}
+
+// listFreezeRegisterKeys returns the accounts with a freezeRegister, in ascending order.
+func (t *accountTable) listFreezeRegisterKeys() []postings.AccountKey {
+	return slices.Sorted(maps.Keys(t.freezeRegisters))
 }

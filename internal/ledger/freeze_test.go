@@ -26,7 +26,7 @@ func (c *testCluster) applyTimeOrdered(region int, write Write) {
 	target := c.getReplica(region, alice)
 	c.applyEntry(target, append(write.AppendFields(append(c.startEntry(), commandWrite), false), 0, 0))
 	var record postings.Record
-	require.NoError(c.t, target.ReadArrival(target.GetArrivalCount()-1, &record))
+	require.NoError(c.t, target.History.ReadArrival(target.History.GetArrivalCount()-1, &record))
 	expected := postings.Posting{Kind: write.Kind, Timestamp: target.GetClock(), Account: c.getKey(region, alice), PaymentName: write.PaymentName}
 	require.Equal(c.t, expected.AppendTo(nil), record.AppendTo(nil))
 }
@@ -39,8 +39,8 @@ func (c *testCluster) visitRecoveredStates(check func(region int)) {
 	c.replicate()
 	writeImage := func(region, shard int) {
 		target := c.replicas[region][shard]
-		for target.images.current.GetStart() < target.GetArrivalCount() {
-			require.NoError(c.t, target.RunBackgroundWork())
+		for target.Files.images.current.GetStart() < target.History.GetArrivalCount() {
+			require.NoError(c.t, target.Files.RunBackgroundWork())
 			require.NoError(c.t, target.scheduler.RunAll())
 		}
 	}
@@ -55,7 +55,7 @@ func (c *testCluster) visitRecoveredStates(check func(region int)) {
 func (c *testCluster) requireFreezes(expectedNames ...string) {
 	c.t.Helper()
 	c.visitRecoveredStates(func(region int) {
-		freezes, err := c.getReplica(region, alice).ListFreezes(c.getKey(region, alice))
+		freezes, err := c.getReplica(region, alice).Freezes.ListFreezes(c.getKey(region, alice))
 		require.NoError(c.t, err)
 		var names []string
 		for _, freeze := range freezes {
@@ -164,7 +164,7 @@ func TestUnfreezeOfVersion3StillLiftsEarlierFreezesOfTheFirstRelease(t *testing.
 	c.applyTimeOrdered(us, newFreeze("latest"))
 	c.requireConfirmed(us, newFreeze("listed"), newUnfreezeAll("u"))
 	var record postings.Record
-	_, err := c.getReplica(us, alice).FindPayment([]byte(alice), us, []byte("u"), &record)
+	_, err := c.getReplica(us, alice).Index.FindPayment([]byte(alice), us, []byte("u"), &record)
 	require.NoError(t, err)
 	lifted := record.GetLiftedFreezes()
 	require.Len(t, lifted, 2)

@@ -8,7 +8,7 @@ var openingFreezeName = postings.NewName([]byte("opening-freeze"))
 // checkFrozenOpening is checkWrite for an opening with OpensFrozen. A refusal can precede an account's opening, so the
 // freeze's ID may be in use.
 func (l *Ledger) checkFrozenOpening(write *Write) (Result, error) {
-	if found, err := l.findNamedPayment(write.AccountID, l.options.Region, &openingFreezeName, new(postings.Record)); found || err != nil {
+	if found, err := l.Index.findNamedPayment(write.AccountID, l.options.Region, &openingFreezeName, new(postings.Record)); found || err != nil {
 		return Result{Outcome: Conflict}, err
 	}
 	return l.checkWrite(write, 0, false), nil

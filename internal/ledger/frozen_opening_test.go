@@ -22,7 +22,7 @@ func TestFrozenOpeningIsNeverSpendable(t *testing.T) {
 	c.replicate()
 	for region := range testRegionCount {
 		c.restartReplica(region, c.getReplica(region, alice).options.Shard)
-		postingList, err := c.getReplica(region, alice).ListPostings(c.getKey(region, alice), 1, 10)
+		postingList, err := c.getReplica(region, alice).Index.ListPostings(c.getKey(region, alice), 1, 10)
 		require.NoError(t, err)
 		require.Len(t, postingList, 2)
 		require.Equal(t, postingList[0].Timestamp, postingList[1].Timestamp, "a cut could separate the opening from its freeze")

@@ -54,7 +54,7 @@ func listSeedEntries() [][]byte {
 }
 
 func readSeedStream(t testing.TB) []byte {
-	span := openFuzzLedger(t, listSeedEntries()...).GetSpan(0, 0)
+	span := openFuzzLedger(t, listSeedEntries()...).History.GetSpan(0, 0)
 	records, err := stream.ReadRecords(&span, 0, 1<<20)
 	require.NoError(t, err)
 	return records
@@ -105,34 +105,34 @@ func FuzzReplicateRecords(f *testing.F) {
 		receiver, err := Open(newFuzzOptions(1), nil, nil)
 		require.NoError(t, err)
 		require.NoError(t, receiver.Apply(AppendReplicate(nil, 0, stream.Batch{Records: records})))
-		next := cut.Cut{Number: 1, Vector: receiver.GetMarker(0).Vector}
+		next := cut.Cut{Number: 1, Vector: receiver.History.GetMarker(0).Vector}
 		if receiver.Apply(AppendCut(nil, &next, fuzzRegionCount)) == nil {
-			require.Equal(t, next, *receiver.GetCut())
+			require.Equal(t, next, *receiver.History.GetCut())
 		}
 	})
 }
 
 func FuzzLoadImageBlock(f *testing.F) {
-	f.Add(openFuzzLedger(f).appendImageAccount(nil, 0))
+	f.Add(openFuzzLedger(f).Accounts.appendImageAccount(nil, 0))
 	f.Fuzz(func(t *testing.T, block []byte) {
 		loaded := openFuzzLedger(t)
-		if loaded.loadImageBlock(block) == nil {
-			loaded.accounts.rebuildKeys()
-			require.Equal(t, len(block) > 0, loaded.CountAccounts()+loaded.openHolds.Len() > 1)
+		if loaded.Files.loadImageBlock(block) == nil {
+			loaded.Accounts.rebuildKeys()
+			require.Equal(t, len(block) > 0, loaded.Accounts.CountAccounts()+loaded.Holds.openHolds.Len() > 1)
 		}
 	})
 }
 
 func FuzzOpenCheckpoint(f *testing.F) {
 	source := openFuzzLedger(f, listSeedEntries()...)
-	source.SyncFiles(func(files []byte, _ func()) { f.Add(source.EncodeState(), files) })
+	source.Files.SyncFiles(func(files []byte, _ func()) { f.Add(source.EncodeState(), files) })
 	require.NoError(f, source.options.Scheduler.(*memfs.Scheduler).RunAll())
 	f.Fuzz(func(t *testing.T, state, files []byte) {
 		options := newFuzzOptions(0)
 		options.FS = source.options.FS.(*memfs.FS).Clone()
 		if opened, err := Open(options, state, files); err == nil {
-			require.True(t, opened.IsCurrent())
-			missing, err := opened.FindMissingHistory(opened.EncodeState())
+			require.True(t, opened.Files.IsCurrent())
+			missing, err := opened.Files.FindMissingHistory(opened.EncodeState())
 			require.NoError(t, err)
 			require.Nil(t, missing)
 		}

@@ -97,16 +97,16 @@ func (l *Ledger) postHint(write *Write, exists bool) error {
 	return l.postWrite(write, Result{})
 }
 
-func (l *Ledger) applyHint(key postings.AccountKey, hint Hint) {
-	earlier, _ := l.accounts.findHint(key, hint.Region)
-	if cmp.Or(cmp.Compare(hint.timestamp, earlier.timestamp), cmp.Compare(hint.origin, earlier.origin)) >= 0 && hint.Region < len(l.origins) {
-		l.accounts.setHint(key, hint, hint.Deadline)
+func (t *accountTable) applyHint(key postings.AccountKey, hint Hint) {
+	earlier, _ := t.findHint(key, hint.Region)
+	if cmp.Or(cmp.Compare(hint.timestamp, earlier.timestamp), cmp.Compare(hint.origin, earlier.origin)) >= 0 && hint.Region < t.regionCount {
+		t.setHint(key, hint, hint.Deadline)
 	}
 }
 
 // spendHint counts a debit against its account's hint for the debit's origin.
-func (l *Ledger) spendHint(record *postings.Record) {
-	hints := l.accounts.hints[record.Account]
+func (t *accountTable) spendHint(record *postings.Record) {
+	hints := t.hints[record.Account]
 	for index := range hints {
 		if hint := &hints[index]; hint.Region == record.Origin && record.Timestamp > hint.timestamp {
 			hint.SpentAmount += min(max(0, -record.GetShareChange()), hint.Amount-hint.SpentAmount)
@@ -114,27 +114,27 @@ func (l *Ledger) spendHint(record *postings.Record) {
 	}
 }
 
-// expireHints drops the hints that have expired. One stays until the cut covers its timestamp for every origin, since it may have
-// replaced a hint that is yet to arrive.
-func (l *Ledger) expireHints() {
+// expireHints drops the hints that have expired at the time now. One stays until cutFloor, the lowest component of the cut, covers
+// its timestamp, since it may have replaced a hint that is yet to arrive.
+func (t *accountTable) expireHints(now, cutFloor cut.Timestamp, onExpiry func(key postings.AccountKey)) {
 	for range maxHintExpiriesPerCut {
-		next, found := l.accounts.hintExpiries.Min()
-		if !found || next.checkTime > l.clock {
+		next, found := t.hintExpiries.Min()
+		if !found || next.checkTime > now {
 			return
 		}
-		hint, _ := l.accounts.findHint(next.account, next.region)
-		if hint.timestamp <= slices.Min(l.cut.Vector[:len(l.origins)]) {
-			l.accounts.removeHint(next.account, next.region)
+		hint, _ := t.findHint(next.account, next.region)
+		if hint.timestamp <= cutFloor {
+			t.removeHint(next.account, next.region)
 		} else {
-			l.accounts.setHint(next.account, hint, l.clock+hintRetentionInterval)
+			t.setHint(next.account, hint, now+hintRetentionInterval)
 		}
 		if hint.checkTime == hint.Deadline {
-			l.notifyPlacementChange(next.account)
+			onExpiry(next.account)
 		}
 	}
 }
 
 // HasRoomForHint reports whether a hint for an account keeps the shard within MaxHintedAccounts.
-func (l *Ledger) HasRoomForHint(key postings.AccountKey) bool {
-	return len(l.accounts.hints) < MaxHintedAccounts || l.accounts.hints[key] != nil
+func (t *accountTable) HasRoomForHint(key postings.AccountKey) bool {
+	return len(t.hints) < MaxHintedAccounts || t.hints[key] != nil
 }

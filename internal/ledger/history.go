@@ -47,55 +47,55 @@ func (h *historyLog) append(data []byte) {
 
 // appendArrival encodes into the log's memory if it can. A copy right after the encoding defeats store forwarding, and so waits
 // for the cache misses of all earlier stores.
-func (l *Ledger) appendArrival(next *postings.Arrival) {
-	if log := &l.arrivals; log.file.GetLength() == log.length {
+func (s *Store) appendArrival(next *postings.Arrival) {
+	if log := &s.arrivals; log.file.GetLength() == log.length {
 		if buffer := log.file.TryExtend(postings.ArrivalSize); buffer != nil {
 			next.Encode((*[postings.ArrivalSize]byte)(buffer))
 			log.length += postings.ArrivalSize
 			return
 		}
 	}
-	l.arrivals.append(next.Encode(&l.arrivalBuffer))
+	s.arrivals.append(next.Encode(&s.arrivalBuffer))
 }
 
 // decodeArrival decodes the arrival target from the start of data.
-func (l *Ledger) decodeArrival(target postings.Link, data []byte) (postings.Arrival, error) {
+func (s *Store) decodeArrival(target postings.Link, data []byte) (postings.Arrival, error) {
 	location := binary.LittleEndian.Uint64(data[3:]) >> 16
 	decoded := postings.Arrival{
 		Previous: postings.Link(binary.LittleEndian.Uint64(data) & storage.MaxIndexValue),
 		Origin:   int(location & (1<<postings.OwnerBits - 1)),
 		Offset:   location >> postings.OwnerBits,
 	}
-	if decoded.Origin >= len(l.origins) || decoded.Previous >= target {
+	if decoded.Origin >= len(s.origins) || decoded.Previous >= target {
 		return postings.Arrival{}, fmt.Errorf("arrival %d is %+v: %w", target-1, decoded, storage.ErrCorrupt)
 	}
 	return decoded, nil
 }
 
 // GetArrivalCount returns the number of postings that the shard has applied.
-func (l *Ledger) GetArrivalCount() uint64 { return l.arrivals.length / postings.ArrivalSize }
+func (s *Store) GetArrivalCount() uint64 { return s.arrivals.length / postings.ArrivalSize }
 
-func (l *Ledger) readArrival(target postings.Link) (postings.Arrival, error) {
-	data, err := l.arrivals.Read(uint64(target-1)*postings.ArrivalSize, postings.ArrivalSize)
+func (s *Store) readArrival(target postings.Link) (postings.Arrival, error) {
+	data, err := s.arrivals.Read(uint64(target-1)*postings.ArrivalSize, postings.ArrivalSize)
 	if err != nil {
 		return postings.Arrival{}, err
 	}
-	return l.decodeArrival(target, data)
+	return s.decodeArrival(target, data)
 }
 
 // typicalRecordSize is enough to read most postings at the first attempt.
 const typicalRecordSize = 96
 
-func (l *Ledger) readRecord(target postings.Link, record *postings.Record) (err error) {
-	if record.Arrival, err = l.readArrival(target); err != nil {
+func (s *Store) readRecord(target postings.Link, record *postings.Record) (err error) {
+	if record.Arrival, err = s.readArrival(target); err != nil {
 		return err
 	}
-	return l.readPosting(record)
+	return s.readPosting(record)
 }
 
 // readPosting reads the posting at record.offset in the stream of record.origin.
-func (l *Ledger) readPosting(record *postings.Record) error {
-	records, err := l.readStreamRecords(record.Arrival, typicalRecordSize)
+func (s *Store) readPosting(record *postings.Record) error {
+	records, err := s.readStreamRecords(record.Arrival, typicalRecordSize)
 	if err != nil {
 		return err
 	}
@@ -103,15 +103,15 @@ func (l *Ledger) readPosting(record *postings.Record) error {
 }
 
 // readStreamRecords returns the stream record of first, and those after it that fit in sizeLimit bytes.
-func (l *Ledger) readStreamRecords(first postings.Arrival, sizeLimit int) ([]byte, error) {
-	log, offset := &l.origins[first.Origin], first.Offset&^netLogFlag
+func (s *Store) readStreamRecords(first postings.Arrival, sizeLimit int) ([]byte, error) {
+	log, offset := &s.origins[first.Origin], first.Offset&^netLogFlag
 	var source stream.Source = &log.nets
 	if offset == first.Offset {
-		l.span = log.getSpan(offset)
-		source = &l.span
+		s.span = log.getSpan(offset)
+		source = &s.span
 		// The records after a backfilled range arrived before it, and may have been deleted.
 		if index, isNetted := log.findRange(offset); isNetted {
-			l.span.Truncate(log.ranges[index].end)
+			s.span.Truncate(log.ranges[index].end)
 		}
 	}
 	if offset >= source.GetEnd().Offset {
@@ -153,25 +153,25 @@ func newAnchorKey(account postings.AccountKey, ordinal uint64) historyKey {
 }
 
 // indexRecord adds the keys under which record is looked up. account is nil for a refusal.
-func (l *Ledger) indexRecord(record *postings.Record, account row, self postings.Link) {
+func (x *LookupIndex) indexRecord(record *postings.Record, account row, self postings.Link) {
 	if record.Kind != postings.KindCredit {
 		var buffer [maxKeysPerRecord]historyKey
-		for _, key := range l.appendIndexKeys(buffer[:0], record, account) {
-			l.index.Insert(key.IndexKey, uint64(self))
+		for _, key := range x.appendIndexKeys(buffer[:0], record, account) {
+			x.keys.Insert(key.IndexKey, uint64(self))
 		}
 	}
 	if record.Ordinal%anchorInterval == 0 && account != nil {
-		l.index.Insert(newAnchorKey(record.Account, record.Ordinal).IndexKey, uint64(self))
+		x.keys.Insert(newAnchorKey(record.Account, record.Ordinal).IndexKey, uint64(self))
 	}
 }
 
 const maxKeysPerRecord = 2
 
 // appendIndexKeys appends the keys of record other than an anchor's.
-func (l *Ledger) appendIndexKeys(keys []historyKey, record *postings.Record, account row) []historyKey {
+func (x *LookupIndex) appendIndexKeys(keys []historyKey, record *postings.Record, account row) []historyKey {
 	switch {
 	case record.IsRefused():
-		keys = append(keys, newPaymentKey(shortenIDHash(hashAccountID(record.AccountID)), record.Origin, &record.PaymentName))
+		keys = append(keys, newPaymentKey(hashID(record.AccountID), record.Origin, &record.PaymentName))
 		return keys
 	case record.IsRequested():
 		keys = append(keys, newPaymentKey(account.getIDHash(), record.Origin, &record.PaymentName))
@@ -185,19 +185,19 @@ func (l *Ledger) appendIndexKeys(keys []historyKey, record *postings.Record, acc
 			keys = append(keys, newFollowUpKey(&write, record.Origin, write.GetSequence()))
 		}
 	}
-	if record.Kind == postings.KindExpiry && l.replay != nil {
+	if record.Kind == postings.KindExpiry && x.restores.replay != nil {
 		keys = append(keys, newExpiryKey(&record.Posting, record.Origin))
 	}
 	return keys
 }
 
 // findRecord reads into record the posting that is indexed under key and satisfies matches.
-func (l *Ledger) findRecord(key historyKey, record *postings.Record, matches func() bool) (postings.Link, error) {
-	if err := l.findCandidates(key); err != nil {
+func (x *LookupIndex) findRecord(key historyKey, record *postings.Record, matches func() bool) (postings.Link, error) {
+	if err := x.findCandidates(key); err != nil {
 		return 0, err
 	}
-	for _, candidate := range l.candidates {
-		if err := l.readCandidate(candidate, record); err != nil {
+	for _, candidate := range x.candidates {
+		if err := x.readCandidate(candidate, record); err != nil {
 			return 0, err
 		}
 		if err := record.UnwrapRecorded(); err != nil {
@@ -212,65 +212,65 @@ func (l *Ledger) findRecord(key historyKey, record *postings.Record, matches fun
 
 // FindPayment reads into record the outcome of the payment that origin decided under the given name on an account.
 // An empty name finds the account's opening.
-func (l *Ledger) FindPayment(accountID []byte, origin int, paymentName []byte, record *postings.Record) (bool, error) {
+func (x *LookupIndex) FindPayment(accountID []byte, origin int, paymentName []byte, record *postings.Record) (bool, error) {
 	name := postings.NewName(paymentName)
-	return l.findNamedPayment(accountID, origin, &name, record)
+	return x.findNamedPayment(accountID, origin, &name, record)
 }
 
-func (l *Ledger) findNamedPayment(accountID []byte, origin int, name *postings.Name, record *postings.Record) (bool, error) {
-	key := newPaymentKey(shortenIDHash(hashAccountID(accountID)), origin, name)
+func (x *LookupIndex) findNamedPayment(accountID []byte, origin int, name *postings.Name, record *postings.Record) (bool, error) {
+	key := newPaymentKey(hashID(accountID), origin, name)
 	matches := func() bool {
 		recordAccountID := record.AccountID
 		if !record.IsRefused() {
-			recordAccountID = l.accounts.getID(l.accounts.getRow(record.Account))
+			recordAccountID = x.accounts.GetAccountID(record.Account)
 		}
 		return record.IsRequested() && record.Origin == origin &&
 			record.PaymentName.IsEqual(name) && string(recordAccountID) == string(accountID)
 	}
-	found, err := l.findRecord(key, record, matches)
+	found, err := x.findRecord(key, record, matches)
 	// A hold that a replay has reopened has a later part, whatever the role of its first. So may a tombstone.
-	if found != 0 && (record.Role != 0 || (record.Kind == postings.KindHold && len(l.candidates) > 1)) {
-		err = l.mergeParts(key, record, matches)
+	if found != 0 && (record.Role != 0 || (record.Kind == postings.KindHold && len(x.candidates) > 1)) {
+		err = x.mergeParts(key, record, matches)
 	}
 	return found != 0 && err == nil, err
 }
 
 // ListPostings returns the postings of an account with ordinals from first, at most limit of them and oldest first.
-func (l *Ledger) ListPostings(key postings.AccountKey, first uint64, limit int) ([]postings.Record, error) {
-	last := min(first+uint64(limit)-1, l.GetPostingCount(key))
+func (x *LookupIndex) ListPostings(key postings.AccountKey, first uint64, limit int) ([]postings.Record, error) {
+	last := min(first+uint64(limit)-1, x.accounts.GetPostingCount(key))
 	if first > last {
 		return nil, nil
 	}
 	records := make([]postings.Record, last-first+1)
-	if err := l.visitPostings(key, first, last, func(ordinal uint64, record *postings.Record) { records[ordinal-first] = *record }); err != nil {
+	if err := x.visitPostings(key, first, last, func(ordinal uint64, record *postings.Record) { records[ordinal-first] = *record }); err != nil {
 		return nil, err
 	}
 	return records, nil
 }
 
 // visitPostings calls visit with the postings of an account from the ordinal last down to first, which is at least 1.
-func (l *Ledger) visitPostings(key postings.AccountKey, first, last uint64, visit func(ordinal uint64, record *postings.Record)) error {
+func (x *LookupIndex) visitPostings(key postings.AccountKey, first, last uint64, visit func(ordinal uint64, record *postings.Record)) error {
 	if last < first {
 		return nil
 	}
 	ordinal := last
-	next, missErr := l.findLink(key, ordinal)
-	for ; next == 0 && missErr == nil; next, missErr = l.findLink(key, ordinal) {
+	next, missErr := x.findLink(key, ordinal)
+	for ; next == 0 && missErr == nil; next, missErr = x.findLink(key, ordinal) {
 		if ordinal%anchorInterval == 0 {
 			return fmt.Errorf("index lacks posting %d of account %d: %w", ordinal, key, storage.ErrCorrupt)
 		}
-		ordinal = min(ordinal/subtotalInterval*subtotalInterval+subtotalInterval, l.GetPostingCount(key))
+		ordinal = min(ordinal/subtotalInterval*subtotalInterval+subtotalInterval, x.accounts.GetPostingCount(key))
 	}
 	// After a miss the walk continues at the next subtotal, so that the other postings are fetched at the same time.
 	for record := new(postings.Record); ordinal >= first && archive.IgnoreMiss(missErr) == nil; ordinal-- {
 		var err error
 		if next == 0 {
-			next, err = l.findLink(key, ordinal)
+			next, err = x.findLink(key, ordinal)
 		}
 		if next != 0 {
-			record.Arrival, err = l.readArrival(next)
+			record.Arrival, err = x.history.readArrival(next)
 			if next = record.Previous; err == nil && ordinal <= last {
-				err = l.readPosting(record)
+				err = x.history.readPosting(record)
 			}
 		}
 		if err != nil {
@@ -283,23 +283,23 @@ func (l *Ledger) visitPostings(key postings.AccountKey, first, last uint64, visi
 }
 
 // findLink returns the link of an account's posting, or 0 unless that is the newest, an anchor or has an archived subtotal.
-func (l *Ledger) findLink(key postings.AccountKey, ordinal uint64) (postings.Link, error) {
-	if ordinal == l.GetPostingCount(key) {
-		return l.accounts.getRow(key).getNewest(), nil
+func (x *LookupIndex) findLink(key postings.AccountKey, ordinal uint64) (postings.Link, error) {
+	if ordinal == x.accounts.GetPostingCount(key) {
+		return x.accounts.getRow(key).getNewest(), nil
 	}
 	if ordinal%subtotalInterval != 0 {
 		return 0, nil
 	}
-	if found, err := l.findArchivedSubtotal(key, ordinal); found.link != 0 || err != nil || ordinal%anchorInterval != 0 {
+	if found, err := x.findArchivedSubtotal(key, ordinal); found.link != 0 || err != nil || ordinal%anchorInterval != 0 {
 		return found.link, err
 	}
 	var record postings.Record
-	return l.findRecord(newAnchorKey(key, ordinal), &record, func() bool { return record.Account == key })
+	return x.findRecord(newAnchorKey(key, ordinal), &record, func() bool { return record.Account == key })
 }
 
-func (l *Ledger) countFileReads() (count int) {
-	for index := range l.countLogs() {
-		count += l.getLog(index).file.CountFileReads()
+func (s *Store) countFileReads() (count int) {
+	for index := range s.countLogs() {
+		count += s.getLog(index).file.CountFileReads()
 	}
 	return count
 }

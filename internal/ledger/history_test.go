@@ -18,14 +18,14 @@ func TestPostingsAreListedByOrdinalAfterRestarts(t *testing.T) {
 		for ordinal := int64(2); ordinal <= postingCount; ordinal++ {
 			c.requireConfirmed(us, newWrite(postings.KindDeposit, "us.a", fmt.Sprint(ordinal), ordinal, nil))
 			replica := c.getReplica(us, "us.a")
-			require.NoError(t, replica.RunBackgroundWork())
+			require.NoError(t, replica.Files.RunBackgroundWork())
 			require.NoError(t, replica.scheduler.RunAll())
 			if ordinal%restartInterval == 0 {
 				c.restartReplica(us, replica.options.Shard)
 			}
 		}
 		for ordinal := uint64(1); ordinal <= postingCount; ordinal++ {
-			records, err := c.getReplica(us, "us.a").ListPostings(c.getKey(us, "us.a"), ordinal, 1)
+			records, err := c.getReplica(us, "us.a").Index.ListPostings(c.getKey(us, "us.a"), ordinal, 1)
 			require.NoError(t, err)
 			require.EqualValues(t, ordinal, records[0].Amount)
 		}

@@ -23,7 +23,7 @@ func newOpenHolds() *btree.BTreeG[postings.OpenHold] {
 }
 
 // CountOpenHolds returns the number of this region's open holds.
-func (l *Ledger) CountOpenHolds() int { return l.openHolds.Len() }
+func (s *Schedule) CountOpenHolds() int { return s.openHolds.Len() }
 
 // Hold is a confirmed hold, and the posting that last changed it.
 type Hold struct {
@@ -61,24 +61,24 @@ func (h *Hold) getPayeeID() (payeeID []byte) {
 }
 
 // FindHold reads into hold the confirmed hold that origin made under the given name on an account.
-func (l *Ledger) FindHold(accountID []byte, origin int, holdName []byte, hold *Hold) (bool, error) {
-	l.selectRetainedHold(accountID, origin, holdName)
-	defer l.deselectRetainedHold()
-	found, err := l.FindPayment(accountID, origin, holdName, &hold.Record)
+func (x *LookupIndex) FindHold(accountID []byte, origin int, holdName []byte, hold *Hold) (bool, error) {
+	x.selectRetainedHold(accountID, origin, holdName)
+	defer x.deselectRetainedHold()
+	found, err := x.FindPayment(accountID, origin, holdName, &hold.Record)
 	if !found || hold.Kind != postings.KindHold || hold.IsRefused() {
 		return false, err
 	}
-	return true, l.loadLastChange(hold)
+	return true, x.loadLastChange(hold)
 }
 
-func (l *Ledger) loadLastChange(hold *Hold) error {
+func (x *LookupIndex) loadLastChange(hold *Hold) error {
 	var detail [1 + ids.MaxNameLength]byte
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName.String())}
 	if hold.Last = hold.Record; hold.Role == postings.RoleRecorded {
 		return nil // The restore has released it, whatever its surviving follow-ups say.
 	}
 	// After a restore, a part of a hold can be newer than its captures.
-	_, err := l.findLastFollowUp(&sibling, hold.Origin, hold.GetSequence(), &hold.Last)
+	_, err := x.findLastFollowUp(&sibling, hold.Origin, hold.GetSequence(), &hold.Last)
 	return err
 }
 
@@ -88,7 +88,7 @@ func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 	if result.isConfirmed() {
 		open := l.newOpenHold(write)
 		l.setProgress(&write.Posting, &postings.Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
-		l.expiry.observeHold(open)
+		l.Holds.expiry.observeHold(open)
 	}
 	return result
 }
@@ -96,7 +96,7 @@ func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 // prepareSettlement is checkWrite for an adjustment, capture or void. It also sets the write's Progress and payee.
 func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	var hold Hold
-	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+	found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 	options, _ := write.GetHoldOptions()
 	switch {
 	case err == nil && !found && options&postings.AllowMissing != 0:
@@ -107,13 +107,13 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	// The refusal hold_expired promises that the money is available again.
 	expired, err := l.expireIfDue(&hold)
 	if expired && err == nil {
-		err = l.loadLastChange(&hold)
+		err = l.Index.loadLastChange(&hold)
 	}
 	last := hold.Last.GetProgress()
 	switch {
 	case err != nil:
 		return Result{}, err
-	case options&postings.AllowExcess != 0 && !l.isEnded(&hold):
+	case options&postings.AllowExcess != 0 && !l.Index.isEnded(&hold):
 		return l.prepareCapture(write, &hold, &last), nil
 	case last.Remaining == 0 && hold.GetState() == pb.HoldState_expired:
 		return Result{Refusal: pb.Reason_hold_expired}, nil
@@ -131,20 +131,20 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 }
 
 // isEnded reports whether a void or a final capture has closed hold, or may have. Any other hold accepts a capture with AllowExcess.
-func (l *Ledger) isEnded(hold *Hold) bool {
+func (x *LookupIndex) isEnded(hold *Hold) bool {
 	last := &hold.Last
 	return last.GetProgress().Remaining == 0 &&
-		(last.Kind == postings.KindHold || last.Kind == postings.KindVoid || (last.Kind == postings.KindCapture && !last.KeepsHoldOpen()) || l.IsHoldStateUnknown(hold))
+		(last.Kind == postings.KindHold || last.Kind == postings.KindVoid || (last.Kind == postings.KindCapture && !last.KeepsHoldOpen()) || x.IsHoldStateUnknown(hold))
 }
 
 // readOwnHold returns the hold at offset in this region's stream. If an adjustment is there, the Record is that adjustment under
 // the hold's name, so an expiry needs no lookup of the hold, which a summary may hide.
-func (l *Ledger) readOwnHold(offset uint64) (hold Hold, err error) {
-	if !l.evidence.isApplying {
-		l.retainedHolds.current = decodeRetainedHold(l.retainedHolds.findByOffset(offset))
-		defer l.deselectRetainedHold()
+func (x *LookupIndex) readOwnHold(offset uint64) (hold Hold, err error) {
+	if !x.evidence.isApplying {
+		x.retainedHolds.current = decodeRetainedHold(x.retainedHolds.findByOffset(offset))
+		defer x.deselectRetainedHold()
 	}
-	if err := l.readOwnPosting(offset, &hold.Record); err != nil {
+	if err := x.readOwnPosting(offset, &hold.Record); err != nil {
 		return hold, err
 	}
 	if (hold.Kind != postings.KindHold && hold.Kind != postings.KindAdjustment) || hold.IsRefused() {
@@ -153,12 +153,12 @@ func (l *Ledger) readOwnHold(offset uint64) (hold Hold, err error) {
 	if hold.Kind == postings.KindAdjustment {
 		hold.PaymentName = postings.NewName(hold.GetRelatedName())
 	}
-	err = l.loadLastChange(&hold)
+	err = x.loadLastChange(&hold)
 	return hold, err
 }
 
 func (l *Ledger) applyExpire(offset uint64) error {
-	hold, err := l.readOwnHold(offset)
+	hold, err := l.Index.readOwnHold(offset)
 	if err == nil {
 		_, err = l.expireIfDue(&hold)
 	}
@@ -168,7 +168,7 @@ func (l *Ledger) applyExpire(offset uint64) error {
 // expireIfDue releases a hold of this region that is open at or after its deadline, and reports whether it did.
 func (l *Ledger) expireIfDue(hold *Hold) (bool, error) {
 	progress := hold.Last.GetProgress()
-	if progress.Remaining == 0 || !l.isHoldDue(progress.Hold) {
+	if progress.Remaining == 0 || l.Holds.expiry.getTime(l.clock) < l.Holds.expiry.getDeadline(progress.Hold) {
 		return false, nil
 	}
 	return true, l.expireHold(hold)

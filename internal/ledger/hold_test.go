@@ -37,10 +37,10 @@ func TestCapturesInParts(t *testing.T) {
 	c.replicate()
 	c.requireBalance(eu, alice, 90, 0)
 	c.requireBalance(eu, shop, 60, 0)
-	require.Zero(t, c.getReplica(us, alice).CountOpenHolds())
+	require.Zero(t, c.getReplica(us, alice).Holds.CountOpenHolds())
 
 	var hold Hold
-	found, err := c.getReplica(eu, alice).FindHold([]byte(alice), us, []byte("h"), &hold)
+	found, err := c.getReplica(eu, alice).Index.FindHold([]byte(alice), us, []byte("h"), &hold)
 	require.NoError(t, err)
 	require.True(t, found)
 	require.EqualValues(t, 30, hold.Last.GetProgress().Released)
@@ -88,18 +88,18 @@ func TestManyHoldsSurviveAFuzzyImageAndExpireInBatches(t *testing.T) {
 	}
 	c.applyWrites(us, holds...)
 	target := c.getReplica(us, bob)
-	require.NoError(t, target.RunBackgroundWork())
+	require.NoError(t, target.Files.RunBackgroundWork())
 	// The image has copied the first hold, and not yet the last.
 	c.requireConfirmed(us, newVoid(bob, "a", "0"), newVoid(bob, "b", fmt.Sprint(holdCount-1)), newHold(bob, "new", shop, 1))
-	for target.images.current == nil {
-		require.NoError(t, target.RunBackgroundWork())
+	for target.Files.images.current == nil {
+		require.NoError(t, target.Files.RunBackgroundWork())
 		require.NoError(t, target.scheduler.RunAll())
 	}
 	c.restartReplica(us, target.options.Shard)
 
 	target, c.now = c.getReplica(us, bob), c.now+cut.Timestamp(testHoldTimeout)
 	for remaining := holdCount - 1; remaining > 0; remaining -= batchSize {
-		require.Equal(t, remaining, target.CountOpenHolds())
+		require.Equal(t, remaining, target.Holds.CountOpenHolds())
 		c.requireBalance(us, bob, holdCount, int64(remaining))
 		c.expireHolds(us, batchSize)
 	}
@@ -119,14 +119,14 @@ func BenchmarkExpireHolds(b *testing.B) {
 		c.requireConfirmed(us, newOpening(bob, holdCount), newOpening(shop))
 		for batch := range slices.Chunk(make([]Write, holdCount), batchSize) {
 			for index := range batch {
-				batch[index] = newHold(bob, fmt.Sprint(target.CountOpenHolds()+index), shop, 1)
+				batch[index] = newHold(bob, fmt.Sprint(target.Holds.CountOpenHolds()+index), shop, 1)
 			}
 			c.applyWrites(us, batch...)
 			require.NoError(b, target.scheduler.RunAll())
 		}
 		c.now += cut.Timestamp(2 * testHoldTimeout)
 		b.StartTimer()
-		for target.CountOpenHolds() > 0 {
+		for target.Holds.CountOpenHolds() > 0 {
 			c.expireHolds(us, batchSize)
 			require.NoError(b, target.scheduler.RunAll())
 		}

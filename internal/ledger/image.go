@@ -43,8 +43,9 @@ type imageState struct {
 	netCounts []uint64
 	iterator  accountIterator
 	// nextHold is the first open hold to copy once all accounts are copied.
-	nextHold postings.OpenHold
-	syncing  bool
+	nextHold    postings.OpenHold
+	syncing     bool
+	blockBuffer []byte
 }
 
 const (
@@ -57,62 +58,59 @@ const (
 	maxUnwrittenImageBytes = 4 << 20
 )
 
-func (l *Ledger) getImageName(start uint64) string {
-	return l.getFileName(fmt.Sprintf("image-%d", start))
+func (f *Files) getImageName(start uint64) string {
+	return getFileName(f.options.Shard, fmt.Sprintf("image-%d", start))
 }
 
 // canContinueImage reports whether an image has a block to write. One is due once replay would take longer than loading it.
-func (l *Ledger) canContinueImage() bool {
-	images := &l.images
+func (f *Files) canContinueImage() bool {
+	images := &f.images
 	switch {
-	case !l.IsCurrent() || len(l.folds) > 0 || l.transfer != nil || (l.isBasePinned && l.archive.deletedCount > 0):
+	case !f.IsCurrent() || f.accounts.IsFolding() || f.transfer != nil || (f.isBasePinned && f.history.archive.deletedCount > 0):
 		return false
 	case images.file != nil:
 		return !images.syncing && images.file.CountUnwrittenBytes() <= maxUnwrittenImageBytes
 	}
-	interval := max(l.options.ImageArrivals, uint64(l.CountAccounts()+l.openHolds.Len()))
-	return (l.replayed-images.current.GetStart() >= interval || l.isImageNeededForDeletion()) && l.replayed >= images.minStart
+	interval := max(f.options.ImageArrivals, uint64(f.accounts.CountAccounts()+f.holds.openHolds.Len()))
+	return (f.replayed-images.current.GetStart() >= interval || f.isImageNeededForDeletion()) && f.replayed >= images.minStart
 }
 
 // continueImage writes the next block of an image, which it starts if necessary.
-func (l *Ledger) continueImage() error {
-	images := &l.images
+func (f *Files) continueImage() error {
+	images := &f.images
 	if images.file == nil {
-		file, err := l.openLog(l.getImageName(l.replayed), nil)
+		file, err := f.openLog(f.getImageName(f.replayed), nil)
 		if err != nil {
 			return err
 		}
-		images.file, images.start, images.iterator, images.nextHold = file, l.replayed, accountIterator{}, postings.OpenHold{}
+		images.file, images.start, images.iterator, images.nextHold = file, f.replayed, accountIterator{}, postings.OpenHold{}
 		images.digest.Reset()
-		images.netCounts = make([]uint64, len(l.origins))
-		for origin := range l.origins {
-			images.netCounts[origin] = uint64(l.origins[origin].queuedCount)
-		}
+		images.netCounts = f.history.listFoldCounts()
 	}
 
-	block := l.payloadBuffer[:0]
+	block := images.blockBuffer[:0]
 	block = append(block, make([]byte, imageBlockHeaderSize)...)
 	for count := 0; count < accountsPerStep; count++ {
-		key, found := images.iterator.takeNextKey(&l.accounts)
+		key, found := images.iterator.takeNextKey(f.accounts)
 		if !found {
-			block, images.syncing = l.appendImageHolds(block)
+			block, images.syncing = f.appendImageHolds(block)
 			break
 		}
-		block = l.appendImageAccount(block, key)
+		block = f.accounts.appendImageAccount(block, key)
 	}
 	binary.LittleEndian.PutUint32(block, uint32(len(block)-imageBlockHeaderSize))
 	images.file.Append(block)
 	_, _ = images.digest.Write(block)
-	l.payloadBuffer = block
+	images.blockBuffer = block
 	if images.syncing {
 		images.file.Sync(images.finishImage)
 	}
 	return nil
 }
 
-// abortImage drops an image that has not copied every account yet, since it must include a net change fully or not at all.
-func (s *imageState) abortImage() {
-	if s.file != nil && !s.syncing {
+// AbortImage drops an image that has not copied every account yet, since it must include a net change fully or not at all.
+func (f *Files) AbortImage() {
+	if s := &f.images; s.file != nil && !s.syncing {
 		s.file.Remove()
 		s.file = nil
 	}
@@ -134,33 +132,33 @@ func (s *imageState) replaceImage(image *wire.AccountImage, file *storage.Log) {
 	s.current, s.currentFile = image, file
 }
 
-func (l *Ledger) appendImageAccount(block []byte, key postings.AccountKey) []byte {
-	account := l.accounts.getRow(key)
-	block = codec.AppendBytes(append(block, byte(key.GetOwner())), l.accounts.getID(account))
+func (t *accountTable) appendImageAccount(block []byte, key postings.AccountKey) []byte {
+	account := t.getRow(key)
+	block = codec.AppendBytes(append(block, byte(key.GetOwner())), t.getID(account))
 	block = binary.AppendUvarint(block, uint64(account.getCurrency()))
 	block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(account.getNewest())), account.getPostingCount())
-	for region := range l.origins {
+	for region := range t.regionCount {
 		word := account[rowHeaderWords+region]
 		if block = binary.AppendUvarint(block, word); word == wideShare {
-			block = postings.AppendSum(block, l.accounts.getShare(key, account, region))
+			block = postings.AppendSum(block, t.getShare(key, account, region))
 		}
 	}
 	block = binary.AppendUvarint(block, account[2]/rowAnnotated)
-	for region := range l.origins {
+	for region := range t.regionCount {
 		if account.getHeldMask()&(1<<region) != 0 {
-			block = postings.AppendSum(block, l.accounts.getHeld(key, account, region))
+			block = postings.AppendSum(block, t.getHeld(key, account, region))
 		}
 	}
-	return l.accounts.appendImagePlacement(l.accounts.appendImageFreezes(block, key, account), key, account)
+	return t.appendImagePlacement(t.appendImageFreezes(block, key, account), key, account)
 }
 
 // appendImageHolds appends the next open holds, and reports whether they were the last.
-func (l *Ledger) appendImageHolds(block []byte) ([]byte, bool) {
+func (f *Files) appendImageHolds(block []byte) ([]byte, bool) {
 	count := 0
-	l.openHolds.AscendGreaterOrEqual(l.images.nextHold, func(hold postings.OpenHold) bool {
-		l.images.nextHold = hold
+	f.holds.openHolds.AscendGreaterOrEqual(f.images.nextHold, func(hold postings.OpenHold) bool {
+		f.images.nextHold = hold
 		if count++; count <= accountsPerStep {
-			if retained := l.retainedHolds.findByOffset(hold.Offset); retained != nil {
+			if retained := f.index.retainedHolds.findByOffset(hold.Offset); retained != nil {
 				block = codec.AppendBytes(hold.AppendTo(append(block, imageRetainedTag)), retained)
 			} else {
 				block = hold.AppendTo(append(block, imageHoldTag))
@@ -171,52 +169,32 @@ func (l *Ledger) appendImageHolds(block []byte) ([]byte, bool) {
 	return block, count <= accountsPerStep
 }
 
-func (l *Ledger) loadImageBlock(block []byte) error {
+func (f *Files) loadImageBlock(block []byte) error {
 	reader := codec.NewReader(block)
 	for reader.HasMore() {
 		owner := int(reader.ReadUint8())
 		if owner == imageHoldTag || owner == imageRetainedTag {
-			if l.openHolds.ReplaceOrInsert(postings.ReadOpenHold(&reader)); owner == imageRetainedTag {
-				l.retainedHolds.addHold(reader.ReadBytes())
+			if f.holds.openHolds.ReplaceOrInsert(postings.ReadOpenHold(&reader)); owner == imageRetainedTag {
+				f.index.retainedHolds.addHold(reader.ReadBytes())
 			}
 			continue
 		}
-		if owner >= len(l.origins) {
-			return codec.ErrMalformed
+		if err := f.accounts.loadImageAccount(&reader, owner, f.history.GetArrivalCount()); err != nil {
+			return err
 		}
-		key, accountID := l.accounts.getNextKey(owner), reader.ReadBytes()
-		if len(accountID) > math.MaxUint8 {
-			return codec.ErrMalformed
-		}
-		l.accounts.addRow(owner, accountID, money.Currency(reader.ReadUvarint(math.MaxUint16)))
-		account := l.accounts.getRow(key)
-		account.setNewest(postings.Link(reader.ReadUvarint(l.GetArrivalCount())), reader.ReadUvarint(l.GetArrivalCount()))
-		for region := range l.origins {
-			if account[rowHeaderWords+region] = reader.ReadUvarint(wideShare); account[rowHeaderWords+region] == wideShare {
-				l.accounts.setShare(key, account, region, postings.ReadSum(&reader))
-			}
-		}
-		account[2] |= reader.ReadUvarint(math.MaxUint64/rowAnnotated) * rowAnnotated
-		for region := range l.origins {
-			if account.getHeldMask()&(1<<region) != 0 {
-				l.accounts.setHeld(key, account, region, postings.ReadSum(&reader))
-			}
-		}
-		l.accounts.loadImageFreezes(&reader, key, account)
-		l.loadImagePlacement(&reader, key, account)
 	}
 	return reader.Err()
 }
 
 // openImage starts to load image, which may be nil, and removes all other images.
-func (l *Ledger) openImage(image *wire.AccountImage) error {
-	names, err := l.options.FS.List()
+func (f *Files) openImage(image *wire.AccountImage) error {
+	names, err := f.options.FS.List()
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, l.getFileName("image-")) && name != l.getImageName(image.GetStart()) {
-			if err := l.options.FS.Remove(name); err != nil {
+		if strings.HasPrefix(name, getFileName(f.options.Shard, "image-")) && name != f.getImageName(image.GetStart()) {
+			if err := f.options.FS.Remove(name); err != nil {
 				return err
 			}
 		}
@@ -224,30 +202,28 @@ func (l *Ledger) openImage(image *wire.AccountImage) error {
 	if image == nil {
 		return nil
 	}
-	file, err := l.openLog(l.getImageName(image.Start), image.File)
+	file, err := f.openLog(f.getImageName(image.Start), image.File)
 	if err != nil {
 		return err
 	}
-	l.images.replaceImage(image, file)
-	l.startImageLoad()
+	f.images.replaceImage(image, file)
+	f.startImageLoad()
 	return nil
 }
 
 // startImageLoad empties the account table, for continueImageLoad to fill from the current image. It must precede restoreState.
-func (l *Ledger) startImageLoad() {
-	l.accounts, l.openHolds, l.folds = newAccountTable(len(l.origins)), newOpenHolds(), nil
-	l.retainedHolds, l.archivedNets = retainedHolds{}, nil
-	l.replayed, l.images.isLoading, l.images.loadOffset = l.images.current.Start, true, 0
-	for origin, count := range l.images.current.NetCounts {
-		l.origins[origin].queuedCount = int(count)
-	}
+func (f *Files) startImageLoad() {
+	f.accounts.removeAll()
+	f.holds.openHolds, f.index.retainedHolds = newOpenHolds(), retainedHolds{}
+	f.history.resetFolds(f.images.current.NetCounts)
+	f.replayed, f.images.isLoading, f.images.loadOffset = f.images.current.Start, true, 0
 }
 
 // imageBytesPerLoadStep takes a few milliseconds, on a replica that cannot serve yet.
 const imageBytesPerLoadStep = 512 << 10
 
-func (l *Ledger) continueImageLoad() error {
-	images, file := &l.images, l.images.currentFile
+func (f *Files) continueImageLoad() error {
+	images, file := &f.images, f.images.currentFile
 	for end := min(images.loadOffset+imageBytesPerLoadStep, file.GetLength()); images.loadOffset < end; {
 		header, err := file.Read(images.loadOffset, imageBlockHeaderSize)
 		if err != nil {
@@ -257,13 +233,41 @@ func (l *Ledger) continueImageLoad() error {
 		if err != nil {
 			return err
 		}
-		if err := l.loadImageBlock(block); err != nil {
+		if err := f.loadImageBlock(block); err != nil {
 			return fmt.Errorf("%s at offset %d: %w: %w", file.GetName(), images.loadOffset, storage.ErrCorrupt, err)
 		}
 		images.loadOffset += imageBlockHeaderSize + uint64(len(block))
 	}
 	if images.isLoading = images.loadOffset < file.GetLength(); !images.isLoading {
-		l.accounts.rebuildKeys()
+		f.accounts.rebuildKeys()
 	}
+	return nil
+}
+
+// loadImageAccount adds the account of owner that appendImageAccount has encoded, after its first byte. It is not findable until rebuildKeys.
+func (t *accountTable) loadImageAccount(reader *codec.Reader, owner int, arrivalCount uint64) error {
+	if owner >= t.regionCount {
+		return codec.ErrMalformed
+	}
+	key, accountID := t.getNextKey(owner), reader.ReadBytes()
+	if len(accountID) > math.MaxUint8 {
+		return codec.ErrMalformed
+	}
+	t.addRow(owner, accountID, money.Currency(reader.ReadUvarint(math.MaxUint16)))
+	account := t.getRow(key)
+	account.setNewest(postings.Link(reader.ReadUvarint(arrivalCount)), reader.ReadUvarint(arrivalCount))
+	for region := range t.regionCount {
+		if account[rowHeaderWords+region] = reader.ReadUvarint(wideShare); account[rowHeaderWords+region] == wideShare {
+			t.setShare(key, account, region, postings.ReadSum(reader))
+		}
+	}
+	account[2] |= reader.ReadUvarint(math.MaxUint64/rowAnnotated) * rowAnnotated
+	for region := range t.regionCount {
+		if account.getHeldMask()&(1<<region) != 0 {
+			t.setHeld(key, account, region, postings.ReadSum(reader))
+		}
+	}
+	t.loadImageFreezes(reader, key, account)
+	t.loadImagePlacement(reader, key, account)
 	return nil
 }

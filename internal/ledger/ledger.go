@@ -4,8 +4,8 @@ package ledger
 
 import (
 	"fmt"
-
-	"github.com/google/btree"
+	"maps"
+	"slices"
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
@@ -33,7 +33,8 @@ type Options struct {
 	IsPaced bool
 }
 
-// Ledger holds a shard's accounts and history.
+// Ledger decides a shard's writes, and applies its commands to the components that hold its state. Readers call the components
+// directly. Only Apply and a rebuild may change their replicated state.
 //
 // The history is the source of truth. It is one append-only stream log per origin, which is also the backlog and the
 // staging area of replication, and an arrival log that lists the applied postings and chains them by account. The
@@ -43,49 +44,23 @@ type Options struct {
 //     and index lack.
 //   - A Raft snapshot is the same small state; its receiver fetches the log suffixes that it lacks, and replays them.
 //   - The state at a recent cut is the live state less the end of each account's chain, so no undo log is kept.
-//
-// After a long partition a range of a stream arrives as a net change first, and as history later. See originLog,
-// stagedNet and fold.
 type Ledger struct {
+	// Each component refers only to those above it.
+	Accounts   accountTable
+	Holds      Schedule
+	History    Store
+	NetChanges netSource
+	Audits     Auditor
+	Restores   ReplayState
+	Index      LookupIndex
+	Freezes    FreezeResolver
+	Listings   ListingReader
+	Files      Files
+
 	options Options
-
-	version   version.Number
-	clock     cut.Timestamp
-	expiry    expiryClock
-	cut       cut.Cut
-	origins   []originLog
-	arrivals  historyLog
-	credits   []creditStream
-	totals    totals
-	advances  advanceTable
-	timeMarks timeMarks
-	// replay is nil unless the region was restored at cluster version 4 or later.
-	replay *wire.ReplayState
-
-	accounts accountTable
-	index    *storage.Index
-	// openHolds lists this region's open holds. Like the account table, it is a function of the history.
-	openHolds    *btree.BTreeG[postings.OpenHold]
-	images       imageState
-	steps        fileSteps
-	folds        []fold
-	archivedNets []archivedNet
-	// foldErr is the error of a fold, which RunBackgroundWork returns.
-	foldErr error
-	// replayed is the number of arrivals that accounts and index include; below GetArrivalCount while recovering.
-	replayed uint64
-	// indexed is the number of arrivals that the index included when it was opened.
-	indexed uint64
-
-	archive       archiveState
-	filter        idFilter
-	evidence      evidence
-	retainedHolds retainedHolds
-	peerLookups   peerLookups
-	// transfer is nil unless a snapshot needs one.
-	transfer     *baseTransfer
-	isBasePinned bool
-
+	version version.Number
+	clock   cut.Timestamp
+	credits []creditStream
 	// observer is nil except on the leader.
 	observer Observer
 
@@ -93,19 +68,30 @@ type Ledger struct {
 	grants  []GrantResult
 
 	// Buffers that are reused between calls.
-	span       Span
-	candidates []uint64
-	// archivedItems has the candidates that are in deleted segments.
-	archivedItems []evidenceItem
-	covered       []stagedPosting
-	stagedChunks  [][]byte
-	recordBatch   [applyBatchSize]postings.Record
+	creditBatch   [applyBatchSize]postings.Record
 	writeBatch    [applyBatchSize]Write
 	unpacker      postings.BatchUnpacker
 	payloadBuffer []byte
-	recordBuffer  []byte
 	derivedBuffer []byte
-	arrivalBuffer [postings.ArrivalSize]byte
+}
+
+// newLedger returns a ledger whose files are not open yet.
+func newLedger(options Options) *Ledger {
+	l := &Ledger{options: options, credits: make([]creditStream, options.ShardCount)}
+	l.Accounts = newAccountTable(options.Region, options.RegionCount)
+	l.Holds = NewSchedule(options.Region)
+	l.History = NewStore(options.Region, options.RegionCount, options.Shard, options.Archive, &l.Accounts, l.Files.AbortImage)
+	l.NetChanges = NewSource(&l.History, &l.Accounts, options.RegionCount, options.FS, options.Scheduler, getFileName(options.Shard, ""))
+	l.Audits = NewAuditor(&l.Accounts, &l.History)
+	l.Restores = NewReplayState(options.Region, &l.History)
+	l.Index = NewIndex(options.Region, options.Shard, &l.Accounts, &l.History, &l.Restores)
+	l.Freezes = NewResolver(&l.Accounts, &l.History, &l.Index)
+	l.Listings = NewListingReader(&l.Accounts, &l.History, &l.Index)
+	l.Files = NewFiles(FileOptions{
+		Shard: options.Shard, FS: options.FS, Scheduler: options.Scheduler,
+		ImageArrivals: options.ImageArrivals, MemtableEntries: options.Index.MemtableEntries, IsPaced: options.IsPaced,
+	}, &l.Accounts, &l.Holds, &l.History, &l.Index, l.deriveState)
+	return l
 }
 
 // creditStream is both directions between this shard and one other shard of the region.
@@ -145,13 +131,13 @@ func (t *totals) addToDigest(record *postings.Record, sign int64) {
 func (l *Ledger) GetClock() cut.Timestamp { return l.clock }
 
 // GetCut returns the last applied cut, which the caller must not modify.
-func (l *Ledger) GetCut() *cut.Cut { return &l.cut }
+func (s *Store) GetCut() *cut.Cut { return &s.cut }
 
 // GetLatest returns the highest timestamp of a posting in the stream of origin.
-func (l *Ledger) GetLatest(origin int) cut.Timestamp { return l.origins[origin].latest }
+func (s *Store) GetLatest(origin int) cut.Timestamp { return s.origins[origin].latest }
 
 // GetMarker returns the last marker in the stream of origin.
-func (l *Ledger) GetMarker(origin int) cut.Cut { return l.origins[origin].marker }
+func (s *Store) GetMarker(origin int) cut.Cut { return s.origins[origin].marker }
 
 // GetCreditBacklog returns the credit stream to shard, which the caller must not modify.
 func (l *Ledger) GetCreditBacklog(shard int) *stream.Backlog { return &l.credits[shard].backlog }
@@ -159,20 +145,9 @@ func (l *Ledger) GetCreditBacklog(shard int) *stream.Backlog { return &l.credits
 // GetCreditCursor returns the cursor of the credit stream from shard.
 func (l *Ledger) GetCreditCursor(shard int) stream.Cursor { return l.credits[shard].received }
 
-// CountAccounts returns the number of accounts.
-func (l *Ledger) CountAccounts() int { return l.accounts.countAccounts() }
-
-// FindAccount returns the key of the account with the given ID.
-func (l *Ledger) FindAccount(accountID []byte) (postings.AccountKey, bool) {
-	return l.accounts.find(accountID)
-}
-
-// HasAccount reports whether key is the key of an account.
-func (l *Ledger) HasAccount(key postings.AccountKey) bool { return l.accounts.contains(key) }
-
 // GetCurrency returns the currency of an account.
-func (l *Ledger) GetCurrency(key postings.AccountKey) money.Currency {
-	return l.accounts.getRow(key).getCurrency()
+func (t *accountTable) GetCurrency(key postings.AccountKey) money.Currency {
+	return t.getRow(key).getCurrency()
 }
 
 // Account is a copy of an account's state.
@@ -203,14 +178,14 @@ func (a *Account) GetAvailable() money.Sum {
 func (a *Account) GetBalance() money.Sum { return a.GetAvailable().Add(a.Held) }
 
 // GetAccount returns the live state of an account.
-func (l *Ledger) GetAccount(key postings.AccountKey) Account {
-	l.foldAccount(key)
-	stored := l.accounts.getRow(key)
-	account := Account{Currency: stored.getCurrency(), Frozen: stored[2]&rowFrozen != 0, IsAnnotated: stored[2]&rowAnnotated != 0}
-	account.HasPlacement = stored[2]&rowPlacementFlags != 0
-	for region := range l.origins {
-		account.Shares[region] = l.accounts.getShare(key, stored, region)
-		account.Held = account.Held.Add(l.accounts.getHeld(key, stored, region))
+func (t *accountTable) GetAccount(key postings.AccountKey) Account {
+	t.foldAccount(key)
+	stored := t.getRow(key)
+	account := Account{Currency: stored.getCurrency(), Frozen: stored.isFrozen(), IsAnnotated: stored[2]&rowAnnotated != 0}
+	account.HasPlacement = stored.hasPlacement()
+	for region := range t.regionCount {
+		account.Shares[region] = t.getShare(key, stored, region)
+		account.Held = account.Held.Add(t.getHeld(key, stored, region))
 	}
 	return account
 }
@@ -222,140 +197,168 @@ func (l *Ledger) appendPosting(posting *postings.Posting) error {
 	return l.postEncoded(&record, l.payloadBuffer)
 }
 
-// postEncoded is post for a record whose Posting is already encoded as payload.
+// postEncoded is appendPosting for a record whose Posting is already encoded as payload.
 func (l *Ledger) postEncoded(record *postings.Record, payload []byte) error {
-	own := &l.origins[l.options.Region]
-	record.Origin, record.Offset = l.options.Region, own.length
-	l.appendOwnRecord(payload)
-	record.StreamHash = own.end.Hash
-	own.latest = max(own.latest, record.Timestamp)
+	l.History.appendOwnPosting(record, payload)
 	return l.applyRecord(record)
 }
 
-func (l *Ledger) appendOwnRecord(payload []byte) {
-	own := &l.origins[l.options.Region]
-	l.recordBuffer = own.end.AppendRecord(l.recordBuffer[:0], payload)
-	own.appendRecords(l.recordBuffer)
+// appendOwnPosting appends payload, the encoded posting of record, to this region's stream, and sets the position of record.
+func (s *Store) appendOwnPosting(record *postings.Record, payload []byte) {
+	own := &s.origins[s.region]
+	record.Origin, record.Offset = s.region, own.length
+	s.appendOwnRecord(payload)
+	record.StreamHash = own.end.Hash
+	own.latest = max(own.latest, record.Timestamp)
+}
+
+func (s *Store) appendOwnRecord(payload []byte) {
+	own := &s.origins[s.region]
+	s.recordBuffer = own.end.AppendRecord(s.recordBuffer[:0], payload)
+	own.appendRecords(s.recordBuffer)
 }
 
 // applyRecord adds a posting that is in its origin's stream to the arrival log, and to everything derived from that.
 func (l *Ledger) applyRecord(record *postings.Record) error {
-	account, err := l.resolveAccount(record)
+	account, err := l.Accounts.resolveAccount(record)
 	if err != nil {
 		return err
 	}
 	record.Previous, record.Ordinal = 0, 0
-	isBackfilled := l.isBackfilled(record)
+	isBackfilled := l.History.isBackfilled(record)
 	if account != nil {
 		if record.Previous, record.Ordinal = account.getNewest(), account.getPostingCount()+1; isBackfilled {
-			l.totals.addToDigest(record, 1)
+			l.Audits.totals.addToDigest(record, 1)
 		} else {
-			l.totals.add(record, account.getCurrency(), 1)
+			l.Audits.totals.add(record, account.getCurrency(), 1)
 		}
-		if record.Role != 0 || record.IsSummary() || record.Kind == postings.KindRecorded || len(l.advances.debts) > 0 {
-			l.updateRepairState(record)
+		if record.Role != 0 || record.IsSummary() || record.Kind == postings.KindRecorded || l.Restores.advances.hasDebts() {
+			l.Restores.updateRepairState(record)
 		}
-		if record.Kind >= postings.KindFreeze && l.archive.countSegments() > 0 {
-			l.archive.retainFreezeChange(record, postings.Link(l.GetArrivalCount()+1))
+		if record.Kind >= postings.KindFreeze && l.History.archive.countSegments() > 0 {
+			l.History.archive.retainFreezeChange(record, postings.Link(l.History.GetArrivalCount()+1))
 		}
 	}
-	l.appendArrival(&record.Arrival)
+	l.History.appendArrival(&record.Arrival)
 	if l.observer != nil && !isBackfilled {
 		l.notifyObserver(record)
 	}
-	if err = l.deriveState(record, account); err == nil && account != nil && record.Ordinal%subtotalInterval == 0 && l.archive.countSegments() > 0 {
-		l.appendSubtotal(record, account, isBackfilled)
+	if err = l.deriveState(record, account); err == nil && account != nil && record.Ordinal%subtotalInterval == 0 && l.History.archive.countSegments() > 0 {
+		l.History.appendSubtotal(record, account, l.clock, isBackfilled)
 	}
 	return err
 }
 
 // updateRepairState updates the replicated state that follows from the postings of restores.
-func (l *Ledger) updateRepairState(record *postings.Record) {
-	if log := &l.origins[record.Origin]; record.IsSummary() {
-		log.summaryTimestamp = max(log.summaryTimestamp, record.Timestamp)
+func (s *ReplayState) updateRepairState(record *postings.Record) {
+	if record.IsSummary() {
+		s.history.raiseSummaryTimestamp(record.Origin, record.Timestamp)
 	}
-	if l.replay != nil && record.Origin == l.options.Region && (record.IsSummary() || record.Kind == postings.KindRecorded) {
-		l.updateSummarizedPeriods(&record.Posting)
+	if s.replay != nil && record.Origin == s.region && (record.IsSummary() || record.Kind == postings.KindRecorded) {
+		s.updateSummarizedPeriods(&record.Posting)
 	}
-	if l.replay != nil && record.Origin == l.options.Region && record.IsPartial() && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
-		l.addReconstructedDebit(&record.Posting)
+	if s.replay != nil && record.Origin == s.region && record.IsPartial() && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
+		s.addReconstructedDebit(&record.Posting)
 	}
-	l.advances.observePosting(&record.Posting, record.Origin == l.options.Region)
+	s.advances.observePosting(&record.Posting, record.Origin == s.region)
 }
 
 // resolveAccount returns the row that record changes, creating it for an opening, or nil for a refusal.
-func (l *Ledger) resolveAccount(record *postings.Record) (row, error) {
+func (t *accountTable) resolveAccount(record *postings.Record) (row, error) {
 	if record.IsRefused() {
 		return nil, nil
 	}
-	if record.Kind == postings.KindOpening && record.Account == l.accounts.getNextKey(record.Origin) {
-		l.accounts.add(record.Origin, record.AccountID, record.GetCurrency())
-		l.accounts.setOpeningRegions(l.accounts.getRow(record.Account), l.newValidRegionList(record.GetRightsRegions()))
+	if record.Kind == postings.KindOpening && record.Account == t.getNextKey(record.Origin) {
+		t.add(record.Origin, record.AccountID, record.GetCurrency())
+		t.setOpeningRegions(t.getRow(record.Account), t.newValidRegionList(record.GetRightsRegions()))
 		if len(record.Annotation) > 0 || record.IsPartial() {
-			l.accounts.getRow(record.Account)[2] |= rowAnnotated
+			t.getRow(record.Account)[2] |= rowAnnotated
 		}
 	}
-	if !l.accounts.contains(record.Account) {
+	if !t.HasAccount(record.Account) {
 		return nil, fmt.Errorf("%w: posting at offset %d of origin %d is for unknown account %d",
 			ErrInvariant, record.Offset, record.Origin, record.Account)
 	}
-	return l.accounts.getRow(record.Account), nil
+	return t.getRow(record.Account), nil
 }
 
 // deriveState brings the account table and the index past the next arrival, unless they already include it.
 func (l *Ledger) deriveState(record *postings.Record, account row) error {
-	l.replayed++
-	self := postings.Link(l.replayed)
-	if l.replayed > l.indexed {
-		l.indexRecord(record, account, self)
+	self, isIndexed := l.Files.advanceReplayCursor()
+	if !isIndexed {
+		l.Index.indexRecord(record, account, self)
 	}
 	if account != nil && record.Kind >= postings.KindHold {
-		if l.updateOpenHolds(record); record.Origin == l.options.Region && l.archive.countSegments() > 0 {
-			l.retainHoldPosting(record, account, self)
+		if l.Holds.updateOpenHolds(record); record.Origin == l.options.Region && l.History.archive.countSegments() > 0 {
+			l.Index.retainHoldPosting(record, account, self)
 		}
 	}
 	if account == nil || account.getNewest() >= self {
 		return nil
 	}
-	if account.setNewest(self, record.Ordinal); l.isBackfilled(record) {
+	if account.setNewest(self, record.Ordinal); l.History.isBackfilled(record) {
 		return nil
 	}
 	if record.Kind.ChangesFreezes() {
-		if err := l.applyFreezeChange(record, account); err != nil {
+		if err := l.Freezes.applyFreezeChange(record, account); err != nil {
 			return err
 		}
 	}
-	if record.Kind == postings.KindRightsChange || record.Kind == postings.KindHint || account[2]&rowHasHints != 0 {
-		l.updatePlacement(record, account)
+	if record.Kind == postings.KindRightsChange || record.Kind == postings.KindHint || account.hasHints() {
+		if l.Accounts.updatePlacement(record, account) {
+			l.notifyPlacementChange(record.Account)
+		}
 	}
+	return l.Accounts.applyChanges(record, account)
+}
+
+// applyChanges adds record to the shares and held amounts of account.
+func (t *accountTable) applyChanges(record *postings.Record, account row) error {
 	valid := true
 	record.VisitChanges(record.Origin, func(region int, share, held int64) {
-		valid = valid && region < len(l.origins) && (l.accounts.addChange(record.Account, account, region, share, held) || len(l.folds) > 0)
+		valid = valid && region < t.regionCount && (t.addChange(record.Account, account, region, share, held) || len(t.folds) > 0)
 	})
 	if !valid {
 		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share or held amount of account %q negative",
-			ErrInvariant, record.Offset, record.Origin, l.accounts.getID(account))
+			ErrInvariant, record.Offset, record.Origin, t.getID(account))
 	}
 	return nil
 }
 
 // updateOpenHolds is idempotent. Replaying the history from any earlier point leaves the same open holds, so it
 // does not matter which postings an image includes.
-func (l *Ledger) updateOpenHolds(record *postings.Record) {
+func (s *Schedule) updateOpenHolds(record *postings.Record) {
 	switch {
-	case record.Origin != l.options.Region:
+	case record.Origin != s.region:
 	case record.Kind == postings.KindHold:
 		if progress := record.GetProgress(); progress.Remaining > 0 {
-			l.openHolds.ReplaceOrInsert(progress.Hold)
+			s.openHolds.ReplaceOrInsert(progress.Hold)
 		}
 	case record.Kind.FollowsHold():
 		progress := record.GetProgress()
 		if progress.Replaced != (postings.OpenHold{}) {
-			l.openHolds.Delete(progress.Replaced)
-			l.openHolds.ReplaceOrInsert(progress.Hold)
+			s.openHolds.Delete(progress.Replaced)
+			s.openHolds.ReplaceOrInsert(progress.Hold)
 		}
 		if progress.Remaining == 0 {
-			l.openHolds.Delete(progress.Hold)
+			s.openHolds.Delete(progress.Hold)
 		}
+	}
+}
+
+// encodeState stores t in state.
+func (t *totals) encodeState(state *wire.LedgerState) {
+	state.PaymentCount, state.HistoryDigest = t.paymentCount, t.historyDigest
+	for _, currency := range slices.Sorted(maps.Keys(t.inflows)) {
+		inflow := t.inflows[currency]
+		state.Inflows = append(state.Inflows, &wire.Inflow{Currency: uint32(currency), High: inflow.High, Low: inflow.Low})
+	}
+}
+
+// restoreState is the inverse of encodeState.
+func (t *totals) restoreState(state *wire.LedgerState) {
+	*t = totals{inflows: map[money.Currency]money.Sum{}, paymentCount: state.PaymentCount, historyDigest: state.HistoryDigest}
+	for _, inflow := range state.Inflows {
+		t.inflows[money.Currency(inflow.Currency)] = money.Sum{High: inflow.High, Low: inflow.Low}
 	}
 }

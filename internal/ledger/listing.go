@@ -19,8 +19,8 @@ type HoldScan struct {
 }
 
 // StartHoldScan returns a scan of the holds that are open now. The history must be complete.
-func (l *Ledger) StartHoldScan(key postings.AccountKey) HoldScan {
-	return HoldScan{uint64(l.accounts.getRow(key).getNewest()), l.GetPostingCount(key), l.GetAccount(key).Held.Clamp()}
+func (r *ListingReader) StartHoldScan(key postings.AccountKey) HoldScan {
+	return HoldScan{uint64(r.accounts.getRow(key).getNewest()), r.accounts.GetPostingCount(key), r.accounts.GetAccount(key).Held.Clamp()}
 }
 
 // IsDone reports whether s has found all open holds.
@@ -28,8 +28,8 @@ func (s *HoldScan) IsDone() bool { return s.Ordinal == 0 || s.UnlistedAmount <= 
 
 // ContinueHoldScan examines the postings down to the previous anchor, and calls visit with each open hold until that returns false.
 // It may be called again after an archive.Miss.
-func (l *Ledger) ContinueHoldScan(key postings.AccountKey, scan *HoldScan, visit func(hold *Hold) (hasMore bool)) error {
-	cursor, batchSize := l.NewPostingCursor(key, scan.Ordinal, true), int((scan.Ordinal-1)%anchorInterval+1)
+func (r *ListingReader) ContinueHoldScan(key postings.AccountKey, scan *HoldScan, visit func(hold *Hold) (hasMore bool)) error {
+	cursor, batchSize := r.NewPostingCursor(key, scan.Ordinal, true), int((scan.Ordinal-1)%anchorInterval+1)
 	for count := 0; count < batchSize && !scan.IsDone(); count++ {
 		ordinal, record, err := cursor.ReadPosting(batchSize)
 		if record == nil {
@@ -38,7 +38,7 @@ func (l *Ledger) ContinueHoldScan(key postings.AccountKey, scan *HoldScan, visit
 		var hold Hold
 		isOpen := false
 		if record.Kind == postings.KindHold {
-			if isOpen, err = l.findOpenHold(record, postings.Link(scan.ArrivalCount), &hold); err != nil {
+			if isOpen, err = r.findOpenHold(record, postings.Link(scan.ArrivalCount), &hold); err != nil {
 				return err
 			}
 		}
@@ -54,8 +54,8 @@ func (l *Ledger) ContinueHoldScan(key postings.AccountKey, scan *HoldScan, visit
 
 // findOpenHold reads into hold the state that the hold in record had when newest ended its account's chain, and reports
 // whether it was open. Of the parts of a hold that a restore has split, only one counts.
-func (l *Ledger) findOpenHold(record *postings.Record, newest postings.Link, hold *Hold) (bool, error) {
-	found, err := l.FindHold(l.GetAccountID(record.Account), record.Origin, []byte(record.PaymentName.String()), hold)
+func (r *ListingReader) findOpenHold(record *postings.Record, newest postings.Link, hold *Hold) (bool, error) {
+	found, err := r.index.FindHold(r.accounts.GetAccountID(record.Account), record.Origin, []byte(record.PaymentName.String()), hold)
 	if !found || err != nil || hold.Offset != record.Offset {
 		return false, err
 	}
@@ -63,7 +63,7 @@ func (l *Ledger) findOpenHold(record *postings.Record, newest postings.Link, hol
 		later := hold.Last
 		sequence := later.GetProgress().Sequence - 1
 		if found = false; sequence > hold.GetProgress().Sequence {
-			if found, err = l.findFollowUp(&later.Posting, hold.Origin, sequence, &hold.Last); err != nil {
+			if found, err = r.index.findFollowUp(&later.Posting, hold.Origin, sequence, &hold.Last); err != nil {
 				return false, err
 			}
 		}
@@ -71,12 +71,12 @@ func (l *Ledger) findOpenHold(record *postings.Record, newest postings.Link, hol
 			hold.Last = hold.Record
 		}
 	}
-	return hold.Last.GetProgress().Remaining > 0 && !l.IsHoldStateUnknown(hold), nil
+	return hold.Last.GetProgress().Remaining > 0 && !r.index.IsHoldStateUnknown(hold), nil
 }
 
 // FindRefund reads into record the refund with the given sequence number, from 1, that the account key has made of the
 // payment paymentName of origin and payerID.
-func (l *Ledger) FindRefund(key postings.AccountKey, origin int, payerID, paymentName string, sequence uint64, record *postings.Record) (bool, error) {
+func (x *LookupIndex) FindRefund(key postings.AccountKey, origin int, payerID, paymentName string, sequence uint64, record *postings.Record) (bool, error) {
 	sibling := postings.Posting{Kind: postings.KindRefund, Account: key, Detail: postings.AppendRefundDetail(nil, paymentName, []*pb.Payee{{To: payerID}})}
-	return l.findFollowUp(&sibling, origin, sequence, record)
+	return x.findFollowUp(&sibling, origin, sequence, record)
 }

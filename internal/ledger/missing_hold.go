@@ -12,7 +12,7 @@ func (l *Ledger) prepareMissingVoid(write *Write, exists bool) (Result, error) {
 		return l.checkWrite(write, write.Account, exists), nil
 	}
 	l.setProgress(&write.Posting, new(postings.Progress))
-	if found, err := l.FindPayment(write.AccountID, l.options.Region, write.GetRelatedName(), new(postings.Record)); found || err != nil {
+	if found, err := l.Index.FindPayment(write.AccountID, l.options.Region, write.GetRelatedName(), new(postings.Record)); found || err != nil {
 		return Result{}, err
 	}
 	l.clock++

@@ -212,7 +212,7 @@ func (m *model) runOtherStep() {
 	case draw < 48:
 		m.replaceReplica(region, shard)
 	case draw < 75:
-		require.NoError(m.t, m.replicas[region][shard].RunBackgroundWork())
+		require.NoError(m.t, m.replicas[region][shard].Files.RunBackgroundWork())
 		for range m.random.IntN(40) {
 			require.NoError(m.t, m.replicas[region][shard].scheduler.RunRandom(m.random))
 		}
@@ -257,7 +257,7 @@ func (m *model) runRound(region int) {
 	}
 	require.Equal(m.t, expectedAudit, m.auditRegion(region, vector))
 	for accountID, expected := range expectedSnapshot {
-		actual, exists, err := m.getReplica(region, accountID).GetAccountAt(m.getKey(region, accountID), &Snapshot{Cut: vector})
+		actual, exists, err := m.getReplica(region, accountID).Audits.GetAccountAt(m.getKey(region, accountID), &Snapshot{Cut: vector})
 		require.NoError(m.t, err)
 		require.True(m.t, exists)
 		m.requireAccount(expected, actual)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sort"
 
 	"woodhaven.example/escrowdb/internal/cut"
@@ -41,8 +42,8 @@ type StagedNet struct {
 }
 
 // GetStagedNet returns the staged net change of origin, or false if there is none.
-func (l *Ledger) GetStagedNet(origin int) (StagedNet, bool) {
-	log := &l.origins[origin]
+func (s *Store) GetStagedNet(origin int) (StagedNet, bool) {
+	log := &s.origins[origin]
 	if !log.hasCompleteNet() {
 		return StagedNet{}, false
 	}
@@ -50,30 +51,30 @@ func (l *Ledger) GetStagedNet(origin int) (StagedNet, bool) {
 }
 
 // GetPartialNet returns the committed records of an incomplete net change of origin, if any, and the region that sent them.
-func (l *Ledger) GetPartialNet(origin int) (records []byte, source int) {
-	if staged := l.origins[origin].staged; staged != nil && !staged.IsComplete {
+func (s *Store) GetPartialNet(origin int) (records []byte, source int) {
+	if staged := s.origins[origin].staged; staged != nil && !staged.IsComplete {
 		return staged.Records, staged.source
 	}
 	return nil, 0
 }
 
 // IsAbsorbingNets reports whether a net change is staged, wholly or in part, or is being folded.
-func (l *Ledger) IsAbsorbingNets() bool {
-	for origin := range l.origins {
-		if l.origins[origin].staged != nil {
+func (s *Store) IsAbsorbingNets() bool {
+	for origin := range s.origins {
+		if s.origins[origin].staged != nil {
 			return true
 		}
 	}
-	return len(l.folds) > 0
+	return s.accounts.IsFolding()
 }
 
 // GetReceiveCursor returns the cursor of the next record that the shard takes from origin. It moves back to the end
 // of the stream when a staged net change is discarded.
-func (l *Ledger) GetReceiveCursor(origin int) stream.Cursor {
-	if log := &l.origins[origin]; log.hasCompleteNet() {
+func (s *Store) GetReceiveCursor(origin int) stream.Cursor {
+	if log := &s.origins[origin]; log.hasCompleteNet() {
 		return log.staged.tail.end
 	}
-	return l.origins[origin].end
+	return s.origins[origin].end
 }
 
 // AppendNet appends the command to stage a batch of a net change of origin, which the region source sent.
@@ -83,9 +84,9 @@ func AppendNet(entry []byte, origin, source int, batch stream.Batch) []byte {
 
 // receiveNet stages a batch of a net change. A first batch replaces an incomplete one. A batch that does not fit
 // changes nothing.
-func (l *Ledger) receiveNet(origin, source int, batch stream.Batch) error {
-	log := &l.origins[origin]
-	if origin == l.options.Region || log.hasCompleteNet() {
+func (s *Store) receiveNet(origin, source int, batch stream.Batch) error {
+	log := &s.origins[origin]
+	if origin == s.region || log.hasCompleteNet() {
 		return nil
 	}
 	if batch.Start.Offset == 0 {
@@ -112,8 +113,8 @@ const netLogFlag = 1 << 43
 
 // adoptNet moves the staged net change of origin and its tail into the stream, if a cut at limit needs them. It
 // returns that net change, or nil.
-func (l *Ledger) adoptNet(origin int, limit cut.Timestamp) (*stagedNet, error) {
-	log := &l.origins[origin]
+func (s *Store) adoptNet(origin int, limit cut.Timestamp) (*stagedNet, error) {
+	log := &s.origins[origin]
 	if !log.hasCompleteNet() || limit <= log.marker.Vector[origin] {
 		return nil, nil
 	}
@@ -133,45 +134,31 @@ func (l *Ledger) adoptNet(origin int, limit cut.Timestamp) (*stagedNet, error) {
 	log.addRange(nettedRange{start: staged.RangeStart, end: staged.RangeEnd, floor: floor, netOffset: staged.netOffset, netSize: netSize})
 	log.append(tail)
 	log.streamEnd, log.staged = staged.tail, nil
-	l.queueFold(log, &staged.Net)
+	s.queueFold(log, &staged.Net)
 	return staged, nil
 }
 
 // collectNetPostings adds the postings that net carries verbatim to l.covered.
-func (l *Ledger) collectNetPostings(net *stagedNet) {
-	l.stagedChunks = append(l.stagedChunks, net.Records)
+func (s *Store) collectNetPostings(net *stagedNet) {
+	s.stagedChunks = append(s.stagedChunks, net.Records)
 	for _, start := range net.postings {
 		payload, _ := stream.SplitRecord(net.Records[start:])
 		offset := netLogFlag | (net.netOffset + uint64(start))
-		l.covered = append(l.covered, stagedPosting{postings.GetTimestamp(payload), offset, int32(len(l.stagedChunks) - 1), int32(start)})
+		s.covered = append(s.covered, stagedPosting{postings.GetTimestamp(payload), offset, int32(len(s.stagedChunks) - 1), int32(start)})
 	}
 }
 
-// applyCoveredWithNets is applyCovered for a cut that may also adopt net changes.
-func (l *Ledger) applyCoveredWithNets(ends []int, nets []*stagedNet) error {
-	observer := l.observer
-	if len(nets) > 0 {
-		// The shares lack the net changes until those are folded, so they would mislead an observer.
-		l.observer = nil
-	}
-	err := l.applyCovered(ends)
-	for l.observer = observer; err == nil && len(nets) > 0; nets = nets[1:] {
-		err = l.addNetTotals(&nets[0].Net)
-	}
-	return err
-}
-
-func (l *Ledger) addNetTotals(net *Net) error {
-	l.totals.paymentCount += uint64(net.totals.paymentCount)
+func (a *Auditor) addNetTotals(net *Net) error {
+	a.totals.paymentCount += uint64(net.totals.paymentCount)
 	for key, inflow := range net.totals.inflows {
 		currency := money.Currency(key)
 		if key >= accountInflow {
-			if !l.HasAccount(postings.AccountKey(key)) {
+			if !a.accounts.HasAccount(postings.AccountKey(key)) {
 				return fmt.Errorf("%w: a net change has an inflow to unknown account %d", ErrInvariant, postings.AccountKey(key))
 			}
-			currency = l.GetCurrency(postings.AccountKey(key))
+			currency = a.accounts.GetCurrency(postings.AccountKey(key))
 		}
-		l.totals.inflows[currency] = l.totals.inflows[currency].Add(inflow)
+		a.totals.inflows[currency] = a.totals.inflows[currency].Add(inflow)
 	}
 	return nil
 }
@@ -188,24 +175,51 @@ type fold struct {
 	nextBlock int
 }
 
-func (l *Ledger) queueFold(log *originLog, net *Net) {
+func (s *Store) queueFold(log *originLog, net *Net) {
 	log.queuedCount++
-	l.folds = append(l.folds, fold{net: net, isFolded: make([]bool, len(net.blocks))})
-	l.images.abortImage()
+	s.accounts.addFold(net)
+	s.onFold()
+}
+
+// addFold queues net for folding. If net is still being loaded, resizeFold must follow.
+func (t *accountTable) addFold(net *Net) {
+	t.folds = append(t.folds, fold{net: net, isFolded: make([]bool, len(net.blocks))})
+}
+
+// resizeFold is called once the queued net has all its blocks.
+func (t *accountTable) resizeFold(net *Net) {
+	t.folds[slices.IndexFunc(t.folds, func(queued fold) bool { return queued.net == net })].isFolded = make([]bool, len(net.blocks))
+}
+
+// listFoldCounts returns, by origin, the number of net changes that the account table includes, or will by folding.
+func (s *Store) listFoldCounts() []uint64 {
+	counts := make([]uint64, len(s.origins))
+	for origin := range s.origins {
+		counts[origin] = uint64(s.origins[origin].queuedCount)
+	}
+	return counts
+}
+
+// resetFolds is called when an image with the listFoldCounts counts replaces the account table.
+func (s *Store) resetFolds(counts []uint64) {
+	s.archivedNets = nil
+	for origin, count := range counts {
+		s.origins[origin].queuedCount = int(count)
+	}
 }
 
 // foldAccount makes the stored shares and held amounts of an account current.
-func (l *Ledger) foldAccount(key postings.AccountKey) {
-	for index := range l.folds {
-		pending, firstCell := &l.folds[index], getFirstCell(key, l.countColumns())
+func (t *accountTable) foldAccount(key postings.AccountKey) {
+	for index := range t.folds {
+		pending, firstCell := &t.folds[index], getFirstCell(key, t.countColumns())
 		for _, run := range pending.net.runs {
 			if run.end <= pending.nextBlock {
 				continue
 			}
 			blocks := pending.net.blocks[run.start:run.end]
 			block := max(0, sort.Search(len(blocks), func(block int) bool { return blocks[block].firstCell >= firstCell })-1)
-			for ; block < len(blocks) && blocks[block].firstCell < firstCell+cell(l.countColumns()); block++ {
-				l.foldBlock(pending, run.start+block)
+			for ; block < len(blocks) && blocks[block].firstCell < firstCell+cell(t.countColumns()); block++ {
+				t.foldBlock(pending, run.start+block)
 			}
 		}
 	}
@@ -213,33 +227,33 @@ func (l *Ledger) foldAccount(key postings.AccountKey) {
 
 const blocksPerStep = 128
 
-func (l *Ledger) continueFold() error {
-	pending := &l.folds[0]
+func (t *accountTable) continueFold() error {
+	pending := &t.folds[0]
 	for end := min(pending.nextBlock+blocksPerStep, len(pending.isFolded)); pending.nextBlock < end; pending.nextBlock++ {
-		l.foldBlock(pending, pending.nextBlock)
+		t.foldBlock(pending, pending.nextBlock)
 	}
 	if pending.nextBlock == len(pending.isFolded) {
-		l.folds[0], l.folds = fold{}, l.folds[1:]
+		t.folds[0], t.folds = fold{}, t.folds[1:]
 	}
-	return l.foldErr
+	return t.foldErr
 }
 
-func (l *Ledger) foldBlock(pending *fold, block int) {
+func (t *accountTable) foldBlock(pending *fold, block int) {
 	if pending.isFolded[block] {
 		return
 	}
 	pending.isFolded[block] = true
-	table, regionCount := &l.accounts, len(l.origins)
+	table, regionCount := t, t.regionCount
 	reader := runReader{rest: pending.net.getBlockRecords(blockRange{block, block + 1})}
 	keys, additions := make([]postings.AccountKey, 0, additionsPerBlock), make([]cellAddition, 0, additionsPerBlock)
 	for reader.readAddition() {
-		if key, column := splitCell(reader.target, l.countColumns()); table.contains(key) {
+		if key, column := splitCell(reader.target, t.countColumns()); table.HasAccount(key) {
 			keys, additions = append(keys, key), append(additions, cellAddition{cell(column), reader.addition})
 		} else {
-			l.foldErr = fmt.Errorf("%w: a net change is for unknown account %d", ErrInvariant, key)
+			t.foldErr = fmt.Errorf("%w: a net change is for unknown account %d", ErrInvariant, key)
 		}
 	}
-	l.PrefetchRows(keys)
+	t.PrefetchRows(keys)
 	for index, key := range keys {
 		if account, column, addition := table.getRow(key), int(additions[index].target), additions[index].addition; column < regionCount {
 			table.setShare(key, account, column, table.getShare(key, account, column).Add(addition))
@@ -248,20 +262,20 @@ func (l *Ledger) foldBlock(pending *fold, block int) {
 		}
 	}
 	if err := reader.bits.Err(); err != nil {
-		l.foldErr = fmt.Errorf("%w: block %d of a net change: %w", ErrInvariant, block, err)
+		t.foldErr = fmt.Errorf("%w: block %d of a net change: %w", ErrInvariant, block, err)
 	}
 }
 
 // getLocalShare returns this region's share of an account.
-func (l *Ledger) getLocalShare(key postings.AccountKey, account row) money.Sum {
-	l.foldAccount(key)
-	return l.accounts.getShare(key, account, l.options.Region)
+func (t *accountTable) getLocalShare(key postings.AccountKey, account row) money.Sum {
+	t.foldAccount(key)
+	return t.getShare(key, account, t.region)
 }
 
-// CanRewind reports whether the state in snapshot can still be derived. A net change cannot be undone.
-func (l *Ledger) CanRewind(snapshot *Snapshot) bool {
-	for origin := range l.origins {
-		if ranges := l.origins[origin].ranges; len(ranges) > 0 && ranges[len(ranges)-1].floor > snapshot.Cut[origin] {
+// CanRewind reports whether the state at the cut vector can still be derived. A net change cannot be undone.
+func (s *Store) CanRewind(vector *cut.Vector) bool {
+	for origin := range s.origins {
+		if ranges := s.origins[origin].ranges; len(ranges) > 0 && ranges[len(ranges)-1].floor > vector[origin] {
 			return false
 		}
 	}
@@ -269,9 +283,9 @@ func (l *Ledger) CanRewind(snapshot *Snapshot) bool {
 }
 
 // CountAppliedNets returns the number of net changes that the shard has ever applied.
-func (l *Ledger) CountAppliedNets() (count int) {
-	for origin := range l.origins {
-		count += len(l.origins[origin].ranges)
+func (s *Store) CountAppliedNets() (count int) {
+	for origin := range s.origins {
+		count += len(s.origins[origin].ranges)
 	}
 	return count
 }

@@ -15,7 +15,7 @@ import (
 // NetBuilder sums a range of one origin's stream. Both ends of the range can move forward, in steps between which the
 // ledger may change. It is volatile state, and its memory is proportional to the changed cells.
 type NetBuilder struct {
-	ledger *Ledger
+	source *netSource
 	origin int
 	// start and end delimit the range as it will be once scans is empty.
 	start, end stream.Cursor
@@ -41,20 +41,20 @@ type scan struct {
 	extendsFrom uint64
 }
 
-// NewNetBuilder returns a builder of the empty range at offset, which GetSpan must reach. It sorts bufferLength
+// NewNetBuilder returns a builder of the empty range at offset, which the stored records must reach. It sorts bufferLength
 // additions at a time.
-func (l *Ledger) NewNetBuilder(origin int, offset uint64, bufferLength int) (*NetBuilder, error) {
-	start, err := l.ReadCursor(origin, offset)
+func (s *netSource) NewNetBuilder(origin int, offset uint64, bufferLength int) (*NetBuilder, error) {
+	start, err := s.streams.ReadCursor(origin, offset)
 	return &NetBuilder{
-		ledger: l, origin: origin, start: start, end: start, totals: netTotals{inflows: map[inflowKey]money.Sum{}},
-		sums: netSums{columnCount: uint64(l.countColumns()), buffer: make([]cellAddition, 0, bufferLength)},
+		source: s, origin: origin, start: start, end: start, totals: netTotals{inflows: map[inflowKey]money.Sum{}},
+		sums: netSums{columnCount: uint64(2 * s.regionCount), buffer: make([]cellAddition, 0, bufferLength)},
 	}, err
 }
 
 // NewNetBuilderFrom returns a builder of the range of a complete net change, whose start GetSpan must reach. It returns
 // stream.ErrFork if that start is not a cursor of this shard's stream. The net change must have been built by Extend.
-func (l *Ledger) NewNetBuilderFrom(origin int, net *Net, bufferLength int) (*NetBuilder, error) {
-	builder, err := l.NewNetBuilder(origin, net.RangeStart.Offset, bufferLength)
+func (s *netSource) NewNetBuilderFrom(origin int, net *Net, bufferLength int) (*NetBuilder, error) {
+	builder, err := s.NewNetBuilder(origin, net.RangeStart.Offset, bufferLength)
 	if err == nil && builder.start != net.RangeStart {
 		err = stream.ErrFork
 	}
@@ -87,18 +87,18 @@ func (b *NetBuilder) GrowBuffer(bufferLength int) {
 }
 
 // ReadCursor returns the cursor of the stream of origin at offset, which GetSpan must reach.
-func (l *Ledger) ReadCursor(origin int, offset uint64) (stream.Cursor, error) {
-	span := l.GetSpan(origin, offset)
+func (s *Store) ReadCursor(origin int, offset uint64) (stream.Cursor, error) {
+	span := s.GetSpan(origin, offset)
 	return stream.ReadCursor(&span, offset)
 }
 
 // GetNetLimit returns the offset up to which a net change of origin may reach. For another origin that excludes the
 // staged postings, because the receiver must be able to stop at the timestamp that this region's cuts depend on.
-func (l *Ledger) GetNetLimit(origin int) uint64 {
-	if origin == l.options.Region {
-		return l.origins[origin].end.Offset
+func (s *Store) GetNetLimit(origin int) uint64 {
+	if origin == s.region {
+		return s.origins[origin].end.Offset
 	}
-	return l.origins[origin].stagedOffset
+	return s.origins[origin].stagedOffset
 }
 
 // GetRange returns the offsets that delimit the range.
@@ -120,36 +120,36 @@ func (b *NetBuilder) moveCursor(cursor *stream.Cursor, offset uint64, sign int64
 	if offset == cursor.Offset {
 		return nil // An idle range must not read at each tick: its start may be archived.
 	}
-	moved, err := b.ledger.ReadCursor(b.origin, offset)
+	moved, err := b.source.streams.ReadCursor(b.origin, offset)
 	if err == nil {
-		b.planScans(cursor.Offset, offset, sign)
+		b.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)
 		*cursor = moved
 	}
 	return err
 }
 
-// planScans covers the records from start to end. Where history is missing it takes the stored net change, less the
-// backfilled records that precede start.
-func (b *NetBuilder) planScans(start, end uint64, sign int64) {
-	log := &b.ledger.origins[b.origin]
+// AppendScans appends scans of the records of origin from start to end. Where history is missing it takes the stored net change,
+// less the backfilled records that precede start.
+func (s *Store) AppendScans(scans []scan, origin int, start, end uint64, sign int64) []scan {
+	log := &s.origins[origin]
 	for start < end {
 		span := log.getSpan(start)
 		next := scan{source: &span, offset: start, end: end, sign: sign, extends: sign > 0, extendsFrom: start}
 		if end <= span.end.Offset {
-			b.scans = append(b.scans, next)
-			return
+			return append(scans, next)
 		}
 		index, _ := log.findRange(span.end.Offset)
 		netted := &log.ranges[index]
 		if next.end = netted.start.Offset; start > next.end {
 			next = scan{source: &span, offset: netted.start.Offset, end: start, sign: -sign}
 		}
-		b.scans = append(b.scans, next, scan{
+		scans = append(scans, next, scan{
 			source: &log.nets, offset: netted.netOffset, end: netted.netOffset + netted.netSize, isNet: true,
 			sign: sign, extends: sign > 0, extendsFrom: start,
 		})
 		start = netted.end.Offset
 	}
+	return scans
 }
 
 const (
@@ -222,7 +222,7 @@ func (b *NetBuilder) addPosting(posting *postings.Posting, sign int64) {
 	posting.VisitChanges(b.origin, func(region int, share, held int64) {
 		b.addToCell(posting.Account, region, money.NewSum(sign*share))
 		if held != 0 {
-			b.addToCell(posting.Account, len(b.ledger.origins)+region, money.NewSum(sign*held))
+			b.addToCell(posting.Account, b.source.regionCount+region, money.NewSum(sign*held))
 		}
 	})
 	if posting.IsPayment() {
@@ -232,8 +232,8 @@ func (b *NetBuilder) addPosting(posting *postings.Posting, sign int64) {
 	}
 	if posting.IsExternal() {
 		key := accountInflow + inflowKey(posting.Account)
-		if b.ledger.HasAccount(posting.Account) {
-			key = inflowKey(b.ledger.GetCurrency(posting.Account))
+		if b.source.accounts.HasAccount(posting.Account) {
+			key = inflowKey(b.source.accounts.GetCurrency(posting.Account))
 		}
 		b.totals.inflows[key] = b.totals.inflows[key].AddAmount(sign * posting.GetBalanceChange())
 	}
@@ -277,8 +277,8 @@ func (b *NetBuilder) addNetRecord(current *scan, payload, record []byte) error {
 	return nil
 }
 
-func (l *Ledger) countColumns() int { return 2 * len(l.origins) }
+func (t *accountTable) countColumns() int { return 2 * t.regionCount }
 
 func (b *NetBuilder) addToCell(key postings.AccountKey, column int, addition money.Sum) {
-	b.sums.addToCell(getFirstCell(key, b.ledger.countColumns())+cell(column), addition)
+	b.sums.addToCell(getFirstCell(key, 2*b.source.regionCount)+cell(column), addition)
 }

@@ -9,12 +9,12 @@ import (
 func TestUnmovedRangeDoesNotReadTheArchive(t *testing.T) {
 	c := newArchivingCluster(t)
 	c.addDeposits(1)
-	start := c.getShard(us).GetNetLimit(us)
-	builder, err := c.getShard(us).NewNetBuilder(us, start, testBufferLength)
+	start := c.getShard(us).History.GetNetLimit(us)
+	builder, err := c.getShard(us).NetChanges.NewNetBuilder(us, start, testBufferLength)
 	require.NoError(t, err)
 	c.addDeposits(100)
 	c.archiveHistory(us)
-	require.Greater(t, c.getShard(us).GetLocalStart(us), start)
+	require.Greater(t, c.getShard(us).History.GetLocalStart(us), start)
 
 	c.clearCache(us)
 	require.NoError(t, builder.MoveStart(start))

@@ -46,7 +46,7 @@ func (s *testShard) mustApply(entry []byte) {
 
 func (s *testShard) runBackgroundWork(stepCount int) {
 	for range stepCount {
-		require.NoError(s.t, s.RunBackgroundWork())
+		require.NoError(s.t, s.Files.RunBackgroundWork())
 		require.NoError(s.t, s.scheduler.RunAll())
 	}
 }
@@ -54,7 +54,7 @@ func (s *testShard) runBackgroundWork(stepCount int) {
 // restart opens the shard again from a new checkpoint.
 func (s *testShard) restart() {
 	var files []byte
-	s.SyncFiles(func(synced []byte, _ func()) { files = synced })
+	s.Files.SyncFiles(func(synced []byte, _ func()) { files = synced })
 	require.NoError(s.t, s.scheduler.RunAll())
 	opened, err := Open(s.options, s.EncodeState(), files)
 	require.NoError(s.t, err)
@@ -64,28 +64,28 @@ func (s *testShard) restart() {
 // installSnapshot brings the shard to the state of another replica of its group.
 func (s *testShard) installSnapshot(leader *testShard) {
 	for state := leader.EncodeState(); ; {
-		chunk, err := s.FindMissingHistory(state)
+		chunk, err := s.Files.FindMissingHistory(state)
 		if require.NoError(s.t, err); chunk == nil {
 			require.NoError(s.t, s.RestoreState(state))
 			break
 		}
-		chunk.Data, err = leader.ReadHistory(chunk, 1000)
+		chunk.Data, err = leader.Files.ReadHistory(chunk, 1000)
 		require.NoError(s.t, err)
-		require.True(s.t, s.ExtendHistory(chunk))
+		require.True(s.t, s.Files.ExtendHistory(chunk))
 	}
-	for !s.IsCurrent() {
+	for !s.Files.IsCurrent() {
 		s.runBackgroundWork(1)
 	}
 }
 
 // applyNextCut applies a cut whose component for origin 0 is timestamp.
 func (s *testShard) applyNextCut(timestamp cut.Timestamp, netEpoch uint64) {
-	s.mustApply(AppendCut(nil, &cut.Cut{Number: s.cut.Number + 1, Vector: cut.Vector{timestamp}, NetEpoch: netEpoch}, netRegionCount))
+	s.mustApply(AppendCut(nil, &cut.Cut{Number: s.History.cut.Number + 1, Vector: cut.Vector{timestamp}, NetEpoch: netEpoch}, netRegionCount))
 }
 
 // readBatch returns the records of origin 0 from start, at most sizeLimit bytes and not past end.
 func (s *testShard) readBatch(start, end stream.Cursor, sizeLimit int) stream.Batch {
-	span := s.GetSpan(0, start.Offset)
+	span := s.History.GetSpan(0, start.Offset)
 	span.Truncate(end)
 	records, err := stream.ReadRecords(&span, start.Offset, sizeLimit)
 	require.NoError(s.t, err)
@@ -93,11 +93,11 @@ func (s *testShard) readBatch(start, end stream.Cursor, sizeLimit int) stream.Ba
 }
 
 func (s *testShard) receiveRecords(source *testShard) {
-	s.mustApply(AppendReplicate(nil, 0, source.readBatch(s.GetReceiveCursor(0), source.GetStreamEnd(0), math.MaxInt32)))
+	s.mustApply(AppendReplicate(nil, 0, source.readBatch(s.History.GetReceiveCursor(0), source.History.GetStreamEnd(0), math.MaxInt32)))
 }
 
 func (s *testShard) receiveBackfillBatch(source *testShard, sizeLimit int) {
-	missing := s.GetMissingHistory(0)
+	missing := s.History.GetMissingHistory(0)
 	s.mustApply(AppendBackfill(nil, 0, source.readBatch(missing.Start, missing.End, sizeLimit)))
 }
 
@@ -114,9 +114,9 @@ func encodeNet(t testing.TB, builder *NetBuilder) *Net {
 
 // buildNet returns the net change of origin 0 from offset start to the shard's limit.
 func (s *testShard) buildNet(start uint64) *Net {
-	builder, err := s.NewNetBuilder(0, start, testBufferLength)
+	builder, err := s.NetChanges.NewNetBuilder(0, start, testBufferLength)
 	require.NoError(s.t, err)
-	require.NoError(s.t, builder.MoveEnd(s.GetNetLimit(0)))
+	require.NoError(s.t, builder.MoveEnd(s.History.GetNetLimit(0)))
 	return encodeNet(s.t, builder)
 }
 
@@ -130,7 +130,7 @@ func (s *testShard) stageNet(net *Net, batchSize int) {
 }
 
 func (s *testShard) getAudit() *wire.ShardAudit {
-	audit, err := s.StartAudit(Snapshot{Cut: cut.Vector{math.MaxUint64}, Floor: s.GetArrivalCount()}).RunStep(math.MaxInt)
+	audit, err := s.Audits.StartAudit(Snapshot{Cut: cut.Vector{math.MaxUint64}, Floor: s.History.GetArrivalCount()}).RunStep(math.MaxInt)
 	require.NoError(s.t, err)
 	return audit
 }
@@ -138,12 +138,12 @@ func (s *testShard) getAudit() *wire.ShardAudit {
 // requireSameAccounts compares everything but the history with origin.
 func (s *testShard) requireSameAccounts(origin *testOrigin) {
 	s.t.Helper()
-	for counter := range origin.CountAccounts() {
+	for counter := range origin.Accounts.CountAccounts() {
 		key := postings.NewAccountKey(0, counter)
-		require.Equal(s.t, origin.GetAccount(key), s.GetAccount(key), "account %d", counter)
+		require.Equal(s.t, origin.Accounts.GetAccount(key), s.Accounts.GetAccount(key), "account %d", counter)
 	}
 	expected, actual := origin.getAudit(), s.getAudit()
-	_, isIncomplete := s.FindIncompleteOrigin()
+	_, isIncomplete := s.History.FindIncompleteOrigin()
 	if isIncomplete {
 		actual.HistoryDigest = expected.HistoryDigest
 	}
@@ -166,8 +166,8 @@ func getTestAccountID(counter int) []byte { return fmt.Appendf(nil, "us.account-
 
 func (o *testOrigin) openAccount(balance int64) {
 	o.mustApply(AppendWrite(nil, &Write{Posting: postings.Posting{
-		Kind: postings.KindOpening, AccountID: getTestAccountID(o.CountAccounts()), Amount: balance + 10,
-		Detail: postings.AppendOpeningDetail(nil, fuzzCurrency, []int64{balance, 10}), OpensFrozen: o.CountAccounts()%16 == 15,
+		Kind: postings.KindOpening, AccountID: getTestAccountID(o.Accounts.CountAccounts()), Amount: balance + 10,
+		Detail: postings.AppendOpeningDetail(nil, fuzzCurrency, []int64{balance, 10}), OpensFrozen: o.Accounts.CountAccounts()%16 == 15,
 	}}))
 }
 
@@ -175,10 +175,10 @@ func (o *testOrigin) openAccount(balance int64) {
 func (o *testOrigin) newWrite(kind postings.Kind, amount int64) Write {
 	o.paymentCount++
 	write := Write{Posting: postings.Posting{
-		Kind: kind, AccountID: getTestAccountID(o.random.IntN(o.CountAccounts())), Amount: amount, LocalOnly: true,
+		Kind: kind, AccountID: getTestAccountID(o.random.IntN(o.Accounts.CountAccounts())), Amount: amount, LocalOnly: true,
 		PaymentName: postings.NewName(fmt.Appendf(nil, "%022d", o.paymentCount)),
 	}}
-	if payee := o.random.IntN(o.CountAccounts()); kind.NamesPayees() {
+	if payee := o.random.IntN(o.Accounts.CountAccounts()); kind.NamesPayees() {
 		payees := []*pb.Payee{{To: string(getTestAccountID(payee)), Amount: amount}}
 		write.Detail, write.Payees = postings.AppendPayeeList(nil, payees), []Payee{{Key: postings.NewAccountKey(0, payee), Currency: fuzzCurrency}}
 		if kind == postings.KindHold {
@@ -192,10 +192,10 @@ func (o *testOrigin) newWrite(kind postings.Kind, amount int64) Write {
 func (o *testOrigin) postRandomly(count int) cut.Timestamp {
 	for range count {
 		switch draw := o.random.IntN(20); {
-		case draw == 0 || o.CountAccounts() == 0:
+		case draw == 0 || o.Accounts.CountAccounts() == 0:
 			o.openAccount(1000)
 		case draw == 1:
-			o.mustApply(AppendGrant(nil, postings.NewAccountKey(0, o.random.IntN(o.CountAccounts())), []int64{0, 7, 0, 3}, 0))
+			o.mustApply(AppendGrant(nil, postings.NewAccountKey(0, o.random.IntN(o.Accounts.CountAccounts())), []int64{0, 7, 0, 3}, 0))
 		case draw == 2:
 			o.applyNextCut(o.clock, 0)
 		case draw == 3:
@@ -215,5 +215,5 @@ func (o *testOrigin) postRandomly(count int) cut.Timestamp {
 		}
 	}
 	o.applyNextCut(o.clock, 0)
-	return o.cut.Vector[0]
+	return o.History.cut.Vector[0]
 }

@@ -16,10 +16,10 @@ import (
 // catchUpByNet brings s to the origin's state with a net change of new postings, and a tail.
 func (s *testShard) catchUpByNet(origin *testOrigin) {
 	origin.postRandomly(300)
-	s.stageNet(origin.buildNet(s.GetStreamEnd(0).Offset), 200)
+	s.stageNet(origin.buildNet(s.History.GetStreamEnd(0).Offset), 200)
 	timestamp := origin.postRandomly(20)
 	s.receiveRecords(origin.testShard)
-	s.applyNextCut(timestamp, s.cut.NetEpoch)
+	s.applyNextCut(timestamp, s.History.cut.NetEpoch)
 }
 
 func TestNetChangesAndBackfillEqualReplay(t *testing.T) {
@@ -37,7 +37,7 @@ func TestNetChangesAndBackfillEqualReplay(t *testing.T) {
 				follower.installSnapshot(receiver)
 				follower.requireSameAccounts(origin)
 			default:
-				if receiver.GetMissingHistory(0).Size > 0 {
+				if receiver.History.GetMissingHistory(0).Size > 0 {
 					receiver.receiveBackfillBatch(origin.testShard, 1+origin.random.IntN(20_000))
 				}
 			}
@@ -46,12 +46,12 @@ func TestNetChangesAndBackfillEqualReplay(t *testing.T) {
 			}
 			receiver.requireSameAccounts(origin)
 		}
-		for receiver.GetMissingHistory(0).Size > 0 {
+		for receiver.History.GetMissingHistory(0).Size > 0 {
 			receiver.receiveBackfillBatch(origin.testShard, 5000)
 		}
 		receiver.requireSameAccounts(origin)
-		require.Equal(t, origin.GetArrivalCount(), receiver.GetArrivalCount(), "seed %d", seed)
-		end := origin.GetStreamEnd(0)
+		require.Equal(t, origin.History.GetArrivalCount(), receiver.History.GetArrivalCount(), "seed %d", seed)
+		end := origin.History.GetStreamEnd(0)
 		require.Equal(t, origin.readBatch(stream.Cursor{}, end, math.MaxInt32), receiver.readBatch(stream.Cursor{}, end, math.MaxInt32))
 	}
 }
@@ -59,10 +59,10 @@ func TestNetChangesAndBackfillEqualReplay(t *testing.T) {
 func TestGrowingTheBufferKeepsItsAdditions(t *testing.T) {
 	const bufferLength = 1000
 	origin, receiver := newTestOrigin(t, 1), newTestShard(t, 1)
-	builder, err := origin.NewNetBuilder(0, 0, bufferLength)
+	builder, err := origin.NetChanges.NewNetBuilder(0, 0, bufferLength)
 	require.NoError(t, err)
 	origin.postRandomly(50)
-	require.NoError(t, builder.MoveEnd(origin.GetNetLimit(0)))
+	require.NoError(t, builder.MoveEnd(origin.History.GetNetLimit(0)))
 	require.NoError(t, builder.RunStep(new(math.MaxInt)))
 	require.NotEmpty(t, builder.sums.buffer)
 
@@ -78,12 +78,12 @@ func TestGrowingTheBufferKeepsItsAdditions(t *testing.T) {
 // A heal can interrupt a merge, and the builder goes on while the encoder still copies its runs.
 func TestNetChangeIsExactAtEveryStepOfMerging(t *testing.T) {
 	origin := newTestOrigin(t, 1)
-	builder, err := origin.NewNetBuilder(0, 0, testBufferLength)
+	builder, err := origin.NetChanges.NewNetBuilder(0, 0, testBufferLength)
 	require.NoError(t, err)
 	interruptedCount := 0
 	for range 60 {
 		origin.postRandomly(10)
-		require.NoError(t, builder.MoveEnd(origin.GetNetLimit(0)))
+		require.NoError(t, builder.MoveEnd(origin.History.GetNetLimit(0)))
 		require.NoError(t, builder.RunStep(new(math.MaxInt)))
 		if builder.sums.merge != nil {
 			interruptedCount++
@@ -110,15 +110,15 @@ func TestNettedPaymentIsFoundOnlyAfterBackfill(t *testing.T) {
 	origin.mustApply(AppendWrite(nil, &deposit))
 	receiver.catchUpByNet(origin)
 	hasPayment := func(name []byte) bool {
-		found, err := receiver.FindPayment(deposit.AccountID, 0, name, new(postings.Record))
+		found, err := receiver.Index.FindPayment(deposit.AccountID, 0, name, new(postings.Record))
 		require.NoError(t, err)
 		return found
 	}
 	require.True(t, hasPayment(nil), "an opening is carried verbatim")
 	require.False(t, hasPayment([]byte(deposit.PaymentName.String())))
 	require.NotEqual(t, origin.getAudit().HistoryDigest, receiver.getAudit().HistoryDigest)
-	require.False(t, receiver.CanRewind(&Snapshot{}))
-	require.True(t, receiver.CanRewind(&Snapshot{Cut: receiver.cut.Vector}))
+	require.False(t, receiver.History.CanRewind(new(cut.Vector)))
+	require.True(t, receiver.History.CanRewind(&receiver.History.cut.Vector))
 
 	receiver.receiveBackfillBatch(origin.testShard, math.MaxInt32)
 	require.True(t, hasPayment([]byte(deposit.PaymentName.String())))
@@ -137,15 +137,15 @@ func TestRelayedNetChangeSubtractsItsOverlap(t *testing.T) {
 		receiver.receiveBackfillBatch(origin.testShard, 1+origin.random.IntN(5000))
 
 		var received Net
-		start := min(relay.GetMissingHistory(0).Start.Offset, receiver.GetMissingHistory(0).Start.Offset)
+		start := min(relay.History.GetMissingHistory(0).Start.Offset, receiver.History.GetMissingHistory(0).Start.Offset)
 		require.NoError(t, received.Extend(relay.buildNet(start).Records))
-		builder, err := receiver.NewNetBuilderFrom(0, &received, testBufferLength)
+		builder, err := receiver.NetChanges.NewNetBuilderFrom(0, &received, testBufferLength)
 		require.NoError(t, err)
-		require.NoError(t, builder.MoveStart(receiver.GetStreamEnd(0).Offset))
+		require.NoError(t, builder.MoveStart(receiver.History.GetStreamEnd(0).Offset))
 		receiver.stageNet(encodeNet(t, builder), 200)
 		receiver.receiveRecords(relay)
 		receiver.restart()
-		receiver.applyNextCut(relay.cut.Vector[0], 0)
+		receiver.applyNextCut(relay.History.cut.Vector[0], 0)
 		receiver.requireSameAccounts(origin)
 	}
 }
@@ -153,8 +153,8 @@ func TestRelayedNetChangeSubtractsItsOverlap(t *testing.T) {
 func TestRelayCopiesTheRunsOfAStoredNetChange(t *testing.T) {
 	origin, relay := newTestOrigin(t, 1), newTestShard(t, 1)
 	relay.catchUpByNet(origin)
-	netted := relay.origins[0].ranges[0]
-	builder, err := relay.NewNetBuilder(0, netted.start.Offset, testBufferLength)
+	netted := relay.History.origins[0].ranges[0]
+	builder, err := relay.NetChanges.NewNetBuilder(0, netted.start.Offset, testBufferLength)
 	require.NoError(t, err)
 	require.NoError(t, builder.MoveEnd(netted.end.Offset))
 	require.NoError(t, builder.RunStep(new(2*int(netted.netSize))))
@@ -166,15 +166,15 @@ func TestStagedNetChangeIsCoveredWholeOrDiscarded(t *testing.T) {
 	inside := origin.postRandomly(100)
 	origin.postRandomly(100)
 	receiver.stageNet(origin.buildNet(0), 200)
-	require.Equal(t, origin.GetStreamEnd(0), receiver.GetReceiveCursor(0))
-	require.Zero(t, receiver.CountAccounts())
+	require.Equal(t, origin.History.GetStreamEnd(0), receiver.History.GetReceiveCursor(0))
+	require.Zero(t, receiver.Accounts.CountAccounts())
 
 	splitting := newTestShard(t, 1)
 	splitting.installSnapshot(receiver)
 	require.ErrorIs(t, splitting.Apply(AppendCut(nil, &cut.Cut{Number: 1, Vector: cut.Vector{inside}}, netRegionCount)), ErrInvariant)
 
 	receiver.applyNextCut(0, 1)
-	require.Zero(t, receiver.GetReceiveCursor(0))
+	require.Zero(t, receiver.History.GetReceiveCursor(0))
 	receiver.receiveRecords(origin.testShard)
 	receiver.applyNextCut(inside, 1)
 	receiver.catchUpByNet(origin)
@@ -195,8 +195,8 @@ func FuzzNet(f *testing.F) {
 			require.NoError(t, new(postings.Record).DecodeStreamRecord(net.Records[start:]))
 		}
 		shard := newTestShard(t, 1)
-		shard.queueFold(&shard.origins[0], &net)
-		if err := shard.RunBackgroundWork(); err != nil {
+		shard.History.queueFold(&shard.History.origins[0], &net)
+		if err := shard.Files.RunBackgroundWork(); err != nil {
 			require.ErrorIs(t, err, ErrInvariant)
 		}
 	})
@@ -216,7 +216,7 @@ func BenchmarkCatchUp(b *testing.B) {
 				receiver.receiveRecords(origin.testShard)
 				receiver.applyNextCut(opened, 0)
 			}
-			start := origin.GetStreamEnd(0).Offset
+			start := origin.History.GetStreamEnd(0).Offset
 			for range transferCount {
 				origin.mustApply(AppendWrite(nil, new(origin.newWrite(postings.KindDebit, 1+origin.random.Int64N(10_000)))))
 			}
@@ -225,9 +225,9 @@ func BenchmarkCatchUp(b *testing.B) {
 				run()
 				b.ReportMetric(time.Since(startTime).Seconds()*1000, unit)
 			}
-			builder, err := origin.NewNetBuilder(0, start, 4096)
+			builder, err := origin.NetChanges.NewNetBuilder(0, start, 4096)
 			require.NoError(b, err)
-			require.NoError(b, builder.MoveEnd(origin.GetNetLimit(0)))
+			require.NoError(b, builder.MoveEnd(origin.History.GetNetLimit(0)))
 			var net *Net
 			measure("sum-ms", func() { require.NoError(b, builder.RunStep(new(math.MaxInt))) })
 			measure("merge-ms", func() { builder.MergeRuns(new(math.MaxInt)) })
@@ -237,12 +237,12 @@ func BenchmarkCatchUp(b *testing.B) {
 			netted.receiveRecords(origin.testShard)
 			measure("adopt-ms", func() { netted.applyNextCut(timestamp, 0) })
 			measure("fold-ms", func() {
-				for len(netted.folds) > 0 {
-					require.NoError(b, netted.RunBackgroundWork())
+				for netted.Accounts.IsFolding() {
+					require.NoError(b, netted.Files.RunBackgroundWork())
 				}
 			})
 			measure("backfill-ms", func() {
-				for netted.GetMissingHistory(0).Size > 0 {
+				for netted.History.GetMissingHistory(0).Size > 0 {
 					netted.receiveBackfillBatch(origin.testShard, 32<<10)
 				}
 			})
@@ -251,7 +251,7 @@ func BenchmarkCatchUp(b *testing.B) {
 				replaying.applyNextCut(timestamp, 0)
 			})
 			b.ReportMetric(float64(len(net.Records))/1e6, "net-MB")
-			b.ReportMetric(float64(origin.GetNetLimit(0)-start)/1e6, "stream-MB")
+			b.ReportMetric(float64(origin.History.GetNetLimit(0)-start)/1e6, "stream-MB")
 			b.ReportMetric(0, "ns/op")
 			require.Equal(b, replaying.getAudit().BalanceDigest, netted.getAudit().BalanceDigest)
 		})

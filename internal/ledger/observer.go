@@ -37,7 +37,7 @@ func (l *Ledger) notifyObserver(record *postings.Record) {
 	if record.Kind == postings.KindGrant {
 		record.VisitChanges(record.Origin, func(region int, amount, _ int64) {
 			if region == l.options.Region && amount > 0 {
-				l.observer.ObserveGrant(record.Account, l.accounts.getShare(record.Account, l.accounts.getRow(record.Account), region).AddAmount(amount).Clamp())
+				l.observer.ObserveGrant(record.Account, l.Accounts.getShare(record.Account, l.Accounts.getRow(record.Account), region).AddAmount(amount).Clamp())
 			}
 		})
 	}
@@ -48,16 +48,16 @@ func (l *Ledger) notifyObserver(record *postings.Record) {
 	switch record.Refusal {
 	case pb.Reason_none:
 	case pb.Reason_insufficient_funds, pb.Reason_rights_unavailable:
-		if activity.Account, activity.IsRefused = l.accounts.find(record.AccountID); !activity.IsRefused {
+		if activity.Account, activity.IsRefused = l.Accounts.FindAccount(record.AccountID); !activity.IsRefused {
 			return
 		}
 	default:
 		return
 	}
 	if activity.Change != 0 {
-		account := l.accounts.getRow(activity.Account)
-		activity.Currency, activity.Share = account.getCurrency(), max(0, l.accounts.getShare(activity.Account, account, record.Origin).Clamp())
-		activity.HasPlacement = account[2]&rowPlacementFlags != 0
+		account := l.Accounts.getRow(activity.Account)
+		activity.Currency, activity.Share = account.getCurrency(), max(0, l.Accounts.getShare(activity.Account, account, record.Origin).Clamp())
+		activity.HasPlacement = account.hasPlacement()
 		l.observer.ObserveActivity(activity)
 	}
 }

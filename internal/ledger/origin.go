@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -114,8 +115,8 @@ func (o *originLog) locateOffset(offset, end uint64) (isNetted bool, fileOffset,
 }
 
 // GetLocalStart returns an offset from which this replica has deleted nothing of the stream of origin.
-func (l *Ledger) GetLocalStart(origin int) uint64 {
-	log := &l.origins[origin]
+func (s *Store) GetLocalStart(origin int) uint64 {
+	log := &s.origins[origin]
 	start := log.deletedLength
 	for _, netted := range log.ranges {
 		if netted.start.Offset < start || netted.backfillOffset < log.backfill.deletedLength {
@@ -196,8 +197,43 @@ func (s *Span) Read(offset uint64, length int) ([]byte, error) {
 }
 
 // GetStreamEnd returns the end of the stream of origin, without any staged net change.
-func (l *Ledger) GetStreamEnd(origin int) stream.Cursor { return l.origins[origin].end }
+func (s *Store) GetStreamEnd(origin int) stream.Cursor { return s.origins[origin].end }
 
 // GetSpan returns the stored records of origin around offset. If the history lacks the records before offset, and no
 // net change ends there, the result ends before offset.
-func (l *Ledger) GetSpan(origin int, offset uint64) Span { return l.origins[origin].getSpan(offset) }
+func (s *Store) GetSpan(origin int, offset uint64) Span { return s.origins[origin].getSpan(offset) }
+
+// getOwnLength returns the offset of the next record of this region's stream.
+func (s *Store) getOwnLength() uint64 { return s.origins[s.region].length }
+
+// raiseSummaryTimestamp is called with each summary of origin.
+func (s *Store) raiseSummaryTimestamp(origin int, timestamp cut.Timestamp) {
+	s.origins[origin].summaryTimestamp = max(s.origins[origin].summaryTimestamp, timestamp)
+}
+
+// HasCursor reports whether the stored records of origin reach cursor, and have its running hash there.
+func (s *Store) HasCursor(origin int, cursor stream.Cursor) bool {
+	span := s.GetSpan(origin, cursor.Offset)
+	if span.GetEnd().Offset < cursor.Offset {
+		return false
+	}
+	stored, err := stream.ReadCursor(&span, cursor.Offset)
+	return err == nil && stored == cursor
+}
+
+// copyOwnRecord appends a whole stream record of this region verbatim, since its running hash may be a declared one. Unless it is
+// padding, it is decoded into record.
+func (s *Store) copyOwnRecord(encoded []byte, record *postings.Record) (isPosting bool, _ error) {
+	own := &s.origins[s.region]
+	record.Arrival = postings.Arrival{Origin: s.region, Offset: own.length}
+	own.appendRecords(encoded)
+	if payload, _ := stream.SplitRecord(encoded); postings.IsPadding(payload) {
+		return false, nil
+	}
+	err := record.DecodeStreamRecord(encoded)
+	own.latest = max(own.latest, record.Timestamp)
+	return true, err
+}
+
+// countOrigins returns the number of regions.
+func (s *Store) countOrigins() int { return len(s.origins) }

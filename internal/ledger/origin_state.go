@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -44,12 +42,12 @@ func getStreamLogLength(state *wire.OriginState) uint64 {
 
 // restoreOrigin is RestoreState for one origin, whose logs already have their lengths. It queues the net changes that
 // the account table lacks.
-func (l *Ledger) restoreOrigin(log *originLog, state *wire.OriginState) error {
+func (s *Store) restoreOrigin(log *originLog, state *wire.OriginState) error {
 	log.streamEnd = streamEnd{end: stream.DecodeCursor(state.End), latest: state.Latest, marker: cut.Decode(state.Marker)}
 	log.stagedOffset, log.peerOffset, log.summaryTimestamp = state.StagedOffset, state.PeerOffset, state.SummaryTimestamp
 	log.backfillHash, log.historyTimestamp = state.BackfillHash, state.HistoryTimestamp
 	clear(log.offsetBounds[:])
-	for origin, stored := range state.OffsetBounds[:min(len(state.OffsetBounds), len(l.origins))] {
+	for origin, stored := range state.OffsetBounds[:min(len(state.OffsetBounds), len(s.origins))] {
 		log.offsetBounds[origin] = offsetBound{stored.Offset, stored.NextOffset, stored.NextTimestamp}
 	}
 	log.ranges, log.filledCount, log.staged = nil, 0, nil
@@ -62,14 +60,14 @@ func (l *Ledger) restoreOrigin(log *originLog, state *wire.OriginState) error {
 			log.filledCount++
 		}
 		if index >= log.queuedCount && stored.NetOffset < log.nets.file.GetStart() {
-			l.archivedNets = append(l.archivedNets, archivedNet{new(Net), &log.nets, stored.NetOffset, stored.NetSize})
-			l.queueFold(log, l.archivedNets[len(l.archivedNets)-1].net)
+			s.archivedNets = append(s.archivedNets, archivedNet{new(Net), &log.nets, stored.NetOffset, stored.NetSize})
+			s.queueFold(log, s.archivedNets[len(s.archivedNets)-1].net)
 		} else if index >= log.queuedCount {
 			net := new(Net)
 			if err := log.loadNet(net, stored.NetOffset, stored.NetSize); err != nil {
 				return err
 			}
-			l.queueFold(log, net)
+			s.queueFold(log, net)
 		}
 	}
 	stored := state.StagedNet
@@ -98,17 +96,20 @@ type archivedNet struct {
 	offset, size uint64
 }
 
+// netBytesPerLoadStep takes a few milliseconds, on a replica that cannot serve yet.
+const netBytesPerLoadStep = 512 << 10
+
 // loadArchivedNet does one step of reading the first archivedNet. The error may be an archive.Miss.
-func (l *Ledger) loadArchivedNet() error {
-	next := l.archivedNets[0]
+func (s *Store) loadArchivedNet() error {
+	next := s.archivedNets[0]
 	loadedSize := uint64(len(next.net.Records))
-	records, err := stream.ReadRecords(next.log, next.offset+loadedSize, int(min(imageBytesPerLoadStep, next.size-loadedSize)))
+	records, err := stream.ReadRecords(next.log, next.offset+loadedSize, int(min(netBytesPerLoadStep, next.size-loadedSize)))
 	if err == nil {
 		err = next.net.Extend(records)
 	}
 	if err == nil && uint64(len(next.net.Records)) >= next.size {
-		l.folds[slices.IndexFunc(l.folds, func(queued fold) bool { return queued.net == next.net })].isFolded = make([]bool, len(next.net.blocks))
-		l.archivedNets = l.archivedNets[1:]
+		s.accounts.resizeFold(next.net)
+		s.archivedNets = s.archivedNets[1:]
 	}
 	return err
 }

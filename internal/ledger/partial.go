@@ -9,9 +9,9 @@ import (
 )
 
 // mergeParts replaces record, which is one of several postings that satisfy matches, with the write that they form.
-func (l *Ledger) mergeParts(key historyKey, record *postings.Record, matches func() bool) error {
+func (x *LookupIndex) mergeParts(key historyKey, record *postings.Record, matches func() bool) error {
 	var parts []postings.Record
-	_, err := l.findRecord(key, record, func() bool {
+	_, err := x.findRecord(key, record, func() bool {
 		if matches() {
 			parts = append(parts, *record)
 		}
@@ -26,7 +26,7 @@ func (l *Ledger) mergeParts(key historyKey, record *postings.Record, matches fun
 	slices.SortFunc(parts, func(a, b postings.Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	for _, part := range slices.Backward(parts) {
 		if *record = part; record.Role == postings.RoleCompletion {
-			l.expandCompletion(&record.Posting)
+			x.expandCompletion(&record.Posting)
 		}
 		if !record.IsPartial() {
 			return nil
@@ -48,9 +48,9 @@ func (l *Ledger) mergeParts(key historyKey, record *postings.Record, matches fun
 
 // expandCompletion turns a completion into the whole write. That of an opening is a deposit. Where the Detail of the
 // write differs from that of the posting, it is in Derived.
-func (l *Ledger) expandCompletion(p *postings.Posting) {
+func (x *LookupIndex) expandCompletion(p *postings.Posting) {
 	if p.Amount = p.WholeAmount; p.CompletesOpening() {
-		p.Kind, p.AccountID = postings.KindOpening, l.GetAccountID(p.Account)
+		p.Kind, p.AccountID = postings.KindOpening, x.accounts.GetAccountID(p.Account)
 	}
 	if p.Kind == postings.KindOpening || p.Kind == postings.KindDebit {
 		p.Detail, p.Derived = p.Derived, nil
@@ -60,7 +60,7 @@ func (l *Ledger) expandCompletion(p *postings.Posting) {
 // completeWrite posts what write has beyond partial. A refusal is not recorded, since a part of the write stays in effect.
 func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 	// A later restore may have summarized the completion, which the summary's payment count does not show.
-	if l.replay != nil && partial.Timestamp <= l.GetSummaryTimestamp(l.options.Region) {
+	if l.Restores.replay != nil && partial.Timestamp <= l.History.GetSummaryTimestamp(l.options.Region) {
 		return l.addResult(Result{Outcome: Summarized})
 	}
 	rest, result := write, Result{Timestamp: partial.Timestamp, Author: write.Author}
@@ -83,7 +83,7 @@ func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 		rest.Derived = write.Detail
 		rest.Detail, rest.Payees = selectUnpaidPayees(&partial.Posting, write.GetPayees(), write.Payees)
 	}
-	if err == nil && !hasRest && l.replay != nil {
+	if err == nil && !hasRest && l.Restores.replay != nil {
 		// Until its whole body is stored, the ID would also confirm any other write of which partial is a part.
 		write.Role, write.Account, write.Derived = postings.RoleCompletion, partial.Account, nil
 		if write.Kind == postings.KindCapture {
@@ -132,15 +132,15 @@ func selectUnpaidPayees(p *postings.Posting, named []*pb.Payee, resolved []Payee
 // prepareHoldCompletion reserves what the captures have left of a hold, unless a final capture has been repeated already.
 func (l *Ledger) prepareHoldCompletion(rest *Write) error {
 	var hold Hold
-	if _, err := l.FindHold(rest.AccountID, l.options.Region, []byte(rest.PaymentName.String()), &hold); err != nil {
+	if _, err := l.Index.FindHold(rest.AccountID, l.options.Region, []byte(rest.PaymentName.String()), &hold); err != nil {
 		return err
 	}
 	last := hold.Last.GetProgress()
 	progress := postings.Progress{Sequence: last.Sequence, Remaining: rest.Amount, PayeeKey: last.PayeeKey, Hold: l.newOpenHold(rest)}
 	if !hold.Last.KeepsHoldOpen() {
 		rest.Amount, progress.Remaining, progress.Released = 0, 0, rest.Amount
-	} else if l.replay != nil {
-		l.expiry.observeHold(progress.Hold)
+	} else if l.Restores.replay != nil {
+		l.Holds.expiry.observeHold(progress.Hold)
 	}
 	l.setProgress(&rest.Posting, &progress)
 	return nil
@@ -149,7 +149,7 @@ func (l *Ledger) prepareHoldCompletion(rest *Write) error {
 // prepareCaptureCompletion reports whether rest is a final capture that has yet to close its hold, and sets its Progress.
 func (l *Ledger) prepareCaptureCompletion(rest *Write, payeeID []byte) (bool, error) {
 	var hold Hold
-	found, err := l.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
+	found, err := l.Index.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
 	last := hold.Last.GetProgress()
 	if !found || rest.KeepsHoldOpen() || (last.Remaining == 0 && !hold.Last.KeepsHoldOpen()) {
 		return false, err

@@ -35,27 +35,27 @@ type peerLookupID struct {
 const maxPeerAnswers = 8192
 
 // SetPeerFinder is called with nil when a leader's term ends.
-func (l *Ledger) SetPeerFinder(finder PeerFinder) {
-	l.peerLookups = peerLookups{findAtPeer: finder, pending: map[peerLookupID]*archive.Miss{}}
+func (x *LookupIndex) SetPeerFinder(finder PeerFinder) {
+	x.peerLookups = peerLookups{findAtPeer: finder, pending: map[peerLookupID]*archive.Miss{}}
 }
 
 // loadItemsOrAskPeer is loadSegmentItems, but asks another region if the store fails.
-func (l *Ledger) loadItemsOrAskPeer(number int, key historyKey) ([]evidenceItem, error) {
-	lookups, id, isOwn := &l.peerLookups, peerLookupID{key.Hash, number}, key.origin == l.options.Region
-	if lookups.findAtPeer == nil || key.origin == noOrigin || (!isOwn && (l.evidence.isCollecting || len(l.candidates) > 0)) {
-		return l.loadSegmentItems(number, key.Hash)
+func (x *LookupIndex) loadItemsOrAskPeer(number int, key historyKey) ([]evidenceItem, error) {
+	lookups, id, isOwn := &x.peerLookups, peerLookupID{key.Hash, number}, key.origin == x.region
+	if lookups.findAtPeer == nil || key.origin == noOrigin || (!isOwn && (x.evidence.isCollecting || len(x.candidates) > 0)) {
+		return x.loadSegmentItems(number, key.Hash)
 	}
 	for _, answers := range [...]map[peerLookupID][]evidenceItem{lookups.answers, lookups.olderAnswers} {
 		if items, found := answers[id]; found {
 			return items, nil
 		}
 	}
-	items, err := l.loadSegmentItems(number, key.Hash)
+	items, err := x.loadSegmentItems(number, key.Hash)
 	miss := archive.FindMiss(err)
 	if miss == nil {
 		return items, err
 	}
-	searched, err := l.archive.readSegment(number)
+	searched, err := x.history.archive.readSegment(number)
 	if err != nil {
 		return nil, err
 	}
@@ -64,19 +64,19 @@ func (l *Ledger) loadItemsOrAskPeer(number int, key historyKey) ([]evidenceItem,
 		query.Start = searched.start.Floors[key.origin]
 	}
 	switch {
-	case l.GetSummaryTimestamp(key.origin) > query.Start || (!isOwn && !l.CanFindPostings(query)):
+	case x.history.GetSummaryTimestamp(key.origin) > query.Start || (!isOwn && !x.CanFindPostings(query)):
 		return nil, miss // Regions may differ in what a restore has summarized, and in what has arrived.
 	case !miss.IsFailing:
 		return nil, miss.IgnoreFailure()
 	case lookups.pending[id] == nil:
-		l.askPeer(id, query)
+		x.askPeer(id, query)
 	}
 	return nil, lookups.pending[id]
 }
 
-func (l *Ledger) askPeer(id peerLookupID, query *wire.KeyQuery) {
-	lookups := &l.peerLookups
-	miss, finishMiss := archive.NewPendingMiss(l.options.Shard)
+func (x *LookupIndex) askPeer(id peerLookupID, query *wire.KeyQuery) {
+	lookups := &x.peerLookups
+	miss, finishMiss := archive.NewPendingMiss(x.shard)
 	lookups.pending[id] = miss
 	lookups.findAtPeer(query, func(postingList []*wire.FoundPosting, err error) {
 		var items []evidenceItem
@@ -100,31 +100,31 @@ func (l *Ledger) askPeer(id peerLookupID, query *wire.KeyQuery) {
 }
 
 // getHistoryFloor returns a timestamp below those of all postings of origin that the history lacks.
-func (l *Ledger) getHistoryFloor(origin int) cut.Timestamp {
-	if missing := l.GetMissingHistory(origin); missing.Size > 0 {
-		return min(l.cut.Vector[origin], missing.Timestamp)
+func (s *Store) getHistoryFloor(origin int) cut.Timestamp {
+	if missing := s.GetMissingHistory(origin); missing.Size > 0 {
+		return min(s.cut.Vector[origin], missing.Timestamp)
 	}
-	return l.cut.Vector[origin]
+	return s.cut.Vector[origin]
 }
 
 // CanFindPostings reports whether the history has all postings that query selects.
-func (l *Ledger) CanFindPostings(query *wire.KeyQuery) bool {
+func (x *LookupIndex) CanFindPostings(query *wire.KeyQuery) bool {
 	origin := int(query.GetOrigin())
-	return query != nil && origin < len(l.origins) && l.getHistoryFloor(origin) >= query.End && l.GetSummaryTimestamp(origin) <= query.Start
+	return query != nil && origin < x.history.countOrigins() && x.history.getHistoryFloor(origin) >= query.End && x.history.GetSummaryTimestamp(origin) <= query.Start
 }
 
 // FindPostings answers another region's query, which CanFindPostings must accept. The error may be an archive.Miss.
-func (l *Ledger) FindPostings(query *wire.KeyQuery) (postingList []*wire.FoundPosting, err error) {
-	first, firstErr := l.archive.findSegmentNumber(func(record *wire.Segment) bool { return record.Clock > query.Start })
-	last, lastErr := l.archive.findSegmentNumber(func(record *wire.Segment) bool { return record.Floors[query.Origin] >= query.End })
-	if l.candidates, err = l.index.Find(storage.IndexKey{Hash: query.Hash, Order: query.Order}, l.candidates[:0]); err != nil {
+func (x *LookupIndex) FindPostings(query *wire.KeyQuery) (postingList []*wire.FoundPosting, err error) {
+	first, firstErr := x.history.archive.findSegmentNumber(func(record *wire.Segment) bool { return record.Clock > query.Start })
+	last, lastErr := x.history.archive.findSegmentNumber(func(record *wire.Segment) bool { return record.Floors[query.Origin] >= query.End })
+	if x.candidates, err = x.keys.Find(storage.IndexKey{Hash: query.Hash, Order: query.Order}, x.candidates[:0]); err != nil {
 		return nil, err
 	}
-	l.dropCandidates(l.archive.deletedCount)
-	items, err := l.loadItems(query.Hash, l.candidates)
+	x.dropCandidates(x.history.archive.deletedCount)
+	items, err := x.loadItems(query.Hash, x.candidates)
 	errs := []error{firstErr, lastErr, err}
-	for number := first; number < min(last+1, l.archive.deletedCount); number++ {
-		found, err := l.loadSegmentItems(number, query.Hash)
+	for number := first; number < min(last+1, x.history.archive.deletedCount); number++ {
+		found, err := x.loadSegmentItems(number, query.Hash)
 		items, errs = append(items, found...), append(errs, err)
 	}
 	for _, item := range items {

@@ -22,24 +22,29 @@ func AppendPeerOffset(entry []byte, peer int, offset uint64) []byte {
 
 // GetPeerOffset returns an offset of the stream of origin that peer has committed. It tells every replica, also after a
 // restart, where a cut-off peer's backlog starts.
-func (l *Ledger) GetPeerOffset(peer, origin int) uint64 {
-	if origin == l.options.Region {
-		return l.origins[peer].peerOffset
+func (s *Store) GetPeerOffset(peer, origin int) uint64 {
+	if origin == s.region {
+		return s.origins[peer].peerOffset
 	}
-	return l.origins[peer].offsetBounds[origin].offset
+	return s.origins[peer].offsetBounds[origin].offset
 }
 
 // advanceOffsetBounds runs at every cut.
-func (l *Ledger) advanceOffsetBounds() {
-	for peer := range l.origins {
-		log := &l.origins[peer]
-		for origin := range l.origins {
-			if peer == origin || peer == l.options.Region || origin == l.options.Region {
+func (s *Store) advanceOffsetBounds() {
+	for peer := range s.origins {
+		log := &s.origins[peer]
+		for origin := range s.origins {
+			if peer == origin || peer == s.region || origin == s.region {
 				continue
 			}
 			if bound := &log.offsetBounds[origin]; log.marker.Vector[origin] > bound.nextTimestamp {
-				*bound = offsetBound{bound.nextOffset, l.GetNetLimit(origin), l.origins[origin].marker.Vector[origin]}
+				*bound = offsetBound{bound.nextOffset, s.GetNetLimit(origin), s.origins[origin].marker.Vector[origin]}
 			}
 		}
 	}
+}
+
+// raisePeerOffset notes that peer has committed this region's stream up to offset.
+func (s *Store) raisePeerOffset(peer int, offset uint64) {
+	s.origins[peer].peerOffset = max(s.origins[peer].peerOffset, offset)
 }

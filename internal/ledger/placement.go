@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
@@ -16,12 +17,12 @@ type Placement struct {
 	Hints []Hint
 }
 
-// GetPlacement returns the live placement of an account.
-func (l *Ledger) GetPlacement(key postings.AccountKey) Placement {
-	account := l.accounts.getRow(key)
-	placement := Placement{Regions: l.accounts.getRightsRegions(key, account)}
+// GetPlacement returns the placement of an account, with the hints that have not expired at the time now.
+func (t *accountTable) GetPlacement(key postings.AccountKey, now cut.Timestamp) Placement {
+	account := t.getRow(key)
+	placement := Placement{Regions: t.getRightsRegions(key, account)}
 	if account[2]&rowHasHints != 0 {
-		placement.Hints = slices.DeleteFunc(slices.Clone(l.accounts.hints[key]), func(hint Hint) bool { return hint.Deadline <= l.clock })
+		placement.Hints = slices.DeleteFunc(slices.Clone(t.hints[key]), func(hint Hint) bool { return hint.Deadline <= now })
 	}
 	return placement
 }
@@ -31,8 +32,8 @@ type PlacementScan struct{ iterator accountIterator }
 
 // ScanPlacements examines the next rowCount accounts, and reports whether more follow. It calls visit for those with a local share
 // that a hint may claim, or that their rights regions do not allow here.
-func (l *Ledger) ScanPlacements(scan *PlacementScan, rowCount int, visit func(key postings.AccountKey)) (hasMore bool) {
-	table, region := &l.accounts, l.options.Region
+func (t *accountTable) ScanPlacements(scan *PlacementScan, rowCount int, visit func(key postings.AccountKey)) (hasMore bool) {
+	table, region := t, t.region
 	for range rowCount {
 		key, found := scan.iterator.takeNextKey(table)
 		if !found || !table.hasPlacements {
@@ -49,24 +50,25 @@ func (l *Ledger) ScanPlacements(scan *PlacementScan, rowCount int, visit func(ke
 }
 
 // newValidRegionList omits the regions that the cluster lacks.
-func (l *Ledger) newValidRegionList(regions []byte) postings.RegionList {
+func (t *accountTable) newValidRegionList(regions []byte) postings.RegionList {
 	list := postings.NewRegionList(regions)
-	return postings.NewRegionList(slices.DeleteFunc(list.GetRegions(), func(region byte) bool { return int(region) >= len(l.origins) }))
+	return postings.NewRegionList(slices.DeleteFunc(list.GetRegions(), func(region byte) bool { return int(region) >= t.regionCount }))
 }
 
-// updatePlacement must be called once with each hint and rights change, and with each posting of an account that has hints.
-func (l *Ledger) updatePlacement(record *postings.Record, account row) {
+// updatePlacement must be called once with each hint and rights change, and with each posting of an account that has hints. It
+// reports whether the placement may have changed.
+func (t *accountTable) updatePlacement(record *postings.Record, account row) bool {
 	switch record.Kind {
 	case postings.KindRightsChange:
-		l.accounts.mergeRightsRegister(record.Account, account,
-			rightsRegister{record.GetDecisionTime(), uint8(record.Origin), l.newValidRegionList(record.Detail)})
+		t.mergeRightsRegister(record.Account, account,
+			rightsRegister{record.GetDecisionTime(), uint8(record.Origin), t.newValidRegionList(record.Detail)})
 	case postings.KindHint:
-		l.applyHint(record.Account, decodeHint(record))
+		t.applyHint(record.Account, decodeHint(record))
 	default:
-		l.spendHint(record)
-		return
+		t.spendHint(record)
+		return false
 	}
-	l.notifyPlacementChange(record.Account)
+	return true
 }
 
 func (l *Ledger) notifyPlacementChange(key postings.AccountKey) {
@@ -95,14 +97,14 @@ func (t *accountTable) appendImagePlacement(block []byte, key postings.AccountKe
 	return block
 }
 
-func (l *Ledger) loadImagePlacement(reader *codec.Reader, key postings.AccountKey, account row) {
-	flags, lastRegion := account[2]&rowPlacementFlags, uint64(len(l.origins)-1)
+func (t *accountTable) loadImagePlacement(reader *codec.Reader, key postings.AccountKey, account row) {
+	flags, lastRegion := account[2]&rowPlacementFlags, uint64(t.regionCount-1)
 	account[2] &^= rowPlacementFlags
 	if flags&rowOpenedWithRegions != 0 {
-		l.accounts.setOpeningRegions(account, l.newValidRegionList(reader.ReadBytes()))
+		t.setOpeningRegions(account, t.newValidRegionList(reader.ReadBytes()))
 	}
 	if flags&rowHasRightsRegister != 0 {
-		l.accounts.mergeRightsRegister(key, account, rightsRegister{reader.ReadUint64(), reader.ReadUint8(), l.newValidRegionList(reader.ReadBytes())})
+		t.mergeRightsRegister(key, account, rightsRegister{reader.ReadUint64(), reader.ReadUint8(), t.newValidRegionList(reader.ReadBytes())})
 	}
 	if flags&rowHasHints != 0 {
 		for range reader.ReadUvarint(lastRegion + 1) {
@@ -111,7 +113,7 @@ func (l *Ledger) loadImagePlacement(reader *codec.Reader, key postings.AccountKe
 				Amount: int64(reader.ReadUvarint(math.MaxInt64)), SpentAmount: int64(reader.ReadUvarint(math.MaxInt64)),
 				Deadline: reader.ReadUint64(), timestamp: reader.ReadUint64(),
 			}
-			l.accounts.setHint(key, hint, hint.Deadline)
+			t.setHint(key, hint, hint.Deadline)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func formatPlacement(placement Placement) string {
 func (c *testCluster) requirePlacement(expected string) {
 	c.t.Helper()
 	c.visitRecoveredStates(func(region int) {
-		require.Equal(c.t, expected, formatPlacement(c.getReplica(region, alice).GetPlacement(c.getKey(region, alice))))
+		require.Equal(c.t, expected, formatPlacement(c.getReplica(region, alice).Accounts.GetPlacement(c.getKey(region, alice), c.getReplica(region, alice).GetClock())))
 	})
 }
 
@@ -76,7 +76,7 @@ func TestHintsAreStoredUntilReplacedOrExpired(t *testing.T) {
 	c.now += cut.Timestamp(time.Minute)
 	c.requirePlacement("[] [<nil> <nil>]")
 	c.replicate()
-	table := &c.getReplica(us, alice).accounts
+	table := &c.getReplica(us, alice).Accounts
 	require.Zero(t, len(table.hints)+table.hintExpiries.Len())
 }
 
@@ -92,11 +92,11 @@ func TestNetChangeCarriesPlacementsAndAuthors(t *testing.T) {
 	receiver.stageNet(origin.buildNet(0), 100)
 	origin.applyNextCut(origin.clock, 0)
 	receiver.receiveRecords(origin)
-	receiver.applyNextCut(origin.cut.Vector[0], 0)
-	require.Equal(t, 1, receiver.CountAppliedNets())
-	require.Equal(t, "[1] [<nil> 10]", formatPlacement(receiver.GetPlacement(0)))
+	receiver.applyNextCut(origin.History.cut.Vector[0], 0)
+	require.Equal(t, 1, receiver.History.CountAppliedNets())
+	require.Equal(t, "[1] [<nil> 10]", formatPlacement(receiver.Accounts.GetPlacement(0, receiver.GetClock())))
 	var record postings.Record
-	_, err := receiver.FindPayment([]byte(alice), us, []byte("a"), &record)
+	_, err := receiver.Index.FindPayment([]byte(alice), us, []byte("a"), &record)
 	require.NoError(t, err)
 	require.Equal(t, change.Author, record.Author)
 }
@@ -120,7 +120,7 @@ func TestScanFindsSharesOutsideRightsRegions(t *testing.T) {
 	c.replicate()
 	for region, expectedCount := range []int{us: 1, eu: 0} {
 		count := 0
-		require.False(t, c.replicas[region][ids.GetShard(alice, testShardCount)].ScanPlacements(new(PlacementScan), 2, func(postings.AccountKey) { count++ }))
+		require.False(t, c.replicas[region][ids.GetShard(alice, testShardCount)].Accounts.ScanPlacements(new(PlacementScan), 2, func(postings.AccountKey) { count++ }))
 		require.Equal(t, expectedCount, count)
 	}
 }

@@ -24,7 +24,7 @@ func TestPostingCursorReadsInBothDirections(t *testing.T) {
 		{0, postingCount, -1, 0}, {anchorInterval + 1, anchorInterval + 1, -1, 0}, {1, 1, -1, 0}, {postingCount + 9, postingCount, -1, 0},
 	} {
 		for _, batchSize := range []int{1, 64, 1000} {
-			cursor := c.getReplica(us, alice).NewPostingCursor(c.getKey(us, alice), test.startOrdinal, test.step < 0)
+			cursor := c.getReplica(us, alice).Listings.NewPostingCursor(c.getKey(us, alice), test.startOrdinal, test.step < 0)
 			for expected := test.expectedFirst; expected != test.endOrdinal; expected += test.step {
 				ordinal, record, err := cursor.ReadPosting(batchSize)
 				require.NoError(t, err)

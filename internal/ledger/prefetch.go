@@ -13,19 +13,19 @@ import (
 const PrefetchBatchSize = 32
 
 // prefetchAccounts loads the rows of records.
-func (l *Ledger) prefetchAccounts(records []postings.Record) {
+func (t *accountTable) prefetchAccounts(records []postings.Record) {
 	var touched uint64
 	for index := range records {
-		if key := records[index].Account; l.accounts.contains(key) {
-			touched |= l.accounts.getRow(key)[0]
+		if key := records[index].Account; t.HasAccount(key) {
+			touched |= t.getRow(key)[0]
 		}
 	}
 	runtime.KeepAlive(touched)
 }
 
 // visitPrefetched loads the accounts of records, and then calls visit with each until one fails.
-func (l *Ledger) visitPrefetched(records []postings.Record, visit func(record *postings.Record) error) error {
-	l.prefetchAccounts(records)
+func (t *accountTable) visitPrefetched(records []postings.Record, visit func(record *postings.Record) error) error {
+	t.prefetchAccounts(records)
 	for index := range records {
 		if err := visit(&records[index]); err != nil {
 			return err
@@ -47,13 +47,16 @@ type prefetchedLookup struct {
 	found bool
 }
 
-// Add gathers an account of l, unless PrefetchBatchSize are gathered already.
-func (p *Prefetcher) Add(l *Ledger, accountID []byte) {
+// Add gathers an account of table, unless PrefetchBatchSize are gathered already.
+func (p *Prefetcher) Add(table *accountTable, accountID []byte) {
 	if p.count < len(p.lookups) {
-		p.lookups[p.count] = prefetchedLookup{table: &l.accounts, hash: hashAccountID(accountID)}
+		p.lookups[p.count] = prefetchedLookup{table: table, hash: hashAccountID(accountID)}
 		p.count++
 	}
 }
+
+// getIDHash returns the hashID of the account that was gathered at index.
+func (p *Prefetcher) getIDHash(index int) uint32 { return shortenIDHash(p.lookups[index].hash) }
 
 // Load loads the slots, then the rows, then the IDs of the gathered accounts, and empties p.
 func (p *Prefetcher) Load() {
@@ -84,18 +87,18 @@ func (l *Ledger) prefetchWrites(writes []Write) {
 	var prefetcher Prefetcher
 	var indexHashes [PrefetchBatchSize]uint64
 	for index := range writes {
-		prefetcher.Add(l, writes[index].AccountID)
-		indexHashes[index] = newPaymentKey(shortenIDHash(prefetcher.lookups[index].hash), l.options.Region, &writes[index].PaymentName).Hash
+		prefetcher.Add(&l.Accounts, writes[index].AccountID)
+		indexHashes[index] = newPaymentKey(prefetcher.getIDHash(index), l.options.Region, &writes[index].PaymentName).Hash
 	}
-	l.index.Prefetch(indexHashes[:len(writes)])
+	l.Index.keys.Prefetch(indexHashes[:len(writes)])
 	prefetcher.Load()
 }
 
 // PrefetchRows loads the rows of existing accounts.
-func (l *Ledger) PrefetchRows(keys []postings.AccountKey) {
+func (t *accountTable) PrefetchRows(keys []postings.AccountKey) {
 	var touched uint64
 	for _, key := range keys {
-		touched |= l.accounts.getRow(key)[0]
+		touched |= t.getRow(key)[0]
 	}
 	runtime.KeepAlive(touched)
 }

@@ -51,7 +51,7 @@ type tailPosting struct {
 // ReplayRecords adds the next records of a stream to a shard. The other origins' streams must precede the region's own.
 func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
 	l := r.Shards[shard]
-	start := l.GetReceiveCursor(origin)
+	start := l.History.GetReceiveCursor(origin)
 	if r.isDeferring(shard) {
 		start = r.fillers[shard].deferred.GetEnd()
 	}
@@ -61,7 +61,7 @@ func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
 	} else {
 		err = visitWholeRecords(records, func(record []byte) error { return r.replayOwnRecord(l, record) })
 	}
-	if err == nil && !r.isDeferring(shard) && l.GetReceiveCursor(origin) != start.Advance(records) {
+	if err == nil && !r.isDeferring(shard) && l.History.GetReceiveCursor(origin) != start.Advance(records) {
 		err = fmt.Errorf("%w: the replay of origin %d differs from its stream after offset %d", ErrInvariant, origin, start.Offset)
 	}
 	return err
@@ -79,7 +79,7 @@ func visitWholeRecords(records []byte, visit func(record []byte) error) error {
 func (r *Rebuilder) replayOwnRecord(l *Ledger, encoded []byte) error {
 	payload, _ := stream.SplitRecord(encoded)
 	if postings.IsMarker(payload) {
-		marker, err := postings.DecodeMarker(payload, len(l.origins))
+		marker, err := postings.DecodeMarker(payload, l.options.RegionCount)
 		if err == nil {
 			err = r.replayDeferred(l, &marker)
 		}
@@ -88,7 +88,7 @@ func (r *Rebuilder) replayOwnRecord(l *Ledger, encoded []byte) error {
 		}
 		r.addCut(marker)
 		// The numbers skip after a filler, and in a stream from a StreamTrimmer.
-		l.cut.Number = marker.Number - 1
+		l.History.cut.Number = marker.Number - 1
 		return l.applyCut(&marker)
 	}
 	if r.deferRecord(l, encoded) {
@@ -97,19 +97,14 @@ func (r *Rebuilder) replayOwnRecord(l *Ledger, encoded []byte) error {
 	return r.replayOwnPosting(l, encoded)
 }
 
-// replayOwnPosting copies a stream record that is no marker, since its running hash may be a declared one.
+// replayOwnPosting replays a stream record that is no marker.
 func (r *Rebuilder) replayOwnPosting(l *Ledger, encoded []byte) error {
-	own := &l.origins[l.options.Region]
-	record := postings.Record{Arrival: postings.Arrival{Origin: l.options.Region, Offset: own.length}}
-	own.appendRecords(encoded)
-	payload, _ := stream.SplitRecord(encoded)
-	if postings.IsPadding(payload) {
-		return nil
-	}
-	if err := record.DecodeStreamRecord(encoded); err != nil {
+	var record postings.Record
+	if isPosting, err := l.History.copyOwnRecord(encoded, &record); err != nil || !isPosting {
 		return err
 	}
-	l.clock, own.latest = max(l.clock, record.Timestamp), max(own.latest, record.Timestamp)
+	l.clock = max(l.clock, record.Timestamp)
+	payload, _ := stream.SplitRecord(encoded)
 	if err := l.applyRecord(&record); err != nil {
 		return err
 	}
@@ -131,7 +126,7 @@ func (r *Rebuilder) addTailPosting(l *Ledger, payload []byte) error {
 	if err := posting.Decode(bytes.Clone(payload)); err != nil || posting.IsRefused() {
 		return err
 	}
-	accountID := string(l.accounts.getID(l.accounts.getRow(posting.Account)))
+	accountID := string(l.Accounts.GetAccountID(posting.Account))
 	if posting.Kind == postings.KindCredit {
 		r.credits = append(r.credits, tailPosting{posting, string(posting.Detail), accountID})
 	}
@@ -155,7 +150,7 @@ func (r *Rebuilder) Resume(shard int, point *RestorePoint) error {
 	l := r.Shards[shard]
 	// Applying a cut raises the clock to its components.
 	offset, err := point.findOwnOffset(r.Floor.Vector[l.options.Region])
-	for span := l.GetSpan(l.options.Region, offset); err == nil && offset < span.GetEnd().Offset; {
+	for span := l.History.GetSpan(l.options.Region, offset); err == nil && offset < span.GetEnd().Offset; {
 		var records []byte
 		if records, err = stream.ReadRecords(&span, offset, scanChunkSize); err != nil {
 			break
@@ -163,7 +158,7 @@ func (r *Rebuilder) Resume(shard int, point *RestorePoint) error {
 		offset += uint64(len(records))
 		err = stream.VisitRecords(records, func(payload []byte) error {
 			if postings.IsMarker(payload) {
-				marker, err := postings.DecodeMarker(payload, len(l.origins))
+				marker, err := postings.DecodeMarker(payload, l.options.RegionCount)
 				r.addCut(marker)
 				return err
 			}
@@ -190,20 +185,20 @@ func (r *Rebuilder) Merge(other *Rebuilder) {
 }
 
 // FinishCatchUp does at once what a replica does in steps after a snapshot. scheduler is that of l, whose archive must be blocking.
-func (l *Ledger) FinishCatchUp(scheduler *storage.InlineScheduler) (err error) {
-	for err == nil && (!l.IsCurrent() || len(l.folds) > 0) {
-		err = cmp.Or(l.RunBackgroundWork(), scheduler.RunAll())
+func (f *Files) FinishCatchUp(scheduler *storage.InlineScheduler) (err error) {
+	for err == nil && (!f.IsCurrent() || f.accounts.IsFolding()) {
+		err = cmp.Or(f.RunBackgroundWork(), scheduler.RunAll())
 	}
-	for err == nil && l.HasFilterStep() {
-		err = cmp.Or(l.RunFilterStep(), scheduler.RunAll())
+	for err == nil && f.index.HasFilterStep() {
+		err = cmp.Or(f.index.RunFilterStep(), scheduler.RunAll())
 	}
 	return err
 }
 
 // FinishImage writes an account image if one is due, so that a replica need not replay the history at its start.
-func (l *Ledger) FinishImage(scheduler *storage.InlineScheduler) (err error) {
-	for err == nil && l.canContinueImage() {
-		err = cmp.Or(l.continueImage(), scheduler.RunAll())
+func (f *Files) FinishImage(scheduler *storage.InlineScheduler) (err error) {
+	for err == nil && f.canContinueImage() {
+		err = cmp.Or(f.continueImage(), scheduler.RunAll())
 	}
 	return err
 }
@@ -227,7 +222,7 @@ func (r *Rebuilder) GetLastCut() cut.Cut {
 // A posting at timestamp can have depended on those only.
 func (r *Rebuilder) applyCutsBefore(timestamp cut.Timestamp) error {
 	for _, l := range r.Shards {
-		for index := l.cut.Number - r.Floor.Number; index < uint64(len(r.cuts)) && slices.Max(r.cuts[index].Vector[:]) < timestamp; index++ {
+		for index := l.History.cut.Number - r.Floor.Number; index < uint64(len(r.cuts)) && slices.Max(r.cuts[index].Vector[:]) < timestamp; index++ {
 			if err := l.applyCut(&r.cuts[index]); err != nil {
 				return err
 			}

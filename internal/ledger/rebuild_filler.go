@@ -44,7 +44,7 @@ func (r *Rebuilder) deferRecord(l *Ledger, record []byte) bool {
 		r.fillers[shard] = new(fillerReplay)
 	}
 	deferred := &r.fillers[shard].deferred
-	deferred.Start, deferred.Records = l.GetStreamEnd(l.options.Region), append(deferred.Records, record...)
+	deferred.Start, deferred.Records = l.History.GetStreamEnd(l.options.Region), append(deferred.Records, record...)
 	return true
 }
 
@@ -52,7 +52,7 @@ func (r *Rebuilder) deferRecord(l *Ledger, record []byte) bool {
 func (l *Ledger) needsLostCut(payload []byte) bool {
 	var grant postings.Posting
 	return postings.Kind(payload[0]&postings.KindMask) == postings.KindGrant && grant.Decode(payload) == nil &&
-		(!l.HasAccount(grant.Account) || l.GetShare(grant.Account, l.options.Region) < grant.Amount)
+		(!l.Accounts.HasAccount(grant.Account) || l.Accounts.GetShare(grant.Account, l.options.Region) < grant.Amount)
 }
 
 // replayDeferred replays a filler and the records up to the marker next. The cuts of the gap are lost, so it first applies
@@ -62,15 +62,15 @@ func (r *Rebuilder) replayDeferred(l *Ledger, next *cut.Cut) error {
 	if !r.isDeferring(l.options.Shard) {
 		return nil
 	}
-	period := SummarizedPeriod{Shard: l.options.Shard, After: l.cut.Vector[region]}
+	period := SummarizedPeriod{Shard: l.options.Shard, After: l.History.cut.Vector[region]}
 	if err := l.applyRemotePostings(next); err != nil {
 		return err
 	}
-	l.cut.Vector = next.Vector
-	records, earlierHolds := replay.deferred.Records, l.openHolds.Clone()
+	l.History.cut.Vector = next.Vector
+	records, earlierHolds := replay.deferred.Records, l.Holds.openHolds.Clone()
 	replay.deferred = stream.Backlog{}
 	err := visitWholeRecords(records, func(record []byte) error { return r.replayOwnPosting(l, record) })
-	if period.Until = l.GetSummaryTimestamp(region); period.Until > period.After {
+	if period.Until = l.History.GetSummaryTimestamp(region); period.Until > period.After {
 		r.SummarizedPeriods = append(r.SummarizedPeriods, period)
 		earlierHolds.Ascend(func(hold postings.OpenHold) bool {
 			replay.staleHolds = append(replay.staleHolds, hold)
@@ -116,12 +116,12 @@ func (r *Rebuilder) releaseSummarizedHolds(l *Ledger) error {
 
 // resolveOpenHold returns the hold of open as a write finds it. If a summary hides that, it returns the result of readOwnHold.
 func (l *Ledger) resolveOpenHold(open postings.OpenHold) (Hold, error) {
-	hold, err := l.readOwnHold(open.Offset)
+	hold, err := l.Index.readOwnHold(open.Offset)
 	if err != nil || hold.Kind == postings.KindHold {
 		return hold, err
 	}
 	var original Hold
-	found, err := l.FindHold(l.GetAccountID(hold.Account), l.options.Region, hold.GetRelatedName(), &original)
+	found, err := l.Index.FindHold(l.Accounts.GetAccountID(hold.Account), l.options.Region, hold.GetRelatedName(), &original)
 	if found {
 		return original, err
 	}
@@ -130,11 +130,11 @@ func (l *Ledger) resolveOpenHold(open postings.OpenHold) (Hold, error) {
 
 // listAdjustedStaleHolds returns the open holds that precede the end of a summary, but whose deadline a surviving adjustment has set.
 func (l *Ledger) listAdjustedStaleHolds() (stale []postings.OpenHold, err error) {
-	l.openHolds.Ascend(func(open postings.OpenHold) bool {
+	l.Holds.openHolds.Ascend(func(open postings.OpenHold) bool {
 		var hold Hold
 		hold, err = l.resolveOpenHold(open)
 		isHidden := hold.Kind == postings.KindAdjustment
-		if err == nil && (isHidden || (hold.Offset != open.Offset && hold.Timestamp <= l.GetSummaryTimestamp(l.options.Region))) {
+		if err == nil && (isHidden || (hold.Offset != open.Offset && hold.Timestamp <= l.History.GetSummaryTimestamp(l.options.Region))) {
 			stale = append(stale, open)
 		}
 		return err == nil
@@ -142,13 +142,13 @@ func (l *Ledger) listAdjustedStaleHolds() (stale []postings.OpenHold, err error)
 	return stale, err
 }
 
-// voidStaleHold closes the hold of open, and removes open from Ledger.openHolds, which a lost adjustment may have done.
+// voidStaleHold closes the hold of open, and removes open from the open holds, which a lost adjustment may have done.
 func (r *Rebuilder) voidStaleHold(l *Ledger, open postings.OpenHold) error {
 	// A void can take the sequence number of a lost follow-up, and so expose later ones.
 	for {
 		hold, err := l.resolveOpenHold(open)
 		last := hold.Last.GetProgress()
-		if err != nil || (last.Remaining == 0 && !l.openHolds.Has(open)) {
+		if err != nil || (last.Remaining == 0 && !l.Holds.openHolds.Has(open)) {
 			return err
 		}
 		next := postings.Progress{Sequence: last.Sequence + 1, Hold: open, PayeeKey: last.PayeeKey}
@@ -160,19 +160,14 @@ func (r *Rebuilder) voidStaleHold(l *Ledger, open postings.OpenHold) error {
 
 // computeUnexplainedHeld returns this region's held amounts, less what remains of its open holds other than staleHolds.
 func (l *Ledger) computeUnexplainedHeld(staleHolds []postings.OpenHold) (unexplained map[postings.AccountKey]money.Sum, err error) {
-	unexplained = map[postings.AccountKey]money.Sum{}
-	for key, held := range l.accounts.heldAmounts {
-		if int(key.region) == l.options.Region {
-			unexplained[key.account] = held
-		}
-	}
-	current := l.openHolds.Clone()
+	unexplained = l.Accounts.getHeldAmounts(l.options.Region)
+	current := l.Holds.openHolds.Clone()
 	for _, open := range staleHolds {
 		current.Delete(open)
 	}
 	current.Ascend(func(open postings.OpenHold) bool {
 		var hold Hold
-		if hold, err = l.readOwnHold(open.Offset); err == nil {
+		if hold, err = l.Index.readOwnHold(open.Offset); err == nil {
 			unexplained[hold.Account] = unexplained[hold.Account].AddAmount(-hold.Last.GetProgress().Remaining)
 		}
 		return err == nil

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/config"
@@ -27,15 +28,15 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 		count := 0
 		for ; count < applyBatchSize && len(records) > 0; count++ {
 			payload, size := stream.SplitRecord(records)
-			if err := l.recordBatch[count].Decode(payload); err != nil {
+			if err := l.creditBatch[count].Decode(payload); err != nil {
 				return err
 			}
 			payloads[count], records = payload, records[size:]
 		}
-		l.prefetchAccounts(l.recordBatch[:count])
+		l.Accounts.prefetchAccounts(l.creditBatch[:count])
 		for index, payload := range payloads[:count] {
-			l.clock = max(l.clock, l.recordBatch[index].Timestamp)
-			if err := l.postEncoded(&l.recordBatch[index], payload); err != nil {
+			l.clock = max(l.clock, l.creditBatch[index].Timestamp)
+			if err := l.postEncoded(&l.creditBatch[index], payload); err != nil {
 				return err
 			}
 		}
@@ -44,10 +45,10 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 }
 
 // receivePostings stages the new records in a batch of another region's stream.
-func (l *Ledger) receivePostings(origin int, batch stream.Batch) error {
-	log := &l.origins[origin]
-	records := acceptBatch(l.GetReceiveCursor(origin), batch)
-	if len(records) == 0 || origin == l.options.Region {
+func (s *Store) receivePostings(origin int, batch stream.Batch) error {
+	log := &s.origins[origin]
+	records := acceptBatch(s.GetReceiveCursor(origin), batch)
+	if len(records) == 0 || origin == s.region {
 		return nil
 	}
 	file, tail := &log.historyLog, &log.streamEnd
@@ -61,7 +62,7 @@ func (l *Ledger) receivePostings(origin int, batch stream.Batch) error {
 		case len(payload) < postings.HeaderSize:
 			err = codec.ErrMalformed
 		case postings.IsMarker(payload):
-			tail.marker, err = postings.DecodeMarker(payload, len(l.origins))
+			tail.marker, err = postings.DecodeMarker(payload, len(s.origins))
 		default:
 			if tail.latest = max(tail.latest, postings.GetTimestamp(payload)); postings.IsEncodedSummary(payload) {
 				log.summaryTimestamp = max(log.summaryTimestamp, postings.GetTimestamp(payload))
@@ -80,92 +81,114 @@ func (l *Ledger) receivePostings(origin int, batch stream.Batch) error {
 type stagedPosting struct {
 	timestamp cut.Timestamp
 	offset    uint64
-	// The record starts at Ledger.stagedChunks[chunk][start].
+	// The record starts at Store.stagedChunks[chunk][start].
 	chunk, start int32
 }
 
 // applyCut applies the remote postings that next newly covers, and appends next to this region's stream.
 func (l *Ledger) applyCut(next *cut.Cut) error {
-	if next.Number != l.cut.Number+1 {
+	if next.Number != l.History.cut.Number+1 {
 		return nil
 	}
 	if err := l.applyRemotePostings(next); err != nil {
 		return err
 	}
-	l.advanceOffsetBounds()
-	l.cut, l.origins[l.options.Region].marker = *next, *next
 	l.clock = max(l.clock, next.Clock) + 1
-	l.expireHints()
-	l.timeMarks.addMark(timeMark{l.GetArrivalCount(), l.clock})
-	l.payloadBuffer = postings.AppendMarker(l.payloadBuffer[:0], next, l.options.Region, len(l.origins))
-	l.appendOwnRecord(l.payloadBuffer)
+	l.History.recordCut(next, l.clock)
+	l.Accounts.expireHints(l.clock, l.History.getCutFloor(), l.notifyPlacementChange)
 	return nil
 }
 
-// applyRemotePostings applies the postings and net changes of other origins that next covers and l.cut does not.
+// recordCut makes next the applied cut, and appends it to this region's stream. No applied posting is later than clock.
+func (s *Store) recordCut(next *cut.Cut, clock cut.Timestamp) {
+	s.advanceOffsetBounds()
+	s.cut, s.origins[s.region].marker = *next, *next
+	s.timeMarks.addMark(timeMark{s.GetArrivalCount(), clock})
+	s.markerBuffer = postings.AppendMarker(s.markerBuffer[:0], next, s.region, len(s.origins))
+	s.appendOwnRecord(s.markerBuffer)
+}
+
+// getCutFloor returns the lowest component of the applied cut.
+func (s *Store) getCutFloor() cut.Timestamp { return slices.Min(s.cut.Vector[:len(s.origins)]) }
+
+// applyRemotePostings applies the postings and net changes of other origins that next covers and the applied cut does not.
 func (l *Ledger) applyRemotePostings(next *cut.Cut) error {
-	l.covered = l.covered[:0]
-	var ends [config.MaxRegions]int
-	var nets []*stagedNet
-	for origin := range l.origins {
-		log, limit := &l.origins[origin], next.Vector[origin]
-		l.clock = max(l.clock, limit)
-		if origin != l.options.Region && limit > l.cut.Vector[origin] {
-			net, err := l.adoptNet(origin, limit)
-			if err == nil {
-				err = l.collectCovered(origin, limit, net)
-			}
-			if err != nil {
-				return err
-			}
-			if net != nil {
-				nets = append(nets, net)
-			}
-		}
-		if log.hasCompleteNet() && next.NetEpoch != l.cut.NetEpoch {
-			log.staged = nil
-		}
-		ends[origin] = len(l.covered)
-	}
-	if err := l.applyCoveredWithNets(ends[:len(l.origins)], nets); err != nil {
+	l.clock = max(l.clock, slices.Max(next.Vector[:l.options.RegionCount]))
+	nets, err := l.History.collectCut(next)
+	if err != nil {
 		return err
 	}
-	clear(l.stagedChunks)
-	l.stagedChunks = l.stagedChunks[:0]
-	return nil
+	observer := l.observer
+	if len(nets) > 0 {
+		// The shares lack the net changes until those are folded, so they would mislead an observer.
+		l.observer = nil
+	}
+	err = l.History.applyCovered(l.applyRecord)
+	for l.observer = observer; err == nil && len(nets) > 0; nets = nets[1:] {
+		err = l.Audits.addNetTotals(nets[0])
+	}
+	return err
+}
+
+// collectCut selects for applyCovered the remote postings that next newly covers. It returns the net changes that it adopts.
+func (s *Store) collectCut(next *cut.Cut) (nets []*Net, _ error) {
+	s.covered = s.covered[:0]
+	for origin := range s.origins {
+		log, limit := &s.origins[origin], next.Vector[origin]
+		if origin != s.region && limit > s.cut.Vector[origin] {
+			net, err := s.adoptNet(origin, limit)
+			if err == nil {
+				err = s.collectCovered(origin, limit, net)
+			}
+			if err != nil {
+				return nil, err
+			}
+			if net != nil {
+				nets = append(nets, &net.Net)
+			}
+		}
+		if log.hasCompleteNet() && next.NetEpoch != s.cut.NetEpoch {
+			log.staged = nil
+		}
+		s.coveredEnds[origin] = len(s.covered)
+	}
+	return nets, nil
 }
 
 // applyBatchSize is the number of postings that are decoded before the first of them is applied.
 const applyBatchSize = PrefetchBatchSize
 
-// applyCovered applies l.covered, in which the postings of origin end at ends[origin].
+// applyCovered calls apply with each posting that collectCut has selected.
 //
 // It keeps each stream's order, and takes the earliest of the streams' next postings. That is a causal order: a
 // posting depends on another origin's only through an opening or a grant, and everything before one of those in its
 // stream has a lower timestamp.
-func (l *Ledger) applyCovered(ends []int) error {
+func (s *Store) applyCovered(apply func(record *postings.Record) error) error {
+	ends := s.coveredEnds[:len(s.origins)]
 	var heads [config.MaxRegions]int
 	copy(heads[1:], ends)
-	for remaining := len(l.covered); remaining > 0; remaining -= applyBatchSize {
-		batch := l.recordBatch[:min(remaining, applyBatchSize)]
+	for remaining := len(s.covered); remaining > 0; remaining -= applyBatchSize {
+		batch := s.recordBatch[:min(remaining, applyBatchSize)]
 		for index := range batch {
 			earliest := -1
 			for origin, end := range ends {
-				if heads[origin] < end && (earliest < 0 || l.covered[heads[origin]].timestamp < l.covered[heads[earliest]].timestamp) {
+				if heads[origin] < end && (earliest < 0 || s.covered[heads[origin]].timestamp < s.covered[heads[earliest]].timestamp) {
 					earliest = origin
 				}
 			}
-			staged := &l.covered[heads[earliest]]
+			staged := &s.covered[heads[earliest]]
 			heads[earliest]++
-			if err := batch[index].DecodeStreamRecord(l.stagedChunks[staged.chunk][staged.start:]); err != nil {
+			if err := batch[index].DecodeStreamRecord(s.stagedChunks[staged.chunk][staged.start:]); err != nil {
 				return err
 			}
 			batch[index].Origin, batch[index].Offset = earliest, staged.offset
 		}
-		if err := l.visitPrefetched(batch, l.applyRecord); err != nil {
+		if err := s.accounts.visitPrefetched(batch, apply); err != nil {
 			return err
 		}
 	}
+	clear(s.stagedChunks)
+	s.stagedChunks = s.stagedChunks[:0]
 	return nil
 }
 
@@ -175,19 +198,19 @@ const stagedChunkSize = 8 << 10
 // collectCovered adds to l.covered the postings of origin that are above the applied cut and at or below limit. They
 // all precede the origin's first marker at or past limit, but may be mixed with later postings. net is the net
 // change that this cut adopts, or nil.
-func (l *Ledger) collectCovered(origin int, limit cut.Timestamp, net *stagedNet) error {
-	log := &l.origins[origin]
+func (s *Store) collectCovered(origin int, limit cut.Timestamp, net *stagedNet) error {
+	log := &s.origins[origin]
 	for offset := log.stagedOffset; offset < log.end.Offset; {
 		if net != nil && offset == net.RangeStart.Offset {
-			l.collectNetPostings(net)
+			s.collectNetPostings(net)
 			offset, log.stagedOffset = net.RangeEnd.Offset, net.RangeEnd.Offset
 		}
-		l.span = log.getSpan(offset)
-		chunk, err := stream.ReadChunk(&l.span, offset, stagedChunkSize)
+		s.span = log.getSpan(offset)
+		chunk, err := stream.ReadChunk(&s.span, offset, stagedChunkSize)
 		if err != nil {
 			return err
 		}
-		l.stagedChunks = append(l.stagedChunks, chunk)
+		s.stagedChunks = append(s.stagedChunks, chunk)
 		for start := 0; ; {
 			payload, size := stream.SplitRecord(chunk[start:])
 			if size == 0 {
@@ -197,8 +220,8 @@ func (l *Ledger) collectCovered(origin int, limit cut.Timestamp, net *stagedNet)
 			if postings.IsMarker(payload) && timestamp >= limit {
 				return nil
 			}
-			if !postings.IsMarker(payload) && timestamp > l.cut.Vector[origin] && timestamp <= limit {
-				l.covered = append(l.covered, stagedPosting{timestamp, offset, int32(len(l.stagedChunks) - 1), int32(start)})
+			if !postings.IsMarker(payload) && timestamp > s.cut.Vector[origin] && timestamp <= limit {
+				s.covered = append(s.covered, stagedPosting{timestamp, offset, int32(len(s.stagedChunks) - 1), int32(start)})
 			}
 			if timestamp <= limit && offset == log.stagedOffset {
 				log.stagedOffset += uint64(size)

@@ -123,8 +123,8 @@ func (r *Rebuilder) getShard(accountID string) *Ledger {
 }
 
 func (r *Rebuilder) getCurrency(accountID string) money.Currency {
-	key, _ := r.getShard(accountID).FindAccount([]byte(accountID))
-	return r.getShard(accountID).GetCurrency(key)
+	key, _ := r.getShard(accountID).Accounts.FindAccount([]byte(accountID))
+	return r.getShard(accountID).Accounts.GetCurrency(key)
 }
 
 // reportRepair returns the name in the repair's ID, which no payment of the account has.
@@ -132,7 +132,7 @@ func (r *Rebuilder) reportRepair(kind RepairKind, cause postings.Name, accountID
 	l := r.getShard(accountID)
 	for isUsed := true; isUsed && err == nil; r.nameCount++ {
 		name = postings.NewName(fmt.Appendf(nil, "%s-%d", r.NamePrefix, r.nameCount))
-		isUsed, err = l.findNamedPayment([]byte(accountID), l.options.Region, &name, new(postings.Record))
+		isUsed, err = l.Index.findNamedPayment([]byte(accountID), l.options.Region, &name, new(postings.Record))
 	}
 	repair := Repair{ID: r.RegionName + "." + name.String(), Kind: kind, AccountID: accountID, Amount: amount}
 	if cause.String() != "" {
@@ -163,16 +163,16 @@ func (r *Rebuilder) postRepair(kind RepairKind, cause postings.Name, accountID s
 // resolveAccount returns the key of an account that cause names. If the account's opening is lost, it posts a partial one.
 func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, cause *tailPosting) (postings.AccountKey, error) {
 	l := r.getShard(accountID)
-	if key, found := l.FindAccount([]byte(accountID)); found {
+	if key, found := l.Accounts.FindAccount([]byte(accountID)); found {
 		return key, nil
 	}
 	if owner, _ := ids.Split(accountID); owner != r.RegionName {
 		return r.adoptOpening(l, accountID)
 	}
-	if cause.Timestamp < l.GetLatest(l.options.Region) {
+	if cause.Timestamp < l.History.GetLatest(l.options.Region) {
 		return 0, fmt.Errorf("%w: account %q is unknown, although its shard has later postings", ErrInvariant, accountID)
 	}
-	key := l.accounts.getNextKey(l.options.Region)
+	key := l.Accounts.getNextKey(l.options.Region)
 	return key, r.postRepair(RepairOpening, cause.PaymentName, accountID, postings.Posting{
 		Kind: postings.KindOpening, Role: postings.RolePartial, Timestamp: cause.Timestamp, Account: key, AccountID: []byte(accountID),
 		Detail: postings.AppendOpeningDetail(nil, currency, nil),
@@ -182,8 +182,8 @@ func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, ca
 // adoptOpening replaces the lost cut that covered the opening of another region's account on l. The new cut adopts the
 // first marker of that region that covers the opening.
 func (r *Rebuilder) adoptOpening(l *Ledger, accountID string) (postings.AccountKey, error) {
-	for origin := range l.origins {
-		marker, found, err := l.findMarkerAfterOpening(origin, accountID)
+	for origin := range l.options.RegionCount {
+		marker, found, err := l.History.findMarkerAfterOpening(origin, accountID)
 		if err != nil {
 			return 0, err
 		}
@@ -192,7 +192,7 @@ func (r *Rebuilder) adoptOpening(l *Ledger, accountID string) (postings.AccountK
 			next.Vector.Merge(&marker.Vector)
 			r.cuts = append(r.cuts, next)
 			err = r.applyCutsBefore(math.MaxUint64)
-			key, _ := l.FindAccount([]byte(accountID))
+			key, _ := l.Accounts.FindAccount([]byte(accountID))
 			return key, err
 		}
 	}
@@ -200,9 +200,9 @@ func (r *Rebuilder) adoptOpening(l *Ledger, accountID string) (postings.AccountK
 }
 
 // findMarkerAfterOpening searches the staged records of origin.
-func (l *Ledger) findMarkerAfterOpening(origin int, accountID string) (marker cut.Cut, found bool, err error) {
-	log, openingTimestamp := &l.origins[origin], cut.Timestamp(math.MaxUint64)
-	for offset := log.stagedOffset; origin != l.options.Region && offset < log.end.Offset; {
+func (s *Store) findMarkerAfterOpening(origin int, accountID string) (marker cut.Cut, found bool, err error) {
+	log, openingTimestamp := &s.origins[origin], cut.Timestamp(math.MaxUint64)
+	for offset := log.stagedOffset; origin != s.region && offset < log.end.Offset; {
 		records, err := stream.ReadRecords(new(log.getSpan(offset)), offset, stagedChunkSize)
 		if err != nil {
 			return marker, false, err
@@ -210,7 +210,7 @@ func (l *Ledger) findMarkerAfterOpening(origin int, accountID string) (marker cu
 		for offset += uint64(len(records)); len(records) > 0; {
 			payload, size := stream.SplitRecord(records)
 			if postings.IsMarker(payload) && postings.GetTimestamp(payload) >= openingTimestamp {
-				marker, err = postings.DecodeMarker(payload, len(l.origins))
+				marker, err = postings.DecodeMarker(payload, len(s.origins))
 				return marker, true, err
 			}
 			var posting postings.Posting
@@ -265,7 +265,7 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 // addAdvance deposits what the payer's share lacks for debit.
 func (r *Rebuilder) addAdvance(debit *postings.Posting, credit *tailPosting) error {
 	l := r.getShard(credit.payerID)
-	shortfall := debit.Amount - l.GetShare(debit.Account, l.options.Region)
+	shortfall := debit.Amount - l.Accounts.GetShare(debit.Account, l.options.Region)
 	if shortfall <= 0 {
 		return nil
 	}
@@ -279,7 +279,7 @@ func (r *Rebuilder) addAdvance(debit *postings.Posting, credit *tailPosting) err
 func (r *Rebuilder) prepareCapture(capture *postings.Posting, credit *tailPosting, payees []*pb.Payee) error {
 	l, holdName := r.getShard(credit.payerID), credit.GetRelatedName()
 	var hold Hold
-	found, err := l.FindHold([]byte(credit.payerID), l.options.Region, holdName, &hold)
+	found, err := l.Index.FindHold([]byte(credit.payerID), l.options.Region, holdName, &hold)
 	if err != nil {
 		return err
 	}
@@ -296,7 +296,7 @@ func (r *Rebuilder) prepareCapture(capture *postings.Posting, credit *tailPostin
 			return err
 		}
 		if progress.Remaining == 0 {
-			progress.Hold = postings.OpenHold{Deadline: part.Timestamp, Offset: l.origins[l.options.Region].length}
+			progress.Hold = postings.OpenHold{Deadline: part.Timestamp, Offset: l.History.getOwnLength()}
 		}
 		progress = postings.Progress{Sequence: progress.Sequence, Remaining: capture.Amount, Hold: progress.Hold, PayeeKey: progress.PayeeKey}
 		part.Derived = progress.AppendTo(nil)
@@ -317,7 +317,7 @@ func (r *Rebuilder) prepareRefund(refund *postings.Posting, credit *tailPosting,
 	refund.Detail = postings.AppendRefundDetail(nil, string(credit.GetRelatedName()), payees)
 	var original, last postings.Record
 	var previous postings.Progress
-	found, err := r.getShard(credit.payeeID).FindPayment([]byte(credit.payeeID), l.options.Region, credit.GetRelatedName(), &original)
+	found, err := r.getShard(credit.payeeID).Index.FindPayment([]byte(credit.payeeID), l.options.Region, credit.GetRelatedName(), &original)
 	if err != nil {
 		return err
 	}
@@ -326,7 +326,7 @@ func (r *Rebuilder) prepareRefund(refund *postings.Posting, credit *tailPosting,
 			previous.Remaining = amount
 		}
 	})
-	if found, err = l.findLastFollowUp(refund, l.options.Region, 0, &last); found {
+	if found, err = l.Index.findLastFollowUp(refund, l.options.Region, 0, &last); found {
 		previous = last.GetProgress()
 	}
 	next := postings.Progress{Sequence: previous.Sequence + 1, Remaining: max(0, previous.Remaining-refund.Amount)}
@@ -337,21 +337,21 @@ func (r *Rebuilder) prepareRefund(refund *postings.Posting, credit *tailPosting,
 // voidOrphanedHold closes a hold whose stored key no longer is that of its payee. From version.V4 that includes one that is no
 // longer open, but would accept a capture with AllowExcess.
 func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
-	if key, found := r.getShard(posting.payeeID).FindAccount([]byte(posting.payeeID)); found && key == posting.GetProgress().PayeeKey {
+	if key, found := r.getShard(posting.payeeID).Accounts.FindAccount([]byte(posting.payeeID)); found && key == posting.GetProgress().PayeeKey {
 		return nil
 	}
 	l := r.getShard(posting.payerID)
 	var hold Hold
-	_, err := l.FindHold([]byte(posting.payerID), l.options.Region, []byte(posting.PaymentName.String()), &hold)
+	_, err := l.Index.FindHold([]byte(posting.payerID), l.options.Region, []byte(posting.PaymentName.String()), &hold)
 	last := hold.Last.GetProgress()
-	if err != nil || l.isEnded(&hold) || (last.Remaining == 0 && l.replay == nil) {
+	if err != nil || l.Index.isEnded(&hold) || (last.Remaining == 0 && l.Restores.replay == nil) {
 		return err
 	}
 	return r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, new(last.GetNext(0, false)))
 }
 
 func (r *Rebuilder) postVoid(kind RepairKind, l *Ledger, key postings.AccountKey, holdName postings.Name, progress *postings.Progress) error {
-	return r.postRepair(kind, holdName, string(l.GetAccountID(key)), postings.Posting{
+	return r.postRepair(kind, holdName, string(l.Accounts.GetAccountID(key)), postings.Posting{
 		Kind: postings.KindVoid, Timestamp: l.clock + 1, Account: key, Detail: postings.AppendVoidDetail(nil, holdName.String(), 0), Derived: progress.AppendTo(nil),
 	})
 }

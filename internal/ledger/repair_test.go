@@ -48,7 +48,7 @@ func (r *repairRegion) execute(shard int, kind postings.Kind, name string, amoun
 	write := Write{Posting: postings.Posting{Kind: kind, AccountID: []byte(repairAccountIDs[shard]), PaymentName: postings.NewName([]byte(name)), Amount: amount}}
 	payees := []*pb.Payee{{To: repairAccountIDs[other], Amount: amount}}
 	if kind.NamesPayees() {
-		key, _ := r.shards[other].FindAccount([]byte(repairAccountIDs[other]))
+		key, _ := r.shards[other].Accounts.FindAccount([]byte(repairAccountIDs[other]))
 		write.Payees, write.OriginalAmount = []Payee{{Shard: other, Key: key, Currency: usd}}, 100
 	}
 	write.Detail = map[postings.Kind][]byte{
@@ -71,7 +71,7 @@ func (r *repairRegion) openAccounts() {
 
 // loseRest loses whatever shard posts from now on.
 func (r *repairRegion) loseRest(shard int) {
-	r.survivingLengths[shard] = new(r.shards[shard].GetReceiveCursor(0).Offset)
+	r.survivingLengths[shard] = new(r.shards[shard].History.GetReceiveCursor(0).Offset)
 }
 
 func TestRepairCompletesHalfPayments(t *testing.T) {
@@ -131,7 +131,7 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 			testCase.run(region)
 			rebuilder := &Rebuilder{Shards: openRepairShards(t), RegionName: "us", NamePrefix: "restore-1"}
 			for shard, original := range region.shards {
-				records, err := original.ReadStream(0, 0, 1<<20)
+				records, err := original.History.ReadStream(0, 0, 1<<20)
 				require.NoError(t, err)
 				if length := region.survivingLengths[shard]; length != nil {
 					records = records[:*length]
@@ -149,8 +149,8 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 			require.Equal(t, testCase.expected, kinds)
 
 			available, held := int64(-1), int64(-1)
-			if key, found := rebuilder.Shards[0].FindAccount([]byte(repairAccountIDs[0])); found {
-				account := rebuilder.Shards[0].GetAccount(key)
+			if key, found := rebuilder.Shards[0].Accounts.FindAccount([]byte(repairAccountIDs[0])); found {
+				account := rebuilder.Shards[0].Accounts.GetAccount(key)
 				available, held = account.GetAvailable().Clamp(), account.Held.Clamp()
 			}
 			require.Equal(t, [2]int64{testCase.available, testCase.held}, [2]int64{available, held})
@@ -166,7 +166,7 @@ func requireConservationAt(t *testing.T, shards []*Ledger, timestamp uint64) {
 	for _, shard := range shards {
 		var snapshot Snapshot
 		snapshot.Cut[0] = timestamp
-		audit, err := shard.StartAudit(snapshot).RunStep(1 << 20)
+		audit, err := shard.Audits.StartAudit(snapshot).RunStep(1 << 20)
 		require.NoError(t, err)
 		for _, total := range audit.Totals {
 			var balanceSum, netInflow int64

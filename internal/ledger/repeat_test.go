@@ -35,13 +35,13 @@ func findIDOnShard(prefix string, shard int) string {
 
 func (c *testCluster) getStreamLengths() (lengths streamLengths) {
 	for shard, source := range c.replicas[us] {
-		lengths[shard] = source.GetStreamEnd(us).Offset
+		lengths[shard] = source.History.GetStreamEnd(us).Offset
 	}
 	return lengths
 }
 
 func (c *testCluster) readStream(origin, shard int) []byte {
-	records, err := c.replicas[origin][shard].ReadStream(origin, 0, math.MaxInt32)
+	records, err := c.replicas[origin][shard].History.ReadStream(origin, 0, math.MaxInt32)
 	require.NoError(c.t, err)
 	return bytes.Clone(records)
 }
@@ -65,7 +65,7 @@ func (c *testCluster) rebuildRegion(streams [testShardCount][]byte) []Repair {
 		if require.NoError(c.t, err); summary.Marker.Number < rebuilder.Floor.Number {
 			rebuilder.Floor = summary.Marker
 		}
-		c.replicas[us][shard].EnableReplay(time.Unix(0, int64(c.now)))
+		c.replicas[us][shard].Restores.EnableReplay(time.Unix(0, int64(c.now)))
 		rebuilder.Shards = append(rebuilder.Shards, c.replicas[us][shard].Ledger)
 	}
 	for shard, records := range streams {
@@ -146,7 +146,7 @@ func TestRepeatedWritesReproduceTheLostState(t *testing.T) {
 				c.now += cut.Timestamp(2 * testHoldTimeout)
 				c.expireHolds(us, 10)
 				require.Zero(t, c.getAccount(us, payer).Held)
-				require.Zero(t, c.getReplica(us, payer).CountOpenHolds())
+				require.Zero(t, c.getReplica(us, payer).Holds.CountOpenHolds())
 			})
 		}
 	}
@@ -201,7 +201,7 @@ func TestHoldRepeatedAfterItsFinalCaptureStaysClosed(t *testing.T) {
 	c.requireConfirmed(us, capture, hold, hold, capture)
 	c.requireOutcome(us, newCapture(payer, "second", "hold", 1, true), pb.Reason_hold_closed)
 	c.requireBalance(us, payer, 970, 0)
-	require.Zero(t, c.getReplica(us, payer).CountOpenHolds())
+	require.Zero(t, c.getReplica(us, payer).Holds.CountOpenHolds())
 }
 
 func TestLostRefundLeavesTheRestRefundable(t *testing.T) {

@@ -116,12 +116,12 @@ func (l *Ledger) replayWithAdvance(write Write) (pb.ReplayOutcome, error) {
 // replayWrite adds one Result, and returns the outcome that applies if that is Decided or NotReplayed.
 func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	answer, exists := write.Answer, false
-	write.Account, exists = l.accounts.find(write.AccountID)
+	write.Account, exists = l.Accounts.FindAccount(write.AccountID)
 	var first postings.Record
-	found, err := l.findNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
+	found, err := l.Index.findNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
 	isPartial := found && first.IsPartial() && first.IsPartOf(&write.Posting)
 	isSummarized, isAmbiguous := l.locateAnswer(write)
-	if found && first.IsTombstone() && write.Kind == postings.KindHold && l.replay != nil {
+	if found && first.IsTombstone() && write.Kind == postings.KindHold && l.Restores.replay != nil {
 		// The replay of its void has overtaken the hold, which is therefore only recorded.
 		found, isSummarized, isAmbiguous = false, true, false
 	}
@@ -130,11 +130,11 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		return 0, err
 	case found && (first.IsRefused() != (answer.Refusal != pb.Reason_none) || (!isPartial && !first.HasSameBody(&write.Posting))):
 		return pb.ReplayOutcome_conflict, l.addResult(Result{Outcome: Conflict})
-	case found && !isPartial && answer.ReconcilesHold && first.Kind == postings.KindHold && !first.IsRefused() && l.replay != nil:
+	case found && !isPartial && answer.ReconcilesHold && first.Kind == postings.KindHold && !first.IsRefused() && l.Restores.replay != nil:
 		return l.reconcileHold(write)
 	case found && !isPartial:
 		return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&first.Posting))
-	case l.replay == nil:
+	case l.Restores.replay == nil:
 		return pb.ReplayOutcome_invalid, l.addResult(Result{Outcome: NotReplayed})
 	case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():
 		return l.replayExpiry(write)
@@ -175,7 +175,7 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 // replayExpiry is replayWrite for a refusal with hold_expired, which proves an expiry that the restore may have lost.
 func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
 	var hold Hold
-	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+	found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 	if err == nil && (!found || hold.IsPartial()) {
 		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: pb.Reason_hold_not_found})
 	}
@@ -197,12 +197,12 @@ func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
 		// An answer without a timestamp does not list the lifted freezes either.
 		return false, write.Kind.IsUnfreeze() && answer.Bound == BoundUpper
 	case answer.Bound == BoundLower:
-		return false, l.MayHidePaymentsAfter(answer.Timestamp)
-	case l.findSummarizedPeriod(answer.Timestamp) != nil:
+		return false, l.Restores.MayHidePaymentsAfter(answer.Timestamp)
+	case l.Restores.findSummarizedPeriod(answer.Timestamp) != nil:
 		return true, false
 	default:
 		// A write from before a summarized period has no record only if an earlier restore lost it.
-		return false, l.MayHidePaymentsAfter(answer.Timestamp) || (answer.Bound == BoundUpper && l.CountUnreplayedPayments() > 0)
+		return false, l.Restores.MayHidePaymentsAfter(answer.Timestamp) || (answer.Bound == BoundUpper && l.Restores.CountUnreplayedPayments() > 0)
 	}
 }
 
@@ -230,7 +230,7 @@ func (l *Ledger) prepareRecord(write *Write, isPartial bool) (result Result, err
 		return l.prepareMissingVoid(write, true)
 	case write.Kind == postings.KindCapture && !write.IsSplitCapture():
 		var hold Hold
-		found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+		found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 		if !found {
 			return Result{Refusal: pb.Reason_hold_not_found}, err
 		}
@@ -252,7 +252,7 @@ func (l *Ledger) prepareRecord(write *Write, isPartial bool) (result Result, err
 func (l *Ledger) sumRefunds(refund *Write) (postings.Progress, error) {
 	for progress := (postings.Progress{Remaining: refund.OriginalAmount}); ; progress.Sequence++ {
 		var record postings.Record
-		if found, err := l.findFollowUp(&refund.Posting, l.options.Region, progress.Sequence+1, &record); !found {
+		if found, err := l.Index.findFollowUp(&refund.Posting, l.options.Region, progress.Sequence+1, &record); !found {
 			return progress, err
 		}
 		progress.Remaining = max(0, progress.Remaining-record.Amount)
@@ -264,7 +264,7 @@ func (l *Ledger) sumRefunds(refund *Write) (postings.Progress, error) {
 // resolves the capture's payee, whose key differs from that in the hold if its opening was lost.
 func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecorded bool, err error) {
 	var hold Hold
-	found, err := l.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+	found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 	if err == nil && !found && write.HasHoldOption(postings.AllowMissing) {
 		result, err = l.prepareMissingVoid(write, true)
 		return result, false, err
@@ -272,7 +272,7 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 	if err != nil || !found || hold.IsPartial() {
 		return Result{Refusal: pb.Reason_hold_not_found}, false, err
 	}
-	isEnded, err := l.isEndedForReplay(&hold)
+	isEnded, err := l.Index.isEndedForReplay(&hold)
 	last := hold.Last.GetProgress()
 	next := last.GetNextAfterCapture(&write.Posting)
 	switch {
@@ -289,7 +289,7 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 		result = l.checkDrawnAmount(write, next.Drawn)
 	case last.Remaining == 0:
 		result = l.checkWrite(write, write.Account, true)
-		if write.Role, next.Drawn = postings.RoleUnreserved, 0; l.IsHoldStateUnknown(&hold) {
+		if write.Role, next.Drawn = postings.RoleUnreserved, 0; l.Index.IsHoldStateUnknown(&hold) {
 			// The next sequence number may be that of a summarized follow-up, and lead a lookup to a later one that is still open.
 			next.Sequence = 0
 		}
@@ -306,11 +306,11 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 // prepareReplayedFreezeChange makes write lift those of its answer's freezes that are in force, and no other.
 func (l *Ledger) prepareReplayedFreezeChange(write *Write) (Result, error) {
 	for _, lifted := range write.Answer.LiftedFreezes {
-		if found, err := l.FindPayment(write.AccountID, lifted.Origin, []byte(lifted.Name), new(postings.Record)); !found {
+		if found, err := l.Index.FindPayment(write.AccountID, lifted.Origin, []byte(lifted.Name), new(postings.Record)); !found {
 			return Result{Refusal: pb.Reason_freeze_not_found}, err
 		}
 	}
-	freezes, err := l.ListFreezes(write.Account)
+	freezes, err := l.Freezes.ListFreezes(write.Account)
 	write.Derived = postings.EncodeFreezeList(slices.DeleteFunc(freezes, func(freeze postings.Freeze) bool {
 		return !slices.Contains(write.Answer.LiftedFreezes, postings.Freeze{Origin: freeze.Origin, Name: freeze.Name})
 	}))

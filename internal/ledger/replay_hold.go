@@ -14,7 +14,7 @@ func (l *Ledger) newOpenHold(write *Write) postings.OpenHold {
 	if write.Answer != nil && write.Answer.ReconcilesHold {
 		timeout = write.Answer.HoldTimeout
 	}
-	open := postings.OpenHold{Deadline: l.clock + 1 + timeout, Offset: l.origins[l.options.Region].length}
+	open := postings.OpenHold{Deadline: l.clock + 1 + timeout, Offset: l.History.getOwnLength()}
 	if write.Answer != nil && write.Answer.HoldDeadline > l.clock+1 {
 		open.Deadline = min(open.Deadline, write.Answer.HoldDeadline)
 	}
@@ -25,17 +25,17 @@ func (l *Ledger) newOpenHold(write *Write) postings.OpenHold {
 // restore, and reopens one that only the restore has closed.
 func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 	var hold Hold
-	if _, err := l.FindHold(write.AccountID, l.options.Region, []byte(write.PaymentName.String()), &hold); err != nil {
+	if _, err := l.Index.FindHold(write.AccountID, l.options.Region, []byte(write.PaymentName.String()), &hold); err != nil {
 		return 0, err
 	}
 	answer, last := write.Answer, hold.Last.GetProgress()
 	isOpen := last.Remaining > 0
 	hasExpired := answer.HoldDeadline != 0 && answer.HoldDeadline <= l.clock+1
-	if isOpen && answer.HoldDeadline == 0 && l.advances.debts[hold.Account] > 0 {
+	if isOpen && answer.HoldDeadline == 0 && l.Restores.advances.debts[hold.Account] > 0 {
 		// A confirmed debit after the deadline still lacks its funding.
-		hasExpired = l.sumReconstructedDebits(hold.Account, answer.HoldStart+answer.HoldTimeout) > 0
+		hasExpired = l.Restores.sumReconstructedDebits(hold.Account, answer.HoldStart+answer.HoldTimeout) > 0
 	}
-	isVoidedByRestore, err := l.isVoidedByRestore(&hold)
+	isVoidedByRestore, err := l.Index.isVoidedByRestore(&hold)
 	switch {
 	case err != nil:
 		return 0, err
@@ -49,7 +49,7 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 		return pb.ReplayOutcome_applied, l.addResult(getRetryResult(&hold.Posting))
 	case hasExpired || answer.HoldRemaining == 0 || !isVoidedByRestore:
 		return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&hold.Posting))
-	case l.MayHidePaymentsAfter(answer.Timestamp):
+	case l.Restores.MayHidePaymentsAfter(answer.Timestamp):
 		// An unreplayed payment may be a capture of the hold.
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	}
@@ -70,24 +70,24 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 		progress.Totals.Amount = answer.HoldAmount
 	}
 	l.setProgress(&rest.Posting, &progress)
-	l.expiry.observeHold(open)
+	l.Holds.expiry.observeHold(open)
 	return pb.ReplayOutcome_applied, l.postWrite(&rest, result)
 }
 
 // isEndedForReplay is isEnded, but also true if replayed captures have followed the void of a restore.
-func (l *Ledger) isEndedForReplay(hold *Hold) (bool, error) {
-	if l.isEnded(hold) {
+func (x *LookupIndex) isEndedForReplay(hold *Hold) (bool, error) {
+	if x.isEnded(hold) {
 		return true, nil
 	}
-	return l.isVoidedByRestore(hold)
+	return x.isVoidedByRestore(hold)
 }
 
 // isVoidedByRestore reports whether a restore closed hold, which no surviving expiry or later write has closed.
-func (l *Ledger) isVoidedByRestore(hold *Hold) (bool, error) {
+func (x *LookupIndex) isVoidedByRestore(hold *Hold) (bool, error) {
 	last := hold.Last
 	for last.Role == postings.RoleUnreserved && last.KeepsHoldOpen() {
 		sibling := last.Posting
-		if found, err := l.findFollowUp(&sibling, hold.Origin, sibling.GetProgress().Sequence-1, &last); !found {
+		if found, err := x.findFollowUp(&sibling, hold.Origin, sibling.GetProgress().Sequence-1, &last); !found {
 			return false, err
 		}
 	}
@@ -95,7 +95,7 @@ func (l *Ledger) isVoidedByRestore(hold *Hold) (bool, error) {
 		return false, nil
 	}
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: hold.Account, Detail: postings.AppendVoidDetail(nil, hold.PaymentName.String(), 0)}
-	found, err := l.findRecord(newExpiryKey(&sibling, hold.Origin), &last, func() bool {
+	found, err := x.findRecord(newExpiryKey(&sibling, hold.Origin), &last, func() bool {
 		return last.Kind == postings.KindExpiry && last.Account == hold.Account && last.Origin == hold.Origin && bytes.Equal(last.Detail, sibling.Detail)
 	})
 	return found == 0, err

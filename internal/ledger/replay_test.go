@@ -28,10 +28,10 @@ func (c *testCluster) executeWrites(writes ...Write) (answered []Write) {
 func (c *testCluster) replayWrite(write Write) pb.ReplayOutcome {
 	source := c.getReplica(us, string(write.AccountID))
 	var hold Hold
-	if found, _ := source.FindHold(write.AccountID, us, write.GetRelatedName(), &hold); found && write.Kind == postings.KindCapture && !write.IsSplitCapture() {
+	if found, _ := source.Index.FindHold(write.AccountID, us, write.GetRelatedName(), &hold); found && write.Kind == postings.KindCapture && !write.IsSplitCapture() {
 		target := c.getReplica(us, hold.GetPayees()[0].To)
 		key := c.getKey(us, hold.GetPayees()[0].To)
-		write.Payees = []Payee{{Shard: target.options.Shard, Key: key, Currency: target.GetCurrency(key)}}
+		write.Payees = []Payee{{Shard: target.options.Shard, Key: key, Currency: target.Accounts.GetCurrency(key)}}
 	}
 	result := c.applyWrites(us, write)[0]
 	if result.Outcome == ShareTooSmall {
@@ -116,11 +116,11 @@ func TestReplayOfSummarizedWritesHasNoEffect(t *testing.T) {
 		newHold(payer, "hold", farPayee, 50), newCapture(payer, "capture", "hold", 20, true), newVoid(payer, "void", "hold"),
 	}
 	answered := c.summarizeWrites(writes...)
-	require.EqualValues(t, 3, c.getReplica(us, payer).CountUnreplayedPayments())
+	require.EqualValues(t, 3, c.getReplica(us, payer).Restores.CountUnreplayedPayments())
 	c.requireReplay(pb.ReplayOutcome_recorded, answered...)
 	for range 2 {
 		c.restartReplica(us, 0)
-		require.Zero(t, c.getReplica(us, payer).CountUnreplayedPayments())
+		require.Zero(t, c.getReplica(us, payer).Restores.CountUnreplayedPayments())
 		c.requireReplay(pb.ReplayOutcome_skipped, answered...)
 		for index, write := range writes {
 			require.Equal(t, answered[index].Answer.Timestamp, c.requireOutcome(us, write, pb.Reason_none).Timestamp)
@@ -152,7 +152,7 @@ func TestLostDepositRightAfterASummaryIsApplied(t *testing.T) {
 	c := newOpenedCluster(t)
 	c.summarizeWrites(newTransfer(payer, "a", farPayee, 100), newTransfer(payer, "b", farPayee, 100))
 	deposit := newWrite(postings.KindDeposit, payer, c.mintName(), 7, nil)
-	deposit.Answer = &Answer{Timestamp: c.getReplica(us, payer).GetSummaryTimestamp(us) + 1}
+	deposit.Answer = &Answer{Timestamp: c.getReplica(us, payer).History.GetSummaryTimestamp(us) + 1}
 	c.requireReplay(pb.ReplayOutcome_applied, deposit)
 	c.requireBalance(us, payer, 807, 0)
 }
@@ -190,7 +190,7 @@ func TestReplayedUnfreezeLiftsOnlyWhatItLifted(t *testing.T) {
 	c.requireReplay(pb.ReplayOutcome_ambiguous, lost[0])
 	lost[0].Answer.Bound, lost[0].Answer.LiftedFreezes = BoundExact, []postings.Freeze{{Origin: us, Name: "review"}}
 	c.requireReplay(pb.ReplayOutcome_applied, lost...)
-	freezes, err := c.getReplica(us, payer).ListFreezes(c.getKey(us, payer))
+	freezes, err := c.getReplica(us, payer).Freezes.ListFreezes(c.getKey(us, payer))
 	require.NoError(t, err)
 	require.Len(t, freezes, 1)
 	require.Equal(t, "sanctions", freezes[0].Name)

@@ -54,7 +54,7 @@ func GetRestorePointLocations(shard, position int, uploadID uint64) (header, bod
 // GetRestorePointEpoch returns the number of intervals that the history fills. An interval has more than minSize bytes, and more than
 // two images.
 func (l *Ledger) GetRestorePointEpoch(minSize uint64) uint64 {
-	return l.GetSizeAfter(0) >> bits.Len64(max(minSize, 2*imageBytesPerAccount*uint64(l.CountAccounts()+l.openHolds.Len())))
+	return l.History.GetSizeAfter(0) >> bits.Len64(max(minSize, 2*imageBytesPerAccount*uint64(l.Accounts.CountAccounts()+l.Holds.openHolds.Len())))
 }
 
 // RestorePointBuilder produces the body of a RestorePoint. It runs in steps, between which the ledger may change.
@@ -72,16 +72,16 @@ var ErrBaseReplaced = errors.New("the image or the history of a restore point wa
 
 // NewRestorePointBuilder returns a builder of the present state, or nil if a restore could not use that, or gains nothing by it.
 func (l *Ledger) NewRestorePointBuilder() *RestorePointBuilder {
-	_, isIncomplete := l.FindIncompleteOrigin()
+	_, isIncomplete := l.History.FindIncompleteOrigin()
 	// Only a replay of the summaries of a restore before cluster version 4 yields their periods.
-	lacksPeriods := l.replay == nil && l.GetSummaryTimestamp(l.options.Region) != 0
-	if !l.IsCurrent() || isIncomplete || lacksPeriods || l.getLocalBase().GetImage() == nil {
+	lacksPeriods := l.Restores.replay == nil && l.History.GetSummaryTimestamp(l.options.Region) != 0
+	if !l.Files.IsCurrent() || isIncomplete || lacksPeriods || l.Files.getLocalBase().GetImage() == nil {
 		return nil
 	}
-	b := &RestorePointBuilder{ledger: l, metadata: codec.AppendBytes(nil, l.EncodeState()), image: l.images.current, fileIndex: -1}
-	last := l.archive.getEnd(l.archive.countUploaded())
-	for index := range l.countLogs() {
-		b.files = append(b.files, pointFile{start: getLogEnd(last, index), end: l.getLog(index).length})
+	b := &RestorePointBuilder{ledger: l, metadata: codec.AppendBytes(nil, l.EncodeState()), image: l.Files.images.current, fileIndex: -1}
+	last := l.History.archive.getEnd(l.History.archive.countUploaded())
+	for index := range l.History.countLogs() {
+		b.files = append(b.files, pointFile{start: getLogEnd(last, index), end: l.History.getLog(index).length})
 		b.metadata = binary.AppendUvarint(b.metadata, b.files[index].start)
 	}
 	b.files = append(b.files, pointFile{end: b.image.File.Length})
@@ -108,7 +108,7 @@ func (b *RestorePointBuilder) RunStep() ([]byte, error) {
 	if b.fileIndex == len(b.files)-1 {
 		request.Log, request.ImageChecksum = 0, b.image.Checksum
 	}
-	data, err := b.ledger.ReadHistory(request, int(min(segmentBytesPerStep, file.end-file.start)))
+	data, err := b.ledger.Files.ReadHistory(request, int(min(segmentBytesPerStep, file.end-file.start)))
 	if file.start += uint64(len(data)); err == nil && len(data) == 0 {
 		err = ErrBaseReplaced
 	}
@@ -148,8 +148,8 @@ func OpenRestorePoint(options Options, position int, restoreID uint64) (*Restore
 }
 
 func (p *RestorePoint) decodeMetadata(options Options, metadata []byte) error {
-	reader, closed := codec.NewReader(metadata), &Ledger{options: options, origins: p.origins}
-	state, lengths, err := closed.decodeState(reader.ReadBytes())
+	reader := codec.NewReader(metadata)
+	state, lengths, err := decodeState(reader.ReadBytes(), options.Shard, options.RegionCount)
 	if err != nil {
 		return err
 	}
@@ -261,7 +261,7 @@ func (p *RestorePoint) findOwnOffset(timestamp cut.Timestamp) (uint64, error) {
 // CopyTo gives an empty ledger the state, which it has to replay. scheduler is that of the ledger.
 func (p *RestorePoint) CopyTo(l *Ledger, scheduler *storage.InlineScheduler) error {
 	for state := wire.Marshal(p.state); ; {
-		chunk, err := l.FindMissingHistory(state)
+		chunk, err := l.Files.FindMissingHistory(state)
 		if err := cmp.Or(err, scheduler.RunAll()); err != nil {
 			return err
 		}
@@ -275,7 +275,7 @@ func (p *RestorePoint) CopyTo(l *Ledger, scheduler *storage.InlineScheduler) err
 		if chunk.Data, err = p.readLog(index, chunk.Offset); err != nil {
 			return err
 		}
-		if !l.ExtendHistory(chunk) {
+		if !l.Files.ExtendHistory(chunk) {
 			return fmt.Errorf("%w: file %d of the restore point ends at offset %d", ErrInvariant, index, chunk.Offset)
 		}
 	}

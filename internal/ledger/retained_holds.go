@@ -50,12 +50,12 @@ func (r *retainedHolds) findByOffset(offset uint64) []byte {
 }
 
 // retainHoldPosting is called with each confirmed posting of this region from KindHold on. Like updateOpenHolds, it is idempotent.
-func (l *Ledger) retainHoldPosting(record *postings.Record, account row, self postings.Link) {
+func (x *LookupIndex) retainHoldPosting(record *postings.Record, account row, self postings.Link) {
 	encodeItem := func(key historyKey) []byte {
 		item := evidenceItem{segmentEntry{key.Hash, uint64(self)}, record.Arrival, new(stream.Cursor).AppendRecord(nil, record.AppendTo(nil))}
 		return item.appendTo(nil)
 	}
-	retained := &l.retainedHolds
+	retained := &x.retainedHolds
 	if record.Kind == postings.KindHold && record.Role == 0 {
 		retained.addHold(encodeItem(newPaymentKey(account.getIDHash(), record.Origin, &record.PaymentName)))
 	}
@@ -77,17 +77,17 @@ func (l *Ledger) retainHoldPosting(record *postings.Record, account row, self po
 }
 
 // selectRetainedHold makes the lookups until deselectRetainedHold use the retained postings of a hold, if there are any.
-func (l *Ledger) selectRetainedHold(accountID []byte, origin int, holdName []byte) {
-	if l.evidence.isApplying || l.archive.deletedCount == 0 {
+func (x *LookupIndex) selectRetainedHold(accountID []byte, origin int, holdName []byte) {
+	if x.evidence.isApplying || x.history.archive.deletedCount == 0 {
 		return
 	}
 	name := postings.NewName(holdName)
-	items := decodeRetainedHold(l.retainedHolds.byHash[newPaymentKey(shortenIDHash(hashAccountID(accountID)), origin, &name).Hash])
+	items := decodeRetainedHold(x.retainedHolds.byHash[newPaymentKey(hashID(accountID), origin, &name).Hash])
 	var hold postings.Record
-	if len(items) > 0 && origin == l.options.Region && hold.DecodeStreamRecord(items[0].record) == nil &&
-		hold.PaymentName.IsEqual(&name) && bytes.Equal(l.GetAccountID(hold.Account), accountID) {
-		l.retainedHolds.current = items
+	if len(items) > 0 && origin == x.region && hold.DecodeStreamRecord(items[0].record) == nil &&
+		hold.PaymentName.IsEqual(&name) && bytes.Equal(x.accounts.GetAccountID(hold.Account), accountID) {
+		x.retainedHolds.current = items
 	}
 }
 
-func (l *Ledger) deselectRetainedHold() { l.retainedHolds.current = nil }
+func (x *LookupIndex) deselectRetainedHold() { x.retainedHolds.current = nil }

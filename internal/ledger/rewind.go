@@ -13,8 +13,8 @@ import (
 //
 // Postings at or before one timestamp are a consistent state: a credit has its debit's timestamp, and a debit follows its funding.
 type Rewind struct {
-	ledger *Ledger
-	cutOff cut.Timestamp
+	auditor *Auditor
+	cutOff  cut.Timestamp
 	// examinedCount arrivals have been scanned or skipped.
 	examinedCount uint64
 	// totals and balanceSums are negated.
@@ -24,9 +24,9 @@ type Rewind struct {
 }
 
 // StartRewind returns a Rewind to cutOff that has examined at most arrivalCount arrivals.
-func (l *Ledger) StartRewind(cutOff cut.Timestamp, arrivalCount uint64) *Rewind {
+func (a *Auditor) StartRewind(cutOff cut.Timestamp, arrivalCount uint64) *Rewind {
 	return &Rewind{
-		ledger: l, cutOff: cutOff, examinedCount: min(l.FindTimeFloor(cutOff), arrivalCount),
+		auditor: a, cutOff: cutOff, examinedCount: min(a.history.FindTimeFloor(cutOff), arrivalCount),
 		totals: totals{inflows: map[money.Currency]money.Sum{}}, balanceSums: map[money.Currency]money.Sum{},
 	}
 }
@@ -34,7 +34,7 @@ func (l *Ledger) StartRewind(cutOff cut.Timestamp, arrivalCount uint64) *Rewind 
 // CanServe reports whether r is for cutOff, and snapshot covers every posting that r has examined and kept.
 func (r *Rewind) CanServe(cutOff cut.Timestamp, snapshot *Snapshot) bool {
 	isCovered := true
-	for origin := range r.ledger.origins {
+	for origin := range r.auditor.history.countOrigins() {
 		isCovered = isCovered && snapshot.Cut[origin] >= cutOff
 	}
 	return r.cutOff == cutOff && (isCovered || r.examinedCount <= snapshot.Floor)
@@ -44,14 +44,14 @@ func (r *Rewind) CanServe(cutOff cut.Timestamp, snapshot *Snapshot) bool {
 // the audit of the postings in snapshot that are at or before the cut-off. That requires CanServe and a complete history.
 func (r *Rewind) RunStep(snapshot Snapshot, budget int) (*Audit, error) {
 	if r.examinedCount < snapshot.Floor {
-		return nil, r.ledger.scanArrivals(r.examinedCount, min(snapshot.Floor-r.examinedCount, uint64(budget/recordReadCost+1)), r.examineRecord)
+		return nil, r.auditor.history.scanArrivals(r.examinedCount, min(snapshot.Floor-r.examinedCount, uint64(budget/recordReadCost+1)), r.examineRecord)
 	}
 	snapshot.Floor = r.examinedCount
 	for origin := range snapshot.Cut {
 		snapshot.Cut[origin] = min(snapshot.Cut[origin], r.cutOff)
 	}
-	audit := r.ledger.StartAudit(snapshot)
-	audit.balanceSums, audit.undoneOpeningCount = maps.Clone(r.balanceSums), r.openingCount
+	audit := r.auditor.StartAudit(snapshot)
+	audit.balances.balanceSums, audit.undoneOpeningCount = maps.Clone(r.balanceSums), r.openingCount
 	audit.totals.paymentCount += r.totals.paymentCount
 	audit.totals.historyDigest += r.totals.historyDigest
 	for currency, inflow := range r.totals.inflows {
@@ -64,7 +64,7 @@ func (r *Rewind) examineRecord(record *postings.Record) error {
 	if r.examinedCount++; record.IsRefused() || record.Timestamp <= r.cutOff {
 		return nil
 	}
-	currency := r.ledger.GetCurrency(record.Account)
+	currency := r.auditor.accounts.GetCurrency(record.Account)
 	r.totals.add(record, currency, -1)
 	r.balanceSums[currency] = r.balanceSums[currency].AddAmount(-record.GetBalanceChange())
 	if record.Kind == postings.KindOpening {

@@ -8,11 +8,12 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// archiveState is the part of a Ledger that exists for the archive.
+// archiveState is the part of a Store that exists for the archive.
 type archiveState struct {
 	segmentTable
 	sealed    []*wire.Segment
@@ -29,58 +30,58 @@ type archiveState struct {
 func (a *archiveState) countSegments() int { return a.countUploaded() + len(a.sealed) }
 
 // countArchivedArrivals returns the number of arrivals in the first segmentCount segments. See segmentTable.getEnd.
-func (l *Ledger) countArchivedArrivals(segmentCount int) uint64 {
-	return getLogEnd(l.archive.getEnd(segmentCount), len(l.origins)) / postings.ArrivalSize
+func (s *Store) countArchivedArrivals(segmentCount int) uint64 {
+	return getLogEnd(s.archive.getEnd(segmentCount), len(s.origins)) / postings.ArrivalSize
 }
 
 // getSealableEnd returns the length of a log that the state machine will not read again, or 0 for the catalog.
-func (l *Ledger) getSealableEnd(index int) uint64 {
-	log := l.getLog(index)
-	switch extra := index - len(l.origins) - 1; {
-	case index < len(l.origins) && index != l.options.Region:
-		source := &l.origins[index]
+func (s *Store) getSealableEnd(index int) uint64 {
+	log := s.getLog(index)
+	switch extra := index - len(s.origins) - 1; {
+	case index < len(s.origins) && index != s.region:
+		source := &s.origins[index]
 		return source.stagedOffset - source.getNettedSize(len(source.ranges))
-	case log == &l.archive.catalog:
+	case log == &s.archive.catalog:
 		return 0
-	case extra < 0 || extra%2 == 0 || log == &l.archive.subtotals:
+	case extra < 0 || extra%2 == 0 || log == &s.archive.subtotals:
 		return log.length
-	case l.origins[extra/2].filledCount < len(l.origins[extra/2].ranges):
-		return l.origins[extra/2].ranges[l.origins[extra/2].filledCount].netOffset
-	case l.origins[extra/2].staged != nil:
-		return l.origins[extra/2].staged.netOffset
+	case s.origins[extra/2].filledCount < len(s.origins[extra/2].ranges):
+		return s.origins[extra/2].ranges[s.origins[extra/2].filledCount].netOffset
+	case s.origins[extra/2].staged != nil:
+		return s.origins[extra/2].staged.netOffset
 	default:
 		return log.length
 	}
 }
 
 // GetSizeAfter returns the size of the history after the first segmentCount segments, which may include sealed ones.
-func (l *Ledger) GetSizeAfter(segmentCount int) (size uint64) {
+func (s *Store) GetSizeAfter(segmentCount int) (size uint64) {
 	var end *wire.Segment
-	if sealedCount := segmentCount - l.archive.countUploaded(); sealedCount > 0 {
-		end = l.archive.sealed[sealedCount-1]
+	if sealedCount := segmentCount - s.archive.countUploaded(); sealedCount > 0 {
+		end = s.archive.sealed[sealedCount-1]
 	} else {
-		end = l.archive.getEnd(segmentCount)
+		end = s.archive.getEnd(segmentCount)
 	}
-	for index := range l.countLogs() {
-		size += l.getSealableEnd(index) - getLogEnd(end, index)
+	for index := range s.countLogs() {
+		size += s.getSealableEnd(index) - getLogEnd(end, index)
 	}
 	return size
 }
 
 // GetArchive returns Options.Archive.
-func (l *Ledger) GetArchive() *archive.Cache { return l.archive.cache }
+func (s *Store) GetArchive() *archive.Cache { return s.archive.cache }
 
 // ArchiveProgress counts the segments that have reached each stage. No count exceeds the one before it.
 type ArchiveProgress struct{ SealedCount, UploadedCount, Horizon, DeletedCount int }
 
 // GetArchiveProgress returns the progress of the shard, and in DeletedCount that of this replica.
-func (l *Ledger) GetArchiveProgress() ArchiveProgress {
-	return ArchiveProgress{l.archive.countSegments(), l.archive.countUploaded(), l.archive.horizon, l.archive.deletedCount}
+func (s *Store) GetArchiveProgress() ArchiveProgress {
+	return ArchiveProgress{s.archive.countSegments(), s.archive.countUploaded(), s.archive.horizon, s.archive.deletedCount}
 }
 
 // GetOwnStreamEnd returns the offset of this region's stream at which the first segmentCount uploaded segments end.
-func (l *Ledger) GetOwnStreamEnd(segmentCount int) uint64 {
-	return getLogEnd(l.archive.getEnd(segmentCount), l.options.Region)
+func (s *Store) GetOwnStreamEnd(segmentCount int) uint64 {
+	return getLogEnd(s.archive.getEnd(segmentCount), s.region)
 }
 
 // AppendSeal appends the command that ends the segment number. It has no effect unless that is the next one.
@@ -100,32 +101,38 @@ func AppendHorizon(entry []byte, segmentCount int) []byte {
 }
 
 func (l *Ledger) applySeal(number uint64) error {
-	if number != uint64(l.archive.countSegments()) {
+	if number != uint64(l.History.archive.countSegments()) {
 		return nil
 	}
 	if number == 0 {
-		if err := l.startArchive(); err != nil {
+		if err := errors.Join(l.History.startArchive(l.clock), l.Freezes.retainFreezeChanges()); err != nil {
 			return err
 		}
 	}
-	sealed := &wire.Segment{Clock: l.clock}
-	for index := range l.countLogs() {
-		sealed.LogEnds = append(sealed.LogEnds, l.getSealableEnd(index))
-	}
-	for origin := range l.origins {
-		sealed.Floors = append(sealed.Floors, l.getHistoryFloor(origin))
-	}
-	l.archive.sealed = append(l.archive.sealed, sealed)
+	l.History.sealSegment(l.clock)
 	return nil
 }
 
-func (l *Ledger) startArchive() (err error) {
-	first := postings.Record{Posting: postings.Posting{Timestamp: l.clock}}
-	if l.GetArrivalCount() > 0 {
-		err = l.readRecord(1, &first)
+// sealSegment ends the next segment at the shard's clock.
+func (s *Store) sealSegment(clock cut.Timestamp) {
+	sealed := &wire.Segment{Clock: clock}
+	for index := range s.countLogs() {
+		sealed.LogEnds = append(sealed.LogEnds, s.getSealableEnd(index))
 	}
-	l.archive.firstOrder = getTimeOrder(first.Timestamp)
-	return errors.Join(err, l.retainFreezeChanges())
+	for origin := range s.origins {
+		sealed.Floors = append(sealed.Floors, s.getHistoryFloor(origin))
+	}
+	s.archive.sealed = append(s.archive.sealed, sealed)
+}
+
+// startArchive precedes the first sealSegment.
+func (s *Store) startArchive(clock cut.Timestamp) (err error) {
+	first := postings.Record{Posting: postings.Posting{Timestamp: clock}}
+	if s.GetArrivalCount() > 0 {
+		err = s.readRecord(1, &first)
+	}
+	s.archive.firstOrder = getTimeOrder(first.Timestamp)
+	return err
 }
 
 func (a *archiveState) applyCatalog(encoded []byte) error {
@@ -159,4 +166,10 @@ func (a *archiveState) restoreState(state *wire.ArchiveState) error {
 	}
 	a.firstOrder = state.GetFirstOrder()
 	return a.loadRecentRecords()
+}
+
+// hasArchivedNet reports whether the net change of origin with the given index starts in the first segmentCount segments.
+func (s *Store) hasArchivedNet(origin int, index uint64, segmentCount int) bool {
+	ranges := s.origins[origin].ranges
+	return index < uint64(len(ranges)) && ranges[index].netOffset < getLogEnd(s.archive.getEnd(segmentCount), len(s.origins)+2+2*origin)
 }

@@ -12,12 +12,7 @@ import (
 )
 
 const (
-	// An index entry of a segment is 48 hash bits and then a link, or the index of a subtotal. A filter key is 48 hash bits and 48 of
-	// the time. Both are big-endian.
-	segmentEntrySize = 11
-	filterKeySize    = 12
-	storedHashMask   = 1<<64 - anchorBit
-
+	storedHashMask = 1<<64 - anchorBit
 	// A segment's index consists of sorted parts of indexPartEntries, which bounds a builder's memory.
 	indexPartEntries = 2 << 20
 	// entryBucketBits makes a bucket small enough to sort in one step.
@@ -54,7 +49,7 @@ type SegmentBuilder struct {
 	// Objects has its counts after the last step.
 	Objects *wire.SegmentObjects
 
-	ledger *Ledger
+	index *LookupIndex
 	segment
 	// The keys whose time is above minOrder and at most that of the seal stay out of the filter.
 	minOrder uint64
@@ -74,17 +69,17 @@ type SegmentBuilder struct {
 }
 
 // NewSegmentBuilder returns a builder of the oldest sealed segment, which must exist.
-func (l *Ledger) NewSegmentBuilder(uploadID uint64) *SegmentBuilder {
-	table := &l.archive.segmentTable
+func (x *LookupIndex) NewSegmentBuilder(uploadID uint64) *SegmentBuilder {
+	table := &x.history.archive.segmentTable
 	number := table.countUploaded()
 	b := &SegmentBuilder{
-		Objects: &wire.SegmentObjects{Shard: uint32(l.options.Shard), Number: uint64(number), UploadId: uploadID},
-		ledger:  l, segment: segment{table, table.getEnd(number), l.archive.sealed[0]},
-		minOrder:    max(l.archive.firstOrder, getTimeOrder(table.getEnd(number-1).GetClock())),
-		nextArrival: l.countArchivedArrivals(number), nextSubtotal: getLogEnd(table.getEnd(number), l.countLogs()-1) / subtotalSize,
+		Objects: &wire.SegmentObjects{Shard: uint32(x.shard), Number: uint64(number), UploadId: uploadID},
+		index:   x, segment: segment{table, table.getEnd(number), x.history.archive.sealed[0]},
+		minOrder:    max(x.history.archive.firstOrder, getTimeOrder(table.getEnd(number-1).GetClock())),
+		nextArrival: x.history.countArchivedArrivals(number), nextSubtotal: getLogEnd(table.getEnd(number), x.history.countLogs()-1) / subtotalSize,
 	}
 	if number == 0 {
-		b.anchorScan, b.anchorLinks = &storage.IndexScan{MinValue: 1, MaxValue: b.end.LogEnds[len(l.origins)] / postings.ArrivalSize}, map[uint64]bool{}
+		b.anchorScan, b.anchorLinks = &storage.IndexScan{MinValue: 1, MaxValue: b.end.LogEnds[x.history.countOrigins()] / postings.ArrivalSize}, map[uint64]bool{}
 	}
 	return b
 }
@@ -95,7 +90,7 @@ func (b *SegmentBuilder) IsFinished() bool { return b.writtenBucketCount == len(
 // RunStep returns the next bytes of a section, if any. They are valid until the next call.
 func (b *SegmentBuilder) RunStep() (section archive.Section, data []byte, err error) {
 	b.output, section = b.output[:0], archive.SectionFilterKeys
-	arrivalCount := b.end.LogEnds[len(b.ledger.origins)]/postings.ArrivalSize - b.nextArrival
+	arrivalCount := b.end.LogEnds[b.index.history.countOrigins()]/postings.ArrivalSize - b.nextArrival
 	subtotalCount := b.end.LogEnds[len(b.end.LogEnds)-1]/subtotalSize - b.nextSubtotal
 	for b.log < len(b.end.LogEnds) && max(b.offset, getLogEnd(b.start, b.log)) == b.end.LogEnds[b.log] {
 		b.log, b.offset = b.log+1, 0
@@ -103,7 +98,7 @@ func (b *SegmentBuilder) RunStep() (section archive.Section, data []byte, err er
 	switch isScanned := b.anchorScan == nil && arrivalCount+subtotalCount == 0; {
 	case b.log < len(b.end.LogEnds):
 		b.offset = max(b.offset, getLogEnd(b.start, b.log))
-		data, err = b.ledger.getLog(b.log).Read(b.offset, int(min(segmentBytesPerStep, b.end.LogEnds[b.log]-b.offset)))
+		data, err = b.index.history.getLog(b.log).Read(b.offset, int(min(segmentBytesPerStep, b.end.LogEnds[b.log]-b.offset)))
 		b.offset += uint64(len(data))
 		return b.table.getSection(b.log), data, err
 	case isScanned || b.partEntryCount == indexPartEntries:
@@ -112,7 +107,7 @@ func (b *SegmentBuilder) RunStep() (section archive.Section, data []byte, err er
 	case b.anchorScan != nil:
 		err = b.addAnchors()
 	case arrivalCount > 0:
-		err = b.ledger.scanArrivals(b.nextArrival, min(arrivalCount, segmentPostingsPerStep), b.addKeys)
+		err = b.index.history.scanArrivals(b.nextArrival, min(arrivalCount, segmentPostingsPerStep), b.addKeys)
 	default:
 		err = b.addSubtotals(min(subtotalCount, segmentPostingsPerStep))
 	}
@@ -135,7 +130,7 @@ func (b *SegmentBuilder) addFilterKey(hash, time uint64) {
 }
 
 func (b *SegmentBuilder) addAnchors() error {
-	isFinished, err := b.anchorScan.RunStep(b.ledger.index, scannedEntriesPerStep, func(hash, value uint64) {
+	isFinished, err := b.anchorScan.RunStep(b.index.keys, scannedEntriesPerStep, func(hash, value uint64) {
 		if hash&anchorBit != 0 && !b.anchorLinks[value] {
 			b.anchorLinks[value] = true
 			b.addEntry(segmentEntry{hash, value})
@@ -149,7 +144,7 @@ func (b *SegmentBuilder) addAnchors() error {
 }
 
 func (b *SegmentBuilder) addSubtotals(count uint64) error {
-	data, err := b.ledger.archive.subtotals.Read(b.nextSubtotal*subtotalSize, int(count)*subtotalSize)
+	data, err := b.index.history.archive.subtotals.Read(b.nextSubtotal*subtotalSize, int(count)*subtotalSize)
 	for encoded := range slices.Chunk(data, subtotalSize) {
 		decoded := decodeSubtotal(encoded)
 		hash := newSubtotalKey(decoded.account, decoded.ordinal).Hash
@@ -161,19 +156,19 @@ func (b *SegmentBuilder) addSubtotals(count uint64) error {
 }
 
 func (b *SegmentBuilder) addKeys(record *postings.Record) error {
-	l := b.ledger
+	x := b.index
 	if b.nextArrival++; record.Kind == postings.KindCredit {
 		return nil
 	}
 	var account row
 	if !record.IsRefused() {
-		account = l.accounts.getRow(record.Account)
+		account = x.accounts.getRow(record.Account)
 	}
 	var buffer [maxKeysPerRecord]historyKey
-	for _, key := range l.appendIndexKeys(buffer[:0], record, account) {
+	for _, key := range x.appendIndexKeys(buffer[:0], record, account) {
 		b.addEntry(segmentEntry{key.Hash, b.nextArrival})
 		isFoundByTime := key.time > b.minOrder && key.time <= getTimeOrder(b.end.Clock)
-		if !isFoundByTime && (record.Origin == l.options.Region || !record.IsFoundByOwnerOnly()) {
+		if !isFoundByTime && (record.Origin == x.region || !record.IsFoundByOwnerOnly()) {
 			b.addFilterKey(key.Hash, key.time)
 		}
 	}

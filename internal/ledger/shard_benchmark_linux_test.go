@@ -40,13 +40,13 @@ type benchmarkShard struct {
 
 // applyPostings commits one entry with postingsPerEntry postings, and a cut that covers them.
 func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) postings.Posting) {
-	next := cut.Cut{Number: s.cut.Number + 1}
+	next := cut.Cut{Number: s.History.cut.Number + 1}
 	for origin := range benchmarkRegionCount {
 		next.Vector[origin] = s.now + postingsPerEntry
 	}
 	var entry []byte
 	for origin := 1; origin < benchmarkRegionCount; origin++ {
-		backlog := stream.Backlog{Batch: stream.Batch{Start: s.GetReceiveCursor(origin)}}
+		backlog := stream.Backlog{Batch: stream.Batch{Start: s.History.GetReceiveCursor(origin)}}
 		for index := range postingsPerEntry / (benchmarkRegionCount - 1) {
 			posting := newPosting(origin, index)
 			posting.Timestamp = s.now + 1 + uint64(index)
@@ -63,7 +63,7 @@ func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) postin
 }
 
 func (s *benchmarkShard) newOpening(origin, index int) postings.Posting {
-	key := postings.NewAccountKey(origin, s.accounts.counts[origin]+index)
+	key := postings.NewAccountKey(origin, s.Accounts.counts[origin]+index)
 	shares := []int64{15_000, 15_000, 15_000, 15_000, 15_000}
 	shares[origin] = 90_000
 	return postings.Posting{
@@ -76,7 +76,7 @@ func (s *benchmarkShard) newOpening(origin, index int) postings.Posting {
 func (s *benchmarkShard) newPayment(origin, index int) postings.Posting {
 	_, name := ids.Split(ids.MintOrdered("eu", time.Unix(0, int64(s.now)), rand.Uint64))
 	posting := newTransfer("", name, "eu.0123456789", 200).Posting
-	if posting.Account = postings.NewAccountKey(origin, rand.IntN(s.accounts.counts[origin])); index%2 == 0 {
+	if posting.Account = postings.NewAccountKey(origin, rand.IntN(s.Accounts.counts[origin])); index%2 == 0 {
 		posting.Kind = postings.KindCredit
 	}
 	return posting
@@ -92,16 +92,16 @@ func BenchmarkShard(b *testing.B) {
 	options := Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: &s.scheduler}
 	s.Ledger, err = Open(options, nil, nil)
 	require.NoError(b, err)
-	for s.CountAccounts() < *benchmarkAccountCount {
+	for s.Accounts.CountAccounts() < *benchmarkAccountCount {
 		s.applyPostings(s.newOpening)
 	}
-	for s.images.current == nil {
-		require.NoError(b, s.RunBackgroundWork())
+	for s.Files.images.current == nil {
+		require.NoError(b, s.Files.RunBackgroundWork())
 		require.NoError(b, s.scheduler.RunAll())
 	}
 
 	var auditDuration time.Duration
-	audit := s.StartAudit(Snapshot{Cut: s.cut.Vector, Floor: s.GetArrivalCount()})
+	audit := s.Audits.StartAudit(Snapshot{Cut: s.History.cut.Vector, Floor: s.History.GetArrivalCount()})
 	for result := (*wire.ShardAudit)(nil); result == nil; {
 		s.applyPostings(s.newPayment)
 		startTime := time.Now()
@@ -111,15 +111,15 @@ func BenchmarkShard(b *testing.B) {
 	}
 	b.ReportMetric(auditDuration.Seconds(), "audit-s")
 
-	firstArrival := s.GetArrivalCount()
-	for s.applyDuration = 0; s.GetArrivalCount() < 2*uint64(s.CountAccounts()); {
+	firstArrival := s.History.GetArrivalCount()
+	for s.applyDuration = 0; s.History.GetArrivalCount() < 2*uint64(s.Accounts.CountAccounts()); {
 		s.applyPostings(s.newPayment)
 	}
-	b.ReportMetric(float64(s.applyDuration)/float64(s.GetArrivalCount()-firstArrival), "ns/posting")
+	b.ReportMetric(float64(s.applyDuration)/float64(s.History.GetArrivalCount()-firstArrival), "ns/posting")
 
 	var files []byte
 	state := s.EncodeState()
-	s.SyncFiles(func(synced []byte, _ func()) { files = synced })
+	s.Files.SyncFiles(func(synced []byte, _ func()) { files = synced })
 	require.NoError(b, s.scheduler.RunAll())
 	s.Ledger = nil
 	debug.FreeOSMemory()

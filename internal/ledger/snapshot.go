@@ -26,11 +26,11 @@ func (s *Snapshot) covers(record *postings.Record) bool {
 
 // GetAccountAt returns an account's state in snapshot, or false if it did not exist. It undoes the uncovered postings at
 // the end of the account's chain.
-func (l *Ledger) GetAccountAt(key postings.AccountKey, snapshot *Snapshot) (Account, bool, error) {
-	account, exists := l.GetAccount(key), true
+func (a *Auditor) GetAccountAt(key postings.AccountKey, snapshot *Snapshot) (Account, bool, error) {
+	account, exists := a.accounts.GetAccount(key), true
 	var record postings.Record
-	for next := l.accounts.getRow(key).getNewest(); uint64(next) > snapshot.Floor; next = record.Previous {
-		if err := l.readRecord(next, &record); err != nil {
+	for next := a.accounts.getRow(key).getNewest(); uint64(next) > snapshot.Floor; next = record.Previous {
+		if err := a.history.readRecord(next, &record); err != nil {
 			return Account{}, false, err
 		}
 		if !snapshot.covers(&record) {
@@ -44,11 +44,8 @@ func (l *Ledger) GetAccountAt(key postings.AccountKey, snapshot *Snapshot) (Acco
 	return account, exists, nil
 }
 
-// The costs of examining one posting and of hashing one account, in units of reading one account's row.
-const (
-	recordReadCost = 32
-	hashCost       = 8
-)
+// recordReadCost is the cost of examining one posting, in units of reading one account's row.
+const recordReadCost = 32
 
 // AuditStepSize is the budget of an Audit.RunStep that takes under half a millisecond.
 const AuditStepSize = 32768
@@ -58,7 +55,7 @@ const AuditStepSize = 32768
 // Each step first scans the new arrivals, which are still in memory, for postings that the snapshot does not cover.
 // Following each account's chain instead would take two scattered file reads per posting.
 type Audit struct {
-	ledger   *Ledger
+	auditor  *Auditor
 	snapshot Snapshot
 
 	// totals started as the live totals of startCount arrivals.
@@ -66,47 +63,40 @@ type Audit struct {
 	startCount uint64
 	// examinedCount arrivals have been scanned, and the ledger had knownCount at the last step, or 0 before the first.
 	examinedCount, knownCount uint64
-	// corrections undoes the uncovered postings of accounts that are not yet visited.
-	corrections map[postings.AccountKey]money.Sum
 	// accountCounts is, by owner, the number of accounts in the snapshot, as far as the scan can tell.
 	accountCounts [config.MaxRegions]int
 	// next is the first account that is not yet visited.
 	next accountIterator
 
-	balanceSums map[money.Currency]money.Sum
-	// runSum is the sum of the latest consecutive accounts in runCurrency, which balanceSums does not include yet.
-	runCurrency   money.Currency
-	runSum        money.Sum
-	accountCount  uint64
-	balanceDigest uint64
-	// undoneOpeningCount is the number of accounts whose opening a Rewind has undone. balanceDigest ignores a Rewind.
+	balances balanceSummer
+	// undoneOpeningCount is the number of accounts whose opening a Rewind has undone. The digest ignores a Rewind.
 	undoneOpeningCount uint64
 }
 
 // StartAudit starts an audit of snapshot.
-func (l *Ledger) StartAudit(snapshot Snapshot) *Audit {
+func (a *Auditor) StartAudit(snapshot Snapshot) *Audit {
 	audit := &Audit{
-		ledger: l, snapshot: snapshot, totals: l.totals, startCount: l.GetArrivalCount(), accountCounts: l.accounts.counts,
-		examinedCount: min(snapshot.Floor, l.GetArrivalCount()),
-		corrections:   map[postings.AccountKey]money.Sum{}, balanceSums: map[money.Currency]money.Sum{},
+		auditor: a, snapshot: snapshot, totals: a.totals, startCount: a.history.GetArrivalCount(), accountCounts: a.accounts.getCounts(),
+		examinedCount: min(snapshot.Floor, a.history.GetArrivalCount()),
+		balances:      a.accounts.newSummer(snapshot.Floor),
 	}
-	audit.totals.inflows = maps.Clone(l.totals.inflows)
+	audit.totals.inflows = maps.Clone(a.totals.inflows)
 	return audit
 }
 
 // GetProgress returns the fraction of the accounts that the audit has visited.
 func (a *Audit) GetProgress() float64 {
-	return float64(a.accountCount) / float64(max(1, a.ledger.CountAccounts()))
+	return float64(a.balances.accountCount) / float64(max(1, a.auditor.accounts.CountAccounts()))
 }
 
 // RunStep visits about budget accounts, and the postings since the last step. It returns the result once the audit has
 // finished.
 func (a *Audit) RunStep(budget int) (*wire.ShardAudit, error) {
-	arrivalCount := a.ledger.GetArrivalCount()
+	arrivalCount := a.auditor.history.GetArrivalCount()
 	knownCount := cmp.Or(a.knownCount, arrivalCount)
 	backlogCount := min(knownCount-a.examinedCount, uint64(budget/recordReadCost+1))
 	a.knownCount, budget = arrivalCount, budget-int(backlogCount)*recordReadCost
-	err := a.ledger.scanArrivals(a.examinedCount, backlogCount+arrivalCount-knownCount, a.examineRecord)
+	err := a.auditor.history.scanArrivals(a.examinedCount, backlogCount+arrivalCount-knownCount, a.examineRecord)
 	if err != nil || a.examinedCount < arrivalCount {
 		return nil, err
 	}
@@ -115,7 +105,7 @@ func (a *Audit) RunStep(budget int) (*wire.ShardAudit, error) {
 			if budget <= 0 {
 				return nil, nil
 			}
-			budget -= a.addChunk(min(rowsPerChunk, a.accountCounts[a.next.owner]-a.next.counter))
+			budget -= a.balances.addChunk(a.next, min(rowsPerChunk, a.accountCounts[a.next.owner]-a.next.counter))
 		}
 	}
 	return a.getResult(), nil
@@ -126,63 +116,48 @@ func (a *Audit) examineRecord(record *postings.Record) error {
 		return nil
 	}
 	if a.examinedCount <= a.startCount {
-		a.totals.add(record, a.ledger.GetCurrency(record.Account), -1)
+		a.totals.add(record, a.auditor.accounts.GetCurrency(record.Account), -1)
 	}
 	switch owner, counter := record.Account.GetOwner(), record.Account.GetCounter(); {
 	case record.Kind == postings.KindOpening:
 		// An owner assigns counters in timestamp order.
 		a.accountCounts[owner] = min(a.accountCounts[owner], counter)
 	case owner > a.next.owner || (owner == a.next.owner && counter >= a.next.counter):
-		a.corrections[record.Account] = a.corrections[record.Account].AddAmount(-record.GetBalanceChange())
+		a.balances.corrections[record.Account] = a.balances.corrections[record.Account].AddAmount(-record.GetBalanceChange())
 	}
 	return nil
 }
 
-func (a *Audit) addBalance(currency money.Currency, balance money.Sum) {
-	if currency != a.runCurrency {
-		a.finishRun()
-		a.runCurrency = currency
-	}
-	a.runSum = a.runSum.Add(balance)
-}
-
-func (a *Audit) finishRun() {
-	if a.runCurrency != 0 {
-		a.balanceSums[a.runCurrency] = a.balanceSums[a.runCurrency].Add(a.runSum)
-	}
-	a.runSum = money.Sum{}
-}
-
 // getBalance is GetAccount(key).GetBalance() without the copy.
-func (l *Ledger) getBalance(key postings.AccountKey, account row) (balance money.Sum) {
-	l.foldAccount(key)
+func (t *accountTable) getBalance(key postings.AccountKey, account row) (balance money.Sum) {
+	t.foldAccount(key)
 	if sum, union := account.sumShares(); union <= math.MaxInt64/config.MaxRegions && account.getHeldMask() == 0 {
 		return money.Sum{Low: sum}
 	}
-	for region := range l.origins {
-		balance = balance.Add(l.accounts.getShare(key, account, region)).Add(l.accounts.getHeld(key, account, region))
+	for region := range t.regionCount {
+		balance = balance.Add(t.getShare(key, account, region)).Add(t.getHeld(key, account, region))
 	}
 	return balance
 }
 
 func (a *Audit) getResult() *wire.ShardAudit {
-	a.finishRun()
+	a.balances.finishRun()
 	result := &wire.ShardAudit{
-		AccountCount: a.accountCount - a.undoneOpeningCount, PaymentCount: a.totals.paymentCount,
-		BalanceDigest: a.balanceDigest, HistoryDigest: a.totals.historyDigest,
+		AccountCount: a.balances.accountCount - a.undoneOpeningCount, PaymentCount: a.totals.paymentCount,
+		BalanceDigest: a.balances.balanceDigest, HistoryDigest: a.totals.historyDigest,
 	}
 	for currency, inflow := range a.totals.inflows {
-		if _, listed := a.balanceSums[currency]; !listed && inflow != (money.Sum{}) {
-			a.balanceSums[currency] = money.Sum{}
+		if _, listed := a.balances.balanceSums[currency]; !listed && inflow != (money.Sum{}) {
+			a.balances.balanceSums[currency] = money.Sum{}
 		}
 	}
-	for _, currency := range slices.Sorted(maps.Keys(a.balanceSums)) {
+	for _, currency := range slices.Sorted(maps.Keys(a.balances.balanceSums)) {
 		result.Totals = append(result.Totals, &wire.CurrencySums{
-			Currency: currency.String(), BalanceSum: a.balanceSums[currency].String(), NetInflow: a.totals.inflows[currency].String(),
+			Currency: currency.String(), BalanceSum: a.balances.balanceSums[currency].String(), NetInflow: a.totals.inflows[currency].String(),
 		})
 	}
 	return result
 }
 
 // GetHistoryDigest returns the digest of the live history. Grants do not change it.
-func (l *Ledger) GetHistoryDigest() uint64 { return l.totals.historyDigest }
+func (a *Auditor) GetHistoryDigest() uint64 { return a.totals.historyDigest }

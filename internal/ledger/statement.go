@@ -65,7 +65,7 @@ type Statement struct {
 	// Records holds the page's entries, in order.
 	Records []*postings.Record
 
-	ledger *Ledger
+	reader *ListingReader
 	query  StatementQuery
 	cache  *SummaryCache
 	// All of required must be processed. inner lies between First and the end of the listing, in its order if isSorted is set.
@@ -97,9 +97,9 @@ const (
 )
 
 // StartStatement starts a page of a statement.
-func (l *Ledger) StartStatement(query StatementQuery, cache *SummaryCache) *Statement {
+func (r *ListingReader) StartStatement(query StatementQuery, cache *SummaryCache) *Statement {
 	whole := postingRange{first: 1, last: query.PostingCount, rangeSummary: rangeSummary{latest: math.MaxUint64}}
-	return &Statement{ledger: l, query: query, cache: cache, required: []postingRange{whole}}
+	return &Statement{reader: r, query: query, cache: cache, required: []postingRange{whole}}
 }
 
 const (
@@ -115,10 +115,10 @@ const (
 // RunStep decodes about budget postings, or fewer if they take file reads, and reports whether the page is complete. It may be
 // called again after an archive.Miss. It continues with other ranges after one, so that they are fetched at the same time.
 func (s *Statement) RunStep(budget int) (done bool, err error) {
-	firstReadCount := s.ledger.countFileReads()
+	firstReadCount := s.reader.history.countFileReads()
 	var missed []postingRange
 	var missedEntryCount uint64
-	for budget > fileReadCost*(s.ledger.countFileReads()-firstReadCount) && archive.IgnoreMiss(err) == nil {
+	for budget > fileReadCost*(s.reader.history.countFileReads()-firstReadCount) && archive.IgnoreMiss(err) == nil {
 		next, found := s.takeRange(missedEntryCount)
 		if !found {
 			done = err == nil
@@ -207,7 +207,7 @@ func (s *Statement) splitAtSubtotals(whole postingRange) (err error) {
 	}
 	var ends []subtotal
 	for ordinal := (whole.first + interval - 1) / interval * interval; ordinal < whole.last; ordinal += interval {
-		end, findErr := s.ledger.findSubtotal(s.query.Account, ordinal)
+		end, findErr := s.reader.index.findSubtotal(s.query.Account, ordinal)
 		if err = archive.SelectError(err, findErr); end.link != 0 && end.balance >= 0 {
 			ends = append(ends, end)
 		}
@@ -237,7 +237,7 @@ func (s *Statement) summarizeBlock(block postingRange) (cost int, err error) {
 	summary, isCached := s.cache.summaries[id]
 	if cost = 1; !isCached {
 		cost, summary = blockSize, rangeSummary{earliest: math.MaxUint64}
-		err = s.ledger.visitPostings(s.query.Account, block.first, block.last, func(_ uint64, record *postings.Record) {
+		err = s.reader.index.visitPostings(s.query.Account, block.first, block.last, func(_ uint64, record *postings.Record) {
 			if record.IsEntry() {
 				summary.earliest, summary.latest = min(summary.earliest, record.Timestamp), max(summary.latest, record.Timestamp)
 				summary.change = summary.change.AddAmount(record.GetBalanceChange())
@@ -293,7 +293,7 @@ func (s *Statement) canPageInclude(key postings.SortKey) bool {
 
 // readRange merges the entries of a range into the page.
 func (s *Statement) readRange(postingList postingRange) error {
-	records, err := s.ledger.ListPostings(s.query.Account, postingList.first, int(postingList.last+1-postingList.first))
+	records, err := s.reader.index.ListPostings(s.query.Account, postingList.first, int(postingList.last+1-postingList.first))
 	for index := range records {
 		record := &records[index]
 		if record.IsEntry() && (postingList.isCounted || s.addChange(record.GetSortKey(), money.NewSum(record.GetBalanceChange()))) {

@@ -32,7 +32,7 @@ func (c *testCluster) addRandomHistory(random *rand.Rand, count int) {
 }
 
 func listAllPostings(t *testing.T, target *testReplica, key postings.AccountKey) []postings.Record {
-	records, err := target.ListPostings(key, 1, int(target.GetPostingCount(key)))
+	records, err := target.Index.ListPostings(key, 1, int(target.Accounts.GetPostingCount(key)))
 	require.NoError(t, err)
 	return records
 }
@@ -43,7 +43,7 @@ func TestPagesNeitherSkipNorRepeatUnderWrites(t *testing.T) {
 	target, key := c.getReplica(us, alice), c.getKey(us, alice)
 	var paged []postings.Record
 	for {
-		page, err := target.ListPostings(key, uint64(len(paged)+1), 1+random.IntN(200))
+		page, err := target.Index.ListPostings(key, uint64(len(paged)+1), 1+random.IntN(200))
 		if require.NoError(t, err); len(page) == 0 {
 			break
 		}
@@ -70,7 +70,7 @@ func TestStatementsMatchASortOfTheHistory(t *testing.T) {
 		start, end := drawTime(), drawTime()
 		start, end = min(start, end), max(start, end)
 		query := StatementQuery{
-			Account: key, PostingCount: target.GetPostingCount(key), Start: start, End: end, First: postings.SortKey{Timestamp: start},
+			Account: key, PostingCount: target.Accounts.GetPostingCount(key), Start: start, End: end, First: postings.SortKey{Timestamp: start},
 			Limit: 2 + random.IntN(600),
 		}
 
@@ -89,7 +89,7 @@ func TestStatementsMatchASortOfTheHistory(t *testing.T) {
 		}
 		balance := opening
 		for hasMore := true; hasMore; {
-			page := target.StartStatement(query, &caches[region])
+			page := target.Listings.StartStatement(query, &caches[region])
 			for done := false; !done; c.addRandomHistory(random, 1) {
 				var err error
 				done, err = page.RunStep(2 * blockSize)
@@ -107,7 +107,7 @@ func TestStatementsMatchASortOfTheHistory(t *testing.T) {
 
 		query.NewestFirst, query.First, actual = true, postings.SortKey{Timestamp: end}, nil
 		for hasMore := true; hasMore; {
-			page := target.StartStatement(query, &caches[region])
+			page := target.Listings.StartStatement(query, &caches[region])
 			done, err := page.RunStep(math.MaxInt)
 			require.NoError(t, err)
 			require.True(t, done)
@@ -129,10 +129,10 @@ func TestStatementPageReadsFewBlocksOnceSummarized(t *testing.T) {
 		c.requireConfirmed(us, newWrite(postings.KindDeposit, bob, fmt.Sprint(index), 1, nil))
 	}
 	target, key := c.getReplica(us, bob), c.getKey(us, bob)
-	query := StatementQuery{Account: key, PostingCount: target.GetPostingCount(key), End: c.now + 1, Limit: 100}
+	query := StatementQuery{Account: key, PostingCount: target.Accounts.GetPostingCount(key), End: c.now + 1, Limit: 100}
 	var cache SummaryCache
 	for attempt, expectedDone := range []bool{false, false, true, true} {
-		done, err := target.StartStatement(query, &cache).RunStep([]int{20, 20, 5, 5}[attempt] * blockSize)
+		done, err := target.Listings.StartStatement(query, &cache).RunStep([]int{20, 20, 5, 5}[attempt] * blockSize)
 		require.NoError(t, err)
 		require.Equal(t, expectedDone, done, "attempt %d", attempt)
 	}

@@ -56,7 +56,7 @@ func BenchmarkBackgroundSteps(b *testing.B) {
 	timer := &stepTimer{scheduler: &s.scheduler, durations: map[string][]time.Duration{}}
 	s.Ledger, err = Open(Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: timer, IsPaced: true}, nil, nil)
 	require.NoError(b, err)
-	for s.CountAccounts() < *benchmarkAccountCount {
+	for s.Accounts.CountAccounts() < *benchmarkAccountCount {
 		s.applyPostings(s.newOpening)
 	}
 	clear(timer.durations)
@@ -70,14 +70,14 @@ func BenchmarkBackgroundSteps(b *testing.B) {
 			timer.timeStep("fingerprint", func() { s.ComputeFingerprint(uint64(entry)) })
 		}
 		if entry%(5*entriesPerSecond) == 0 {
-			timer.timeStep("files", func() { s.SyncFiles(func(_ []byte, release func()) { timer.timeStep("files", release) }) })
+			timer.timeStep("files", func() { s.Files.SyncFiles(func(_ []byte, release func()) { timer.timeStep("files", release) }) })
 		}
 		if entry%(60*entriesPerSecond) == 0 {
-			audit = s.StartAudit(Snapshot{Cut: s.cut.Vector, Floor: s.GetArrivalCount()})
+			audit = s.Audits.StartAudit(Snapshot{Cut: s.History.cut.Vector, Floor: s.History.GetArrivalCount()})
 		}
 		for range 4 {
-			if s.HasFileStep() {
-				timer.timeStep("files", func() { require.NoError(b, s.RunFileStep()) })
+			if s.Files.HasFileStep() {
+				timer.timeStep("files", func() { require.NoError(b, s.Files.RunFileStep()) })
 			}
 			if require.NoError(b, s.scheduler.RunAll()); audit != nil {
 				timer.timeStep("audit", func() {

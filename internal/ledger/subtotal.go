@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"sort"
 
 	"woodhaven.example/escrowdb/internal/cut"
@@ -40,29 +39,29 @@ func decodeSubtotal(encoded []byte) subtotal {
 
 // appendSubtotal is called after record has been applied to account. The balance includes net changes, so it is the sum of the
 // chain only while the history is complete.
-func (l *Ledger) appendSubtotal(record *postings.Record, account row, isBackfilled bool) {
+func (s *Store) appendSubtotal(record *postings.Record, account row, clock cut.Timestamp, isBackfilled bool) {
 	balance := int64(-1)
-	if _, isIncomplete := l.FindIncompleteOrigin(); !isIncomplete && !isBackfilled {
-		if sum := l.getBalance(record.Account, account); sum.FitsInt64() {
+	if _, isIncomplete := s.FindIncompleteOrigin(); !isIncomplete && !isBackfilled {
+		if sum := s.accounts.getBalance(record.Account, account); sum.FitsInt64() {
 			balance = sum.Clamp()
 		}
 	}
 	var encoded [subtotalSize]byte
 	binary.LittleEndian.PutUint32(encoded[0:], uint32(record.Account))
 	binary.LittleEndian.PutUint64(encoded[4:], record.Ordinal)
-	binary.LittleEndian.PutUint64(encoded[9:], l.GetArrivalCount())
+	binary.LittleEndian.PutUint64(encoded[9:], s.GetArrivalCount())
 	binary.LittleEndian.PutUint64(encoded[14:], uint64(balance))
-	binary.LittleEndian.PutUint64(encoded[22:], max(l.clock, record.Timestamp))
-	binary.LittleEndian.PutUint64(encoded[30:], slices.Min(l.cut.Vector[:len(l.origins)]))
-	l.archive.subtotals.append(encoded[:])
+	binary.LittleEndian.PutUint64(encoded[22:], max(clock, record.Timestamp))
+	binary.LittleEndian.PutUint64(encoded[30:], s.getCutFloor())
+	s.archive.subtotals.append(encoded[:])
 }
 
 func newSubtotalKey(account postings.AccountKey, ordinal uint64) storage.IndexKey {
 	return storage.IndexKey{Hash: postings.MixHash(uint64(account), ordinal)&storedHashMask | anchorBit}
 }
 
-func (l *Ledger) readSubtotal(index uint64) (subtotal, error) {
-	encoded, err := l.archive.subtotals.Read(index*subtotalSize, subtotalSize)
+func (s *Store) readSubtotal(index uint64) (subtotal, error) {
+	encoded, err := s.archive.subtotals.Read(index*subtotalSize, subtotalSize)
 	if err != nil {
 		return subtotal{}, err
 	}
@@ -70,25 +69,25 @@ func (l *Ledger) readSubtotal(index uint64) (subtotal, error) {
 }
 
 // findArchivedSubtotal returns the zero value unless a deleted segment has the subtotal.
-func (l *Ledger) findArchivedSubtotal(account postings.AccountKey, ordinal uint64) (subtotal, error) {
-	if l.archive.subtotals.deletedLength == 0 {
+func (x *LookupIndex) findArchivedSubtotal(account postings.AccountKey, ordinal uint64) (subtotal, error) {
+	if x.history.archive.subtotals.deletedLength == 0 {
 		return subtotal{}, nil
 	}
 	key := newSubtotalKey(account, ordinal)
-	segments, err := l.listFilterHits(key)
+	segments, err := x.listFilterHits(key)
 	if err != nil {
 		return subtotal{}, err
 	}
 	for _, number := range segments {
-		indexes, err := l.searchSegment(int(number), key.Hash)
+		indexes, err := x.searchSegment(int(number), key.Hash)
 		if err != nil {
 			return subtotal{}, err
 		}
 		for _, index := range indexes {
-			if index >= l.archive.subtotals.deletedLength/subtotalSize {
+			if index >= x.history.archive.subtotals.deletedLength/subtotalSize {
 				continue // It is the link of an anchor with the same hash.
 			}
-			if found, err := l.readSubtotal(index); err != nil || (found.account == account && found.ordinal == ordinal) {
+			if found, err := x.history.readSubtotal(index); err != nil || (found.account == account && found.ordinal == ordinal) {
 				return found, err
 			}
 		}
@@ -97,17 +96,17 @@ func (l *Ledger) findArchivedSubtotal(account postings.AccountKey, ordinal uint6
 }
 
 // findSubtotal is findArchivedSubtotal, but also finds the local subtotal of an anchor.
-func (l *Ledger) findSubtotal(account postings.AccountKey, ordinal uint64) (found subtotal, err error) {
-	log := &l.archive.subtotals
+func (x *LookupIndex) findSubtotal(account postings.AccountKey, ordinal uint64) (found subtotal, err error) {
+	log := &x.history.archive.subtotals
 	var links []uint64
 	if ordinal%anchorInterval == 0 && log.length > 0 {
-		links, err = l.index.Find(newAnchorKey(account, ordinal).IndexKey, nil)
+		links, err = x.keys.Find(newAnchorKey(account, ordinal).IndexKey, nil)
 	}
 	first, end := log.deletedLength/subtotalSize, log.length/subtotalSize
 	for _, target := range links {
 		// The last probe that is not below target is the result of the search.
 		sort.Search(int(end-first), func(distance int) bool {
-			probed, readErr := l.readSubtotal(first + uint64(distance))
+			probed, readErr := x.history.readSubtotal(first + uint64(distance))
 			if err = cmp.Or(err, readErr); probed.account == account && probed.ordinal == ordinal {
 				found = probed
 			}
@@ -117,5 +116,5 @@ func (l *Ledger) findSubtotal(account postings.AccountKey, ordinal uint64) (foun
 	if err != nil || found.link != 0 {
 		return found, err
 	}
-	return l.findArchivedSubtotal(account, ordinal)
+	return x.findArchivedSubtotal(account, ordinal)
 }

@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	// sumFilePrefix starts the name of a SumFile, after that of its shard.
 	sumFilePrefix   = "sums-"
 	sumFileStepSize = 256 << 10
 	// A file is rewritten once the postings that it lacks are sumFileRatio times its size. That bounds both the bytes written per
@@ -20,7 +21,7 @@ const (
 // backlog again. It is only a cache. No checkpoint names it, so a file that is missing, damaged or of another history is
 // ignored, and so is every I/O error.
 type SumFile struct {
-	ledger *Ledger
+	source *netSource
 	name   string
 	origin int
 	// loaded waits until the ledger has reached its end.
@@ -35,8 +36,8 @@ type SumFile struct {
 }
 
 // NewSumFile returns the file for what peer lacks of the stream of origin. It does no I/O.
-func (l *Ledger) NewSumFile(peer, origin int) *SumFile {
-	return &SumFile{ledger: l, name: l.getFileName(fmt.Sprintf("%s%d-%d", sumFilePrefix, peer, origin)), origin: origin, isLoadDue: true}
+func (s *netSource) NewSumFile(peer, origin int) *SumFile {
+	return &SumFile{source: s, name: fmt.Sprintf("%s%s%d-%d", s.filePrefix, sumFilePrefix, peer, origin), origin: origin, isLoadDue: true}
 }
 
 func (f *SumFile) getTemporaryName() string { return f.name + ".tmp" }
@@ -44,8 +45,8 @@ func (f *SumFile) getTemporaryName() string { return f.name + ".tmp" }
 // schedule runs work on storage.LaneBulk, and passes its error to done.
 func (f *SumFile) schedule(work func(fs storage.FS) error, done func(err error)) {
 	var err error
-	fs := f.ledger.options.FS
-	f.ledger.options.Scheduler.Schedule(storage.LaneBulk, func() error {
+	fs := f.source.fs
+	f.source.scheduler.Schedule(storage.LaneBulk, func() error {
 		err = work(fs)
 		return nil
 	}, func() { done(err) })
@@ -63,20 +64,14 @@ func (f *SumFile) TakeBuilder(bufferLength int) *NetBuilder {
 		})
 	}
 	net := f.loaded
-	if net == nil || net.RangeEnd.Offset > f.ledger.GetNetLimit(f.origin) {
+	if net == nil || net.RangeEnd.Offset > f.source.streams.GetNetLimit(f.origin) {
 		return nil
 	}
 	f.loaded = nil
-	for _, stored := range []stream.Cursor{net.RangeStart, net.RangeEnd} {
-		span := f.ledger.GetSpan(f.origin, stored.Offset)
-		if span.GetEnd().Offset < stored.Offset {
-			return nil
-		}
-		if expected, err := stream.ReadCursor(&span, stored.Offset); err != nil || expected != stored {
-			return nil
-		}
+	if !f.source.streams.HasCursor(f.origin, net.RangeStart) || !f.source.streams.HasCursor(f.origin, net.RangeEnd) {
+		return nil
 	}
-	builder, err := f.ledger.NewNetBuilderFrom(f.origin, net, bufferLength)
+	builder, err := f.source.NewNetBuilderFrom(f.origin, net, bufferLength)
 	if err != nil {
 		return nil
 	}

@@ -55,9 +55,9 @@ func decodeTimeMarks(encoded []uint64) (marks timeMarks) {
 }
 
 // FindTimeFloor returns a number of arrivals that all have at most the given timestamp.
-func (l *Ledger) FindTimeFloor(timestamp cut.Timestamp) uint64 {
-	if count := sort.Search(len(l.timeMarks), func(index int) bool { return l.timeMarks[index].timestamp > timestamp }); count > 0 {
-		return l.timeMarks[count-1].arrivalCount
+func (s *Store) FindTimeFloor(timestamp cut.Timestamp) uint64 {
+	if count := sort.Search(len(s.timeMarks), func(index int) bool { return s.timeMarks[index].timestamp > timestamp }); count > 0 {
+		return s.timeMarks[count-1].arrivalCount
 	}
 	return 0
 }

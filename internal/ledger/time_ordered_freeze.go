@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/cut"
@@ -26,30 +25,30 @@ func (r freezeRegister) compare(timestamp cut.Timestamp, origin int) int {
 
 // computeFreezeRegister returns the register of an account after record, its newest posting. liftsUnlisted means that
 // record lifts a freeze that is not in the account's freeze list.
-func (l *Ledger) computeFreezeRegister(record *postings.Record, liftsUnlisted bool) (freezeRegister, error) {
-	register := l.accounts.freezeRegisters[record.Account]
+func (r *FreezeResolver) computeFreezeRegister(record *postings.Record, liftsUnlisted bool) (freezeRegister, error) {
+	register := r.accounts.getFreezeRegister(record.Account)
 	if !record.IsTimeOrderedFreeze() && (!liftsUnlisted || !register.frozen) {
 		return register, nil
 	}
-	delete(l.accounts.timeOrderedFreezes, record.Account)
+	delete(r.accounts.timeOrderedFreezes, record.Account)
 	if record.IsTimeOrderedFreeze() && register.compare(record.Timestamp, record.Origin) < 0 {
 		return freezeRegister{record.Timestamp, uint8(record.Origin), record.Kind == postings.KindFreeze}, nil
 	}
-	freezes, err := l.listTimeOrderedFreezes(record.Account)
+	freezes, err := r.listTimeOrderedFreezes(record.Account)
 	register.frozen = len(freezes) > 0
 	return register, err
 }
 
 // listTimeOrderedFreezes returns the time-ordered freezes of an account that nothing has lifted. The caller must not
 // modify the result, which is cached, since it takes a read of all the account's postings.
-func (l *Ledger) listTimeOrderedFreezes(key postings.AccountKey) ([]postings.Freeze, error) {
-	if cached, found := l.accounts.timeOrderedFreezes[key]; found {
+func (r *FreezeResolver) listTimeOrderedFreezes(key postings.AccountKey) ([]postings.Freeze, error) {
+	if cached, found := r.accounts.timeOrderedFreezes[key]; found {
 		return cached, nil
 	}
 	var freezes []postings.Freeze
 	var liftedUntil postings.Freeze
 	liftingKinds := map[postings.Freeze]postings.Kind{}
-	err := l.visitFreezeChanges(key, func(record *postings.Record) {
+	err := r.visitFreezeChanges(key, func(record *postings.Record) {
 		for _, lifted := range record.GetLiftedFreezes() {
 			if liftingKinds[lifted] != postings.KindUnfreezeAll {
 				liftingKinds[lifted] = record.Kind
@@ -73,18 +72,18 @@ func (l *Ledger) listTimeOrderedFreezes(key postings.AccountKey) ([]postings.Fre
 	freezes = slices.DeleteFunc(freezes, func(freeze postings.Freeze) bool {
 		return liftingKinds[freeze] != 0 || postings.CompareFreezes(freeze, liftedUntil) <= 0
 	})
-	l.accounts.timeOrderedFreezes[key] = freezes
+	r.accounts.timeOrderedFreezes[key] = freezes
 	return freezes, nil
 }
 
 // listFreezesOfVersion3 returns what a KindUnfreezeAll command stores: the latest time-ordered freeze, and then the
 // account's freeze list in its order of arrival.
-func (l *Ledger) listFreezesOfVersion3(key postings.AccountKey) ([]postings.Freeze, error) {
-	freezes := postings.DecodeFreezeList(l.accounts.freezeLists[key])
-	if !l.accounts.freezeRegisters[key].frozen {
+func (r *FreezeResolver) listFreezesOfVersion3(key postings.AccountKey) ([]postings.Freeze, error) {
+	freezes := r.accounts.getFreezeList(key)
+	if !r.accounts.getFreezeRegister(key).frozen {
 		return freezes, nil
 	}
-	timeOrdered, err := l.listTimeOrderedFreezes(key)
+	timeOrdered, err := r.listTimeOrderedFreezes(key)
 	if len(timeOrdered) > 0 {
 		freezes = slices.Insert(freezes, 0, slices.MaxFunc(timeOrdered, postings.CompareFreezes))
 	}
@@ -92,16 +91,16 @@ func (l *Ledger) listFreezesOfVersion3(key postings.AccountKey) ([]postings.Free
 }
 
 // visitFreezeChanges calls visit with the freezes and unfreezes that an account with a time-ordered one includes, newest first.
-func (l *Ledger) visitFreezeChanges(key postings.AccountKey, visit func(record *postings.Record)) error {
-	if l.archive.countSegments() == 0 {
-		return l.visitPostings(key, 1, l.GetPostingCount(key), func(_ uint64, record *postings.Record) {
+func (r *FreezeResolver) visitFreezeChanges(key postings.AccountKey, visit func(record *postings.Record)) error {
+	if r.history.archive.countSegments() == 0 {
+		return r.index.visitPostings(key, 1, r.accounts.GetPostingCount(key), func(_ uint64, record *postings.Record) {
 			if record.Kind.ChangesFreezes() {
 				visit(record)
 			}
 		})
 	}
-	for _, change := range slices.Backward(l.archive.freezeChanges[key]) {
-		if postings.Link(change.Link) <= l.accounts.getRow(key).getNewest() {
+	for _, change := range slices.Backward(r.history.archive.freezeChanges[key]) {
+		if postings.Link(change.Link) <= r.accounts.getRow(key).getNewest() {
 			record := postings.Record{Arrival: postings.Arrival{Origin: int(change.Origin)}}
 			if err := record.Decode(change.Posting); err != nil {
 				return err
@@ -113,15 +112,15 @@ func (l *Ledger) visitFreezeChanges(key postings.AccountKey, visit func(record *
 }
 
 // retainFreezeChanges copies what visitFreezeChanges reads into the replicated state, before the first segment is sealed.
-func (l *Ledger) retainFreezeChanges() error {
-	for _, key := range slices.Sorted(maps.Keys(l.accounts.freezeRegisters)) {
+func (r *FreezeResolver) retainFreezeChanges() error {
+	for _, key := range r.accounts.listFreezeRegisterKeys() {
 		var changes []*wire.FreezeChange
 		// Any link after that of the account's previous posting orders the change.
-		if err := l.visitFreezeChanges(key, func(record *postings.Record) { changes = append(changes, newFreezeChange(record, record.Previous+1)) }); err != nil {
+		if err := r.visitFreezeChanges(key, func(record *postings.Record) { changes = append(changes, newFreezeChange(record, record.Previous+1)) }); err != nil {
 			return err
 		}
 		slices.Reverse(changes)
-		l.archive.freezeChanges[key] = changes
+		r.history.archive.freezeChanges[key] = changes
 	}
 	return nil
 }

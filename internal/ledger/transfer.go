@@ -18,89 +18,89 @@ type baseTransfer struct {
 }
 
 // getLocalBase returns nil if this replica has its whole history.
-func (l *Ledger) getLocalBase() *wire.LocalBase {
-	if l.archive.deletedCount == 0 {
+func (f *Files) getLocalBase() *wire.LocalBase {
+	if f.history.archive.deletedCount == 0 {
 		return nil
 	}
-	base := &wire.LocalBase{DeletedSegmentCount: uint64(l.archive.deletedCount)}
-	for index := range l.countLogs() {
-		base.LogStarts = append(base.LogStarts, l.getLog(index).file.GetStart())
+	base := &wire.LocalBase{DeletedSegmentCount: uint64(f.history.archive.deletedCount)}
+	for index := range f.history.countLogs() {
+		base.LogStarts = append(base.LogStarts, f.history.getLog(index).file.GetStart())
 	}
-	if l.countImagedArrivals() > 0 {
-		base.Image = l.images.current
+	if f.countImagedArrivals() > 0 {
+		base.Image = f.images.current
 	}
 	return base
 }
 
 // SetBasePinned keeps the image and the local history from being deleted, while another replica fetches them.
-func (l *Ledger) SetBasePinned(isPinned bool) { l.isBasePinned = isPinned }
+func (f *Files) SetBasePinned(isPinned bool) { f.isBasePinned = isPinned }
 
 // CancelTransfer discards the files that only the snapshot of the last FindMissingHistory can use.
-func (l *Ledger) CancelTransfer() {
-	if l.transfer == nil {
+func (f *Files) CancelTransfer() {
+	if f.transfer == nil {
 		return
 	}
-	for index, file := range l.transfer.logs {
-		if file != l.getLog(index).file {
-			l.closeAfterSyncs(file)
+	for index, file := range f.transfer.logs {
+		if file != f.history.getLog(index).file {
+			f.closeAfterSyncs(file)
 		}
 	}
-	if l.transfer.image != nil {
-		l.closeAfterSyncs(l.transfer.image)
-		l.transfer.image.Remove()
+	if f.transfer.image != nil {
+		f.closeAfterSyncs(f.transfer.image)
+		f.transfer.image.Remove()
 	}
-	l.transfer = nil
+	f.transfer = nil
 }
 
 // closeAfterSyncs closes a log for which a checkpoint may be waiting.
-func (l *Ledger) closeAfterSyncs(file *storage.Log) {
-	for _, startSync := range l.steps.syncs {
+func (f *Files) closeAfterSyncs(file *storage.Log) {
+	for _, startSync := range f.steps.syncs {
 		startSync()
 	}
-	l.steps.syncs = nil
+	f.steps.syncs = nil
 	file.Close()
 }
 
-func (l *Ledger) prepareTransfer(base *wire.LocalBase) (err error) {
-	if l.transfer != nil && proto.Equal(l.transfer.base, base) {
+func (f *Files) prepareTransfer(base *wire.LocalBase) (err error) {
+	if f.transfer != nil && proto.Equal(f.transfer.base, base) {
 		return nil
 	}
-	l.CancelTransfer()
+	f.CancelTransfer()
 	transfer := &baseTransfer{base: base}
 	for index, start := range base.GetLogStarts() {
-		file := l.getLog(index).file
+		file := f.history.getLog(index).file
 		if file.GetLength() < start {
-			file, l.transfer = file.OpenSuffix(start), transfer
+			file, f.transfer = file.OpenSuffix(start), transfer
 		}
 		transfer.logs = append(transfer.logs, file)
 	}
-	if l.transfer != nil && base.Image.GetStart() > l.GetArrivalCount() {
-		transfer.image, err = l.openLog(l.getImageName(base.Image.Start), nil)
+	if f.transfer != nil && base.Image.GetStart() > f.history.GetArrivalCount() {
+		transfer.image, err = f.openLog(f.getImageName(base.Image.Start), nil)
 	}
 	return err
 }
 
-func (l *Ledger) getTransferLog(index int) *storage.Log {
-	if l.transfer != nil {
-		return l.transfer.logs[index]
+func (f *Files) getTransferLog(index int) *storage.Log {
+	if f.transfer != nil {
+		return f.transfer.logs[index]
 	}
-	return l.getLog(index).file
+	return f.history.getLog(index).file
 }
 
 // FindMissingHistory returns where a file ends that is too short for the encoded state, or nil if none is.
-func (l *Ledger) FindMissingHistory(encoded []byte) (*wire.LogChunk, error) {
-	state, lengths, err := l.decodeState(encoded)
+func (f *Files) FindMissingHistory(encoded []byte) (*wire.LogChunk, error) {
+	state, lengths, err := decodeState(encoded, f.options.Shard, f.history.countOrigins())
 	if err == nil {
-		err = l.prepareTransfer(state.Base)
+		err = f.prepareTransfer(state.Base)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if t := l.transfer; t != nil && t.image != nil && t.image.GetLength() < t.base.Image.File.GetLength() {
+	if t := f.transfer; t != nil && t.image != nil && t.image.GetLength() < t.base.Image.File.GetLength() {
 		return &wire.LogChunk{ImageChecksum: t.base.Image.Checksum, Offset: t.image.GetLength(), NeedsSender: true}, nil
 	}
 	for index, length := range lengths {
-		if stored := l.getTransferLog(index).GetLength(); stored < length {
+		if stored := f.getTransferLog(index).GetLength(); stored < length {
 			return &wire.LogChunk{Log: uint32(index), Offset: stored, NeedsSender: state.Base != nil}, nil
 		}
 	}
@@ -108,13 +108,13 @@ func (l *Ledger) FindMissingHistory(encoded []byte) (*wire.LogChunk, error) {
 }
 
 // ReadHistory returns at most sizeLimit bytes of the file that request names, from its offset, or sets request.IsDeleted.
-func (l *Ledger) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, error) {
-	if int(request.Log) >= l.countLogs() {
+func (f *Files) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, error) {
+	if int(request.Log) >= f.history.countLogs() {
 		return nil, nil
 	}
-	file := l.getLog(int(request.Log)).file
+	file := f.history.getLog(int(request.Log)).file
 	if request.IsDeleted = request.Offset < file.GetStart(); request.ImageChecksum != 0 {
-		file, request.IsDeleted = l.images.currentFile, request.ImageChecksum != l.images.current.GetChecksum()
+		file, request.IsDeleted = f.images.currentFile, request.ImageChecksum != f.images.current.GetChecksum()
 	}
 	if request.IsDeleted || request.Offset >= file.GetLength() {
 		return nil, nil
@@ -123,12 +123,12 @@ func (l *Ledger) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, err
 }
 
 // ExtendHistory stores what another replica's ReadHistory returned, and reports whether any of it was new.
-func (l *Ledger) ExtendHistory(chunk *wire.LogChunk) bool {
+func (f *Files) ExtendHistory(chunk *wire.LogChunk) bool {
 	var file *storage.Log
-	if chunk.ImageChecksum == 0 && int(chunk.Log) < l.countLogs() {
-		file = l.getTransferLog(int(chunk.Log))
-	} else if l.transfer != nil && chunk.ImageChecksum == l.transfer.base.Image.GetChecksum() {
-		file = l.transfer.image
+	if chunk.ImageChecksum == 0 && int(chunk.Log) < f.history.countLogs() {
+		file = f.getTransferLog(int(chunk.Log))
+	} else if f.transfer != nil && chunk.ImageChecksum == f.transfer.base.Image.GetChecksum() {
+		file = f.transfer.image
 	}
 	if file == nil || chunk.Offset > file.GetLength() || chunk.Offset+uint64(len(chunk.Data)) <= file.GetLength() {
 		return false
@@ -138,16 +138,16 @@ func (l *Ledger) ExtendHistory(chunk *wire.LogChunk) bool {
 }
 
 // syncTransfer is the part of SyncFiles for a transfer. syncLog stores the durable state of a log in target.
-func (l *Ledger) syncTransfer(files *wire.LedgerFiles, syncLog func(log *storage.Log, target **wire.LogFile)) {
-	if l.transfer == nil {
+func (f *Files) syncTransfer(files *wire.LedgerFiles, syncLog func(log *storage.Log, target **wire.LogFile)) {
+	if f.transfer == nil {
 		return
 	}
-	files.TransferBase, files.TransferLogs = l.transfer.base, make([]*wire.LogFile, l.countLogs())
-	for index, file := range l.transfer.logs {
+	files.TransferBase, files.TransferLogs = f.transfer.base, make([]*wire.LogFile, f.history.countLogs())
+	for index, file := range f.transfer.logs {
 		syncLog(file, &files.TransferLogs[index])
 	}
-	if files.HasTransferImage = l.transfer.image != nil; files.HasTransferImage {
-		syncLog(l.transfer.image, new(*wire.LogFile))
+	if files.HasTransferImage = f.transfer.image != nil; files.HasTransferImage {
+		syncLog(f.transfer.image, new(*wire.LogFile))
 	}
 }
 
@@ -161,26 +161,30 @@ func selectTransferFiles(files *wire.LedgerFiles, base *wire.LocalBase) {
 	}
 }
 
-// restoreFromTransfer is restoreState with the files of l.transfer.
-func (l *Ledger) restoreFromTransfer(state *wire.LedgerState, lengths []uint64) error {
-	transfer := l.transfer
-	l.transfer, l.indexed = nil, max(l.indexed, l.replayed)
+// adoptTransfer calls restore, which must advance to a state with base. If the transferred files are of that base, they replace the
+// replica's own.
+func (f *Files) adoptTransfer(base *wire.LocalBase, restore func() error) error {
+	transfer := f.transfer
+	if transfer == nil || !proto.Equal(transfer.base, base) {
+		return restore()
+	}
+	f.transfer, f.indexed = nil, max(f.indexed, f.replayed)
 	for index, file := range transfer.logs {
-		if log := l.getLog(index); log.file != file {
-			l.closeAfterSyncs(log.file)
+		if log := f.history.getLog(index); log.file != file {
+			f.closeAfterSyncs(log.file)
 			log.file = file
 		}
 	}
 	if transfer.image != nil {
-		l.images.abortImage()
-		l.images.replaceImage(transfer.base.Image, transfer.image)
-		l.startImageLoad()
+		f.AbortImage()
+		f.images.replaceImage(transfer.base.Image, transfer.image)
+		f.startImageLoad()
 	}
-	l.archive.dropRecords(int(transfer.base.DeletedSegmentCount))
-	if err := l.restoreState(state, lengths); err != nil {
+	f.history.archive.dropRecords(int(transfer.base.DeletedSegmentCount))
+	if err := restore(); err != nil {
 		return err
 	}
-	l.setDeletedCount(max(l.archive.deletedCount, int(transfer.base.DeletedSegmentCount)))
-	l.planReplay()
+	f.setDeletedCount(max(f.history.archive.deletedCount, int(transfer.base.DeletedSegmentCount)))
+	f.planReplay()
 	return nil
 }

@@ -111,10 +111,10 @@ func TestSumsBeyond64BitsSurviveAnImage(t *testing.T) {
 		c.requireConfirmed(us, newHold(bob, fmt.Sprint("h", index), shop, math.MaxInt64))
 	}
 	target := c.getReplica(us, bob)
-	require.NoError(t, target.RunBackgroundWork())
+	require.NoError(t, target.Files.RunBackgroundWork())
 	require.NoError(t, target.scheduler.RunAll())
 	c.restartReplica(us, target.options.Shard)
-	require.NotNil(t, c.getReplica(us, bob).images.current)
+	require.NotNil(t, c.getReplica(us, bob).Files.images.current)
 	c.replicate()
 	for region := range testRegionCount {
 		account := c.getAccount(region, bob)

@@ -54,7 +54,7 @@ var scenarioBugs = []plantedBug{
 		{"shard/payeetable/fetcher.go", "page.StartKey == progress.startKeys[owner]", "page.StartKey >= progress.startKeys[owner]"},
 	}},
 	{"payee_page_from_stale_replica", "", []substitution{
-		{"shard/payeetable/source.go", "state != nil && state.IsCurrent()", "state != nil"},
+		{"shard/payeetable/source.go", "state != nil && state.Files.IsCurrent()", "state != nil"},
 	}},
 }
 
@@ -99,20 +99,20 @@ var plantedBugs = []plantedBug{
 		{"ledger/postings/posting.go", "VisitShareList(p.Detail, addShare)", "VisitShareList(p.Detail, addShare)\nVisitShareList(p.Detail, addShare)"},
 	}},
 	{"spend_staged_grant", "", []substitution{
-		{"ledger/write.go", ".AddAmount(-write.Reserve)", ".AddAmount(l.sumStagedGrants(key) - write.Reserve)"},
+		{"ledger/write.go", ".AddAmount(-write.Reserve)", ".AddAmount(l.History.SumStagedGrants(key) - write.Reserve)"},
 		{"ledger/receive.go", "// stagedPosting locates", `
-			func (l *Ledger) sumStagedGrants(key postings.AccountKey) (sum int64) {
-				for origin := range l.origins {
-					log := &l.origins[origin]
-					if origin == l.options.Region || log.stagedOffset == log.end.Offset {
+			func (s *Store) SumStagedGrants(key postings.AccountKey) (sum int64) {
+				for origin := range s.origins {
+					log := &s.origins[origin]
+					if origin == s.region || log.stagedOffset == log.end.Offset {
 						continue
 					}
 					records, _ := stream.ReadRecords(new(log.getSpan(log.stagedOffset)), log.stagedOffset, 4096)
 					_ = stream.VisitRecords(records, func(payload []byte) error {
 						var p postings.Posting
-						if p.Decode(payload) == nil && p.Kind == postings.KindGrant && p.Account == key && p.Timestamp > l.cut.Vector[origin] {
+						if p.Decode(payload) == nil && p.Kind == postings.KindGrant && p.Account == key && p.Timestamp > s.cut.Vector[origin] {
 							postings.VisitShareList(p.Detail, func(region int, amount int64) {
-								if region == l.options.Region {
+								if region == s.region {
 									sum += amount
 								}
 							})
@@ -178,7 +178,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/replay.go", "case isPartial && !isSummarized:", "case isPartial && !isSummarized && write.Kind != postings.KindDebit:"},
 	}},
 	{"replay_of_summary_pays_twice", "restore", []substitution{
-		{"ledger/replay.go", "case l.findSummarizedPeriod(answer.Timestamp) != nil:", "case false:"},
+		{"ledger/replay.go", "case l.Restores.findSummarizedPeriod(answer.Timestamp) != nil:", "case false:"},
 	}},
 	{"replay_reopens_expired_hold", "restore", []substitution{
 		{"ledger/replay.go", "case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():", "case false:"},
@@ -190,7 +190,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/replay_hold.go", " || !isVoidedByRestore:", " || !isVoidedByRestore || !isOpen:"},
 	}},
 	{"excess_after_void", "", []substitution{
-		{"ledger/hold.go", "case options&postings.AllowExcess != 0 && !l.isEnded(&hold):", "case options&postings.AllowExcess != 0:"},
+		{"ledger/hold.go", "case options&postings.AllowExcess != 0 && !l.Index.isEnded(&hold):", "case options&postings.AllowExcess != 0:"},
 	}},
 	{"confirm_hold_after_void", "", []substitution{
 		{"ledger/missing_hold.go", "; found || err != nil {", "; found || err == nil {"},
@@ -208,20 +208,20 @@ var plantedBugs = []plantedBug{
 		{"ledger/advance.go", "if shortfall <= 0 || ", "if shortfall != 0 || "},
 	}},
 	{"restore_point_hides_tail", "archive,restore", []substitution{
-		{"ledger/rebuild.go", "point.findOwnOffset(r.Floor.Vector[l.options.Region])", "l.GetStreamEnd(l.options.Region).Offset, error(nil)"},
+		{"ledger/rebuild.go", "point.findOwnOffset(r.Floor.Vector[l.options.Region])", "l.History.GetStreamEnd(l.options.Region).Offset, error(nil)"},
 	}},
 	{"lose_grant", "", []substitution{
 		{"ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
 	}},
 	{"backfill_changes_shares", "catch_up", []substitution{
-		{"ledger/ledger.go", "record.Ordinal); l.isBackfilled(record) {", "record.Ordinal); false {"},
+		{"ledger/ledger.go", "record.Ordinal); l.History.isBackfilled(record) {", "record.Ordinal); false {"},
 	}},
 	{"read_before_fold", "catch_up", []substitution{
-		{"ledger/ledger.go", "	l.foldAccount(key)\n", ""},
+		{"ledger/ledger.go", "	t.foldAccount(key)\n	stored :=", "	stored :="},
 	}},
 	{"image_before_fold", "catch_up,power_loss", []substitution{
-		{"ledger/image.go", "case !l.IsCurrent() || len(l.folds) > 0 ||", "case !l.IsCurrent() ||"},
-		{"ledger/files.go", "	if len(l.folds) > 0 {\n", "	if len(l.folds) > 0 {\n		if l.canContinueImage() { _ = l.continueImage() }\n"},
+		{"ledger/image.go", "case !f.IsCurrent() || f.accounts.IsFolding() ||", "case !f.IsCurrent() ||"},
+		{"ledger/files.go", "	if f.accounts.IsFolding() {\n", "	if f.accounts.IsFolding() {\n		if f.canContinueImage() { _ = f.continueImage() }\n"},
 	}},
 	{"cut_splits_net_change", "catch_up", []substitution{
 		{"cut/planner.go", "adopted[origin] >= net.GetFloor()", "net.GetFloor() >= 0"},
@@ -238,7 +238,7 @@ var plantedBugs = []plantedBug{
 		{"walltime/exchange.go", "time.Duration(a.origin+uint64(now)-exchange.EchoTime).Abs()", "time.Duration(0)"},
 	}},
 	{"expire_without_postponement", "clock_partition", []substitution{
-		{"ledger/hold.go", "		l.expiry.observeHold(open)\n", ""},
+		{"ledger/hold.go", "		l.Holds.expiry.observeHold(open)\n", ""},
 	}},
 	{"order_freezes_by_time", "partition", []substitution{
 		{"ledger/freeze.go", "return freeze == lifted", "return freeze.Timestamp < record.Timestamp"},
@@ -256,9 +256,9 @@ var plantedBugs = []plantedBug{
 		{"router/snapshot.go", "component < cutOff.Timestamp", "component+1e9 < cutOff.Timestamp"},
 	}},
 	{"time_mark_lags", "partition", []substitution{
-		{"ledger/receive.go", "timeMark{l.GetArrivalCount(), l.clock}", "timeMark{l.GetArrivalCount(), next.Vector[0]}"},
+		{"ledger/receive.go", "timeMark{s.GetArrivalCount(), clock}", "timeMark{s.GetArrivalCount(), next.Vector[0]}"},
 	}},
 	{"keep_net_overlap", "catch_up", []substitution{
-		{"ledger/net_builder.go", "b.planScans(cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.planScans(cursor.Offset, offset, sign)\n}\n"},
+		{"ledger/net_builder.go", "b.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n}\n"},
 	}},
 }

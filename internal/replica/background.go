@@ -34,7 +34,7 @@ func (h *Host) runBackgroundSlice() {
 	var historyDigest uint64
 	for _, hosted := range h.shards {
 		if hosted != nil {
-			historyDigest += hosted.GetHistoryDigest()
+			historyDigest += hosted.Audits.GetHistoryDigest()
 		}
 	}
 	share := h.Tuning.BackgroundShare

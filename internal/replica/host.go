@@ -271,7 +271,7 @@ func (h *Host) canLead() bool {
 	return h.startup.running && !h.stopping && h.Now >= h.disk.unfitUntil &&
 		!slices.ContainsFunc(h.replicas, func(replica groupReplica) bool {
 			hosted, isShard := replica.(*shard.Replica)
-			return isShard && (!hosted.IsCurrent() || !hosted.HasCompleteFilter())
+			return isShard && (!hosted.Files.IsCurrent() || !hosted.Index.HasCompleteFilter())
 		})
 }
 

@@ -73,7 +73,7 @@ func (h *Host) buildNodeReport() *wire.NodeReport {
 			Group: group, IsLeader: status.Role == "leader", IsVoter: status.Role == "leader" || status.Role == "follower", IsPlaced: status.IsPlaced,
 		}
 		if int(group) < h.ShardCount {
-			reported.MemorySize, reported.DiskSize = h.shards[group].EstimateMemorySize(), resources.ShardDiskSizes[int(group)]
+			reported.MemorySize, reported.DiskSize = h.shards[group].Accounts.EstimateMemorySize(), resources.ShardDiskSizes[int(group)]
 		}
 		report.Replicas = append(report.Replicas, reported)
 	}

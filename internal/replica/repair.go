@@ -70,7 +70,7 @@ func (h *Host) listFileRanges() []storage.FileRange {
 	ranges := h.disk.wal.AppendRanges(nil)
 	for _, shard := range h.shards {
 		if shard != nil {
-			ranges = shard.AppendFileRanges(ranges)
+			ranges = shard.Files.AppendFileRanges(ranges)
 		}
 	}
 	return ranges
@@ -99,14 +99,14 @@ func (h *Host) repairInPlace(damage *storage.DamageError) {
 	switch shard, kind, _ := ledger.ParseFileName(damage.Name); {
 	case h.disk.wal.SupersedeFile(damage.Name, func() { h.logRepair("wal_repairs", damage) }):
 	case kind == ledger.FileHistory && damage.IsUnlinked():
-		h.shards[shard].FindHistoryLog(damage.Name).RestoreFile(func() { h.logRepair("history_repairs", damage) })
+		h.shards[shard].History.FindHistoryLog(damage.Name).RestoreFile(func() { h.logRepair("history_repairs", damage) })
 	case kind == ledger.FileHistory:
 		if !h.repair.fetcher.AddDamage(shard, damage, h.Now) {
 			return
 		}
 	case kind == ledger.FileImage:
 		h.Counters["image_rebuilds"]++
-		h.shards[shard].DiscardImage()
+		h.shards[shard].Files.DiscardImage()
 		h.shards[shard].GetGroup().StartCheckpoint()
 	default:
 		h.RecordFailure(damage) // No entry can be applied without the whole index.
@@ -181,8 +181,8 @@ func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, e
 	}
 	state, files := stored.GetCheckpoint()
 	opened, err := ledger.OpenWithoutReplay(options, state, files, suspended.damaged)
-	if err == nil && !h.startup.running && opened.CountUnreplayed() <= maxBlockingReplay {
-		err = archive.IgnoreMiss(opened.FinishReplay())
+	if err == nil && !h.startup.running && opened.Files.CountUnreplayed() <= maxBlockingReplay {
+		err = archive.IgnoreMiss(opened.Files.FinishReplay())
 	}
 	if damage := turn.FindShardDamage(err); damage != nil {
 		h.closeSuspended(shard, suspended)
@@ -276,7 +276,7 @@ func (h *Host) copyBlocks(request *wire.BlockRange) ([]byte, error) {
 	switch shard, end := int(request.Shard), diskrepair.GetReplyEnd(request); {
 	case h.Err != nil || shard >= h.ShardCount:
 	case h.shards[shard] != nil:
-		return h.shards[shard].CopyBlocks(request.FileName, request.Start, end)
+		return h.shards[shard].History.CopyBlocks(request.FileName, request.Start, end)
 	case h.isSuspended(request.Shard):
 		_, files := h.repair.suspended[shard].stored.GetCheckpoint()
 		return ledger.CopyClosedBlocks(h.getLedgerOptions(shard), files, request.FileName, request.Start, end)

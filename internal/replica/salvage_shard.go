@@ -29,7 +29,7 @@ type SalvagedShard struct {
 
 // MayLackHistory reports whether the replica has deleted history, or has lost the checkpoint that would tell.
 func (s SalvagedShard) MayLackHistory() bool {
-	return s.replayed == nil || s.replayed.GetArchiveProgress().DeletedCount > 0
+	return s.replayed == nil || s.replayed.History.GetArchiveProgress().DeletedCount > 0
 }
 
 // GetLocalStart is ledger.Ledger.GetLocalStart. It returns false without a checkpoint.
@@ -37,13 +37,13 @@ func (s SalvagedShard) GetLocalStart(origin int) (offset uint64, isKnown bool) {
 	if s.replayed == nil {
 		return 0, false
 	}
-	return s.replayed.GetLocalStart(origin), true
+	return s.replayed.History.GetLocalStart(origin), true
 }
 
 // ReadStream is ledger.Ledger.ReadStream.
 func (s SalvagedShard) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, error) {
 	if s.replayed != nil {
-		if data, err := s.replayed.ReadStream(origin, offset, sizeLimit); len(data) > 0 || err != nil {
+		if data, err := s.replayed.History.ReadStream(origin, offset, sizeLimit); len(data) > 0 || err != nil {
 			return data, err
 		}
 	}
@@ -101,8 +101,8 @@ func replayEntries(options ledger.Options, stored *raftgroup.Stored, damaged led
 		if appliedCount == entryLimit {
 			return nil
 		}
-		for !replayed.IsCurrent() {
-			if err := errors.Join(replayed.RunBackgroundWork(), scheduler.RunAll()); err != nil {
+		for !replayed.Files.IsCurrent() {
+			if err := errors.Join(replayed.Files.RunBackgroundWork(), scheduler.RunAll()); err != nil {
 				return err
 			}
 		}

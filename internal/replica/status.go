@@ -70,8 +70,8 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 	if group == h.GetCoordinatorGroup() {
 		status.CutNumber = h.coordinator.GetLatest().Number
 	} else {
-		status.CutNumber, status.AccountCount = h.shards[group].GetCut().Number, uint64(h.shards[group].CountAccounts())
-		status.UnreplayedPaymentCount = h.shards[group].CountUnreplayedPayments()
+		status.CutNumber, status.AccountCount = h.shards[group].History.GetCut().Number, uint64(h.shards[group].Accounts.CountAccounts())
+		status.UnreplayedPaymentCount = h.shards[group].Restores.CountUnreplayedPayments()
 	}
 	return status
 }

@@ -100,7 +100,7 @@ func (r *Replicator) grantBackfill(peer int, status *wire.LinkStatus) {
 }
 
 func (r *Replicator) receiveBackfillBatch(peer, origin int, batch stream.Batch) error {
-	backfill, missing := &r.incoming[origin].backfill, r.ledger.GetMissingHistory(origin)
+	backfill, missing := &r.incoming[origin].backfill, r.ledger.History.GetMissingHistory(origin)
 	if missing.Size == 0 {
 		return nil
 	}
@@ -130,7 +130,7 @@ func (r *Replicator) receiveBackfillBatch(peer, origin int, batch stream.Batch) 
 func (r *Replicator) canProposeBackfill() bool {
 	for origin := range r.incoming {
 		if len(r.incoming[origin].backfill.queued) > 0 {
-			return !r.proposer.IsSaturated() && !r.IsCatchingUp() && !r.ledger.IsFolding()
+			return !r.proposer.IsSaturated() && !r.IsCatchingUp() && !r.ledger.Accounts.IsFolding()
 		}
 	}
 	return false
@@ -170,7 +170,7 @@ func (r *Replicator) proposeBackfill(origin int) int {
 
 // followMissingHistory subscribes at once to a range of origin that has become the first missing one.
 func (r *Replicator) followMissingHistory(origin int) {
-	incoming, missing := &r.incoming[origin], r.ledger.GetMissingHistory(origin)
+	incoming, missing := &r.incoming[origin], r.ledger.History.GetMissingHistory(origin)
 	if missing.Size == 0 {
 		incoming.backfill = incomingBackfill{}
 	} else if incoming.backfill.rangeEnd != missing.End.Offset {
@@ -181,7 +181,7 @@ func (r *Replicator) followMissingHistory(origin int) {
 
 // AddCatchUpStatus merges this shard's progress with origin into a node's status.
 func (r *Replicator) AddCatchUpStatus(origin int, wallTime int64, status *pb.PeerRegionStatus) {
-	incoming, missing := &r.incoming[origin], r.ledger.GetMissingHistory(origin)
+	incoming, missing := &r.incoming[origin], r.ledger.History.GetMissingHistory(origin)
 	status.BalanceSecondsLeft = max(status.BalanceSecondsLeft, incoming.net.estimateSecondsLeft(r.turn.Now))
 	if missing.Size == 0 {
 		return

@@ -118,7 +118,7 @@ func (s *BackfillSender) ReceiveGrant(grant *wire.BackfillGrant) {
 		served.sender = stream.Sender{}
 	}
 	served.sender.ReportGap(grant.GapPass)
-	span := s.ledger.GetSpan(origin, cursor.Offset)
+	span := s.ledger.History.GetSpan(origin, cursor.Offset)
 	if err := served.sender.Acknowledge(&span, cursor, s.turn.Now); err != nil || cursor.Offset >= span.GetEnd().Offset {
 		reportStreamError(s.turn, s.ledger.GetShard(), served.peer, origin, err)
 		s.subscriptions = slices.Delete(s.subscriptions, index, index+1)
@@ -140,7 +140,7 @@ func (s *BackfillSender) Tick() {
 }
 
 func (s *BackfillSender) getSpan(served *subscription) ledger.Span {
-	span := s.ledger.GetSpan(served.origin, served.sender.GetAcknowledged())
+	span := s.ledger.History.GetSpan(served.origin, served.sender.GetAcknowledged())
 	span.Truncate(stream.DecodeCursor(served.grant.Status.MissingEnd))
 	return span
 }

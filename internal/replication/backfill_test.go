@@ -46,11 +46,11 @@ func (f *senderFixture) receiveStatus(peer int, status *wire.LinkStatus) {
 }
 
 func (f *senderFixture) receiveGrant(peer int, offset uint64, windowSize uint32) {
-	start, err := f.ledger.ReadCursor(relayedOrigin, offset)
+	start, err := f.ledger.History.ReadCursor(relayedOrigin, offset)
 	require.NoError(f.t, err)
 	f.receiveStatus(peer, &wire.LinkStatus{CatchUps: []*wire.CatchUpStatus{{
 		Origin: relayedOrigin, SubscribesBackfill: true, BackfillWindow: windowSize,
-		MissingStart: start.Encode(), MissingEnd: f.ledger.GetStreamEnd(relayedOrigin).Encode(),
+		MissingStart: start.Encode(), MissingEnd: f.ledger.History.GetStreamEnd(relayedOrigin).Encode(),
 	}}})
 }
 
@@ -80,7 +80,7 @@ func TestSenderFillsTheWindowUntilBackfillIsComplete(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const peer = 2
 			f := newSenderFixture(t, 200_000)
-			for offset, end := uint64(0), f.ledger.GetStreamEnd(relayedOrigin).Offset; offset < end; offset += uint64(f.countBytesInFlight(peer)) {
+			for offset, end := uint64(0), f.ledger.History.GetStreamEnd(relayedOrigin).Offset; offset < end; offset += uint64(f.countBytesInFlight(peer)) {
 				f.receiveGrant(peer, offset, uint32(test.grantedSize))
 				f.runTicks(10)
 				require.GreaterOrEqual(t, f.countBytesInFlight(peer), min(test.expectedSize, int(end-offset)))
@@ -110,7 +110,7 @@ func TestSubscriptionMovesToTheNextReplicaOnlyIfItsSenderStalls(t *testing.T) {
 		f.turn.Now += duration
 		f.receiveStatus(peer, &wire.LinkStatus{CatchUps: []*wire.CatchUpStatus{{
 			Origin: relayedOrigin, SubscribesBackfill: true, HasQueuedBackfill: hasQueuedBackfill,
-			MissingStart: new(wire.Cursor), MissingEnd: f.ledger.GetStreamEnd(relayedOrigin).Encode(),
+			MissingStart: new(wire.Cursor), MissingEnd: f.ledger.History.GetStreamEnd(relayedOrigin).Encode(),
 		}}})
 		return f.outgoing[peer][relayedOrigin].backfill.node
 	}
@@ -178,7 +178,7 @@ func TestBacklogOfOnlyMarkersIsSentPlain(t *testing.T) {
 	const peer, origin = 1, 0
 	r := newTestLeader(t)
 	r.turn.Tuning.NetThreshold, r.turn.Tuning.NetAge = 64, 0
-	for number := uint64(1); r.ledger.GetNetLimit(origin) < r.turn.Tuning.NetThreshold; number++ {
+	for number := uint64(1); r.ledger.History.GetNetLimit(origin) < r.turn.Tuning.NetThreshold; number++ {
 		require.NoError(t, r.ledger.Apply(ledger.AppendCut(nil, &cut.Cut{Number: number, Vector: cut.Vector{origin: number}}, 2)))
 	}
 	require.False(t, r.needsNet(peer, origin))

@@ -84,7 +84,7 @@ func (r *summedRange) isReusable(start, limit uint64) bool {
 //
 // One step per tick keeps up with the payments and merges the runs. A backlog gets further steps from the recovery budget.
 func (s *ReadySums) Tick() {
-	if !s.ledger.IsAbsorbingNets() {
+	if !s.ledger.History.IsAbsorbingNets() {
 		s.netFreeTime = s.turn.Now
 	}
 	if s.runStep() {
@@ -99,7 +99,7 @@ func (s *ReadySums) Tick() {
 
 // runStep is a background.Step.
 func (s *ReadySums) runStep() (hasMore bool) {
-	if s.isRebuilding = false; !s.ledger.IsCurrent() {
+	if s.isRebuilding = false; !s.ledger.Files.IsCurrent() {
 		s.Reset()
 		return false
 	}
@@ -130,13 +130,13 @@ func (s *ReadySums) runStep() (hasMore bool) {
 
 // keepRangeReady does one step of summing what peer lacks of the stream of origin, or drops the sums if that is little.
 func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
-	ready, start := &s.readyNets[peer][origin], s.ledger.GetPeerOffset(peer, origin)
+	ready, start := &s.readyNets[peer][origin], s.ledger.History.GetPeerOffset(peer, origin)
 	if s.files[peer][origin] == nil {
-		s.files[peer][origin] = s.ledger.NewSumFile(peer, origin)
+		s.files[peer][origin] = s.ledger.NetChanges.NewSumFile(peer, origin)
 	}
 	file := s.files[peer][origin]
 	switch {
-	case s.ledger.GetNetLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetThreshold || !s.isOld(peer, origin, start):
+	case s.ledger.History.GetNetLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetThreshold || !s.isOld(peer, origin, start):
 		*ready = summedRange{}
 		file.Remove()
 	case origin != s.turn.Region && start == 0:
@@ -145,7 +145,7 @@ func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
 		// At a heal, every peer seems to lack the net changes that have just arrived. Summing those would delay the others.
 	case !ready.isAbandoned:
 		stored := summedRange{builder: file.TakeBuilder(s.getNetBufferLength())}
-		if !ready.hasCaughtUp && stored.isReusable(start, s.ledger.GetNetLimit(origin)) {
+		if !ready.hasCaughtUp && stored.isReusable(start, s.ledger.History.GetNetLimit(origin)) {
 			s.turn.Counters["sums_loaded"]++
 			*ready = stored
 		}
@@ -174,7 +174,7 @@ func (s *ReadySums) hasFileStep(peer, origin int) bool {
 }
 
 func (s *ReadySums) isCutOff(peer int) bool {
-	return s.ledger.GetClock() >= s.ledger.GetMarker(peer).Vector[peer]+uint64(s.turn.Tuning.NetAge)
+	return s.ledger.GetClock() >= s.ledger.History.GetMarker(peer).Vector[peer]+uint64(s.turn.Tuning.NetAge)
 }
 
 // isOld tells a peer that was cut off at offset from one that only has a window in flight.
@@ -188,7 +188,7 @@ func (s *ReadySums) isOld(peer, origin int, offset uint64) bool {
 
 // readTimestamp returns the timestamp of the record at offset, or 0 if it cannot be read.
 func (s *ReadySums) readTimestamp(origin int, offset uint64) cut.Timestamp {
-	span := s.ledger.GetSpan(origin, offset)
+	span := s.ledger.History.GetSpan(origin, offset)
 	records, err := stream.ReadRecords(&span, offset, 64)
 	if payload, _ := stream.SplitRecord(records); err == nil && len(payload) > 0 {
 		return postings.GetTimestamp(payload)
@@ -201,9 +201,9 @@ func (s *ReadySums) getNetBufferLength() int { return s.turn.Tuning.NetBatchSize
 
 // moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
 func (s *ReadySums) moveRange(net *summedRange, origin int, start uint64, budget *int) error {
-	limit := s.ledger.GetNetLimit(origin)
+	limit := s.ledger.History.GetNetLimit(origin)
 	if !net.isReusable(start, limit) {
-		builder, err := s.ledger.NewNetBuilder(origin, start, s.getNetBufferLength())
+		builder, err := s.ledger.NetChanges.NewNetBuilder(origin, start, s.getNetBufferLength())
 		if err != nil {
 			return err
 		}
@@ -212,7 +212,7 @@ func (s *ReadySums) moveRange(net *summedRange, origin int, start uint64, budget
 	if err := net.builder.RunStep(budget); err != nil {
 		return err
 	}
-	if span := s.ledger.GetSpan(origin, start); net.builder.CountVerbatimPostings() > s.turn.Tuning.NetBatchSize &&
+	if span := s.ledger.History.GetSpan(origin, start); net.builder.CountVerbatimPostings() > s.turn.Tuning.NetBatchSize &&
 		span.GetEnd().Offset >= limit {
 		s.turn.Counters["nets_abandoned"]++
 		*net = summedRange{isAbandoned: true}

@@ -17,7 +17,7 @@ func TestStartOfBacklogIsReadOnce(t *testing.T) {
 	scenario.Turn.Tuning.NetAge = time.Minute
 	state, sums := scenario.Ledger, NewReadySums(scenario.Turn, scenario.Ledger)
 	scenario.OpenAccount(state, "us.first", []int64{1, 0})
-	secondOffset := state.GetStreamEnd(origin).Offset
+	secondOffset := state.History.GetStreamEnd(origin).Offset
 	require.False(t, sums.isOld(peer, origin, 0))
 
 	scenario.Turn.Now += time.Minute + time.Second

@@ -49,7 +49,7 @@ func (n *incomingNet) hasRecords() bool { return n != nil && len(n.received.Reco
 
 // resumeNet returns the transfer of origin that an earlier leader has committed in part, or nil.
 func (r *Replicator) resumeNet(origin int) *incomingNet {
-	records, source := r.ledger.GetPartialNet(origin)
+	records, source := r.ledger.History.GetPartialNet(origin)
 	net := &incomingNet{source: source, startTime: r.turn.Now, batchTime: r.turn.Now}
 	// The ID is 0 if that leader had subtracted an overlap, so that the records are not the sender's.
 	if net.received.Extend(records) != nil || net.received.ID == 0 {
@@ -113,7 +113,7 @@ func (n *incomingNet) holdTail(batch stream.Batch) bool {
 // hasGapBeforeHeldTail reports whether another net change than the incoming one is staged, and its tail ends before the
 // batches that holdTail keeps.
 func (r *Replicator) hasGapBeforeHeldTail(origin int) bool {
-	_, isStaged := r.ledger.GetStagedNet(origin)
+	_, isStaged := r.ledger.History.GetStagedNet(origin)
 	return isStaged && r.incoming[origin].proposed.Offset < r.incoming[origin].net.received.RangeEnd.Offset
 }
 
@@ -139,7 +139,7 @@ func (r *Replicator) stageNet(origin int) (bool, error) {
 		}
 		return false, nil
 	}
-	if net.received.RangeEnd.Offset <= r.ledger.GetReceiveCursor(origin).Offset {
+	if net.received.RangeEnd.Offset <= r.ledger.History.GetReceiveCursor(origin).Offset {
 		r.logNetPhase("staged", net.source, origin, &net.received)
 		incoming.net = nil
 		for _, batch := range net.tail {
@@ -155,11 +155,11 @@ func (r *Replicator) stageNet(origin int) (bool, error) {
 		incoming.net = nil
 		return false, nil
 	}
-	if _, isStaged := r.ledger.GetStagedNet(origin); isStaged {
+	if _, isStaged := r.ledger.History.GetStagedNet(origin); isStaged {
 		net.proposed = stream.Cursor{}
 		return false, nil
 	}
-	end, exact := r.ledger.GetStreamEnd(origin), &net.received
+	end, exact := r.ledger.History.GetStreamEnd(origin), &net.received
 	if net.encoder != nil {
 		exact = &net.encoder.Net
 	}
@@ -182,7 +182,7 @@ func (r *Replicator) stageNet(origin int) (bool, error) {
 func (r *Replicator) subtractOverlap(origin int, net *incomingNet, offset uint64) error {
 	net.encoder, net.proposed = nil, stream.Cursor{}
 	if net.builder == nil {
-		builder, err := r.ledger.NewNetBuilderFrom(origin, &net.received, r.sums.getNetBufferLength())
+		builder, err := r.ledger.NetChanges.NewNetBuilderFrom(origin, &net.received, r.sums.getNetBufferLength())
 		if err != nil {
 			return err
 		}
@@ -220,11 +220,11 @@ func (r *Replicator) proposeNetBatch(origin int, net *incomingNet, exact *ledger
 
 // followLedger moves the leader's cursor of origin when a net change has been staged or discarded.
 func (r *Replicator) followLedger(origin int) {
-	incoming, cursor := &r.incoming[origin], r.ledger.GetReceiveCursor(origin)
+	incoming, cursor := &r.incoming[origin], r.ledger.History.GetReceiveCursor(origin)
 	if cursor.Offset > incoming.proposed.Offset || cursor.Offset < incoming.committed {
 		if cursor.Offset < incoming.committed {
 			r.turn.Counters["nets_discarded"]++
-		} else if _, isStaged := r.ledger.GetStagedNet(origin); isStaged {
+		} else if _, isStaged := r.ledger.History.GetStagedNet(origin); isStaged {
 			r.turn.Counters["nets_staged"]++
 		}
 		incoming.proposed, incoming.jumpTime = cursor, r.turn.Now
@@ -255,7 +255,7 @@ func (r *Replicator) requestsDiscard(origin int, staged *ledger.StagedNet) bool 
 	}
 	for peer := range r.incoming {
 		if r.turn.Now-r.incoming[staged.Source].directTime >= lostSourceDelay && r.links.IsDirect(peer) &&
-			r.getPeerEnd(peer, origin).Offset > r.ledger.GetStreamEnd(origin).Offset {
+			r.getPeerEnd(peer, origin).Offset > r.ledger.History.GetStreamEnd(origin).Offset {
 			return true
 		}
 	}
@@ -264,10 +264,10 @@ func (r *Replicator) requestsDiscard(origin int, staged *ledger.StagedNet) bool 
 
 // FillReport adds the staged net changes to a report.
 func (r *Replicator) FillReport(report *wire.ShardReport) {
-	report.NetEpoch = r.ledger.GetCut().NetEpoch
+	report.NetEpoch = r.ledger.History.GetCut().NetEpoch
 	report.Latest[r.turn.Region] = max(report.Latest[r.turn.Region], r.markerTimestamp)
 	for origin := range r.incoming {
-		if staged, found := r.ledger.GetStagedNet(origin); found {
+		if staged, found := r.ledger.History.GetStagedNet(origin); found {
 			report.Latest[origin] = staged.Latest
 			report.RequestsDiscard = report.RequestsDiscard || r.requestsDiscard(origin, &staged)
 			report.StagedNets = append(report.StagedNets, &wire.StagedNetReport{
@@ -280,7 +280,7 @@ func (r *Replicator) FillReport(report *wire.ShardReport) {
 // IsCatchingUp reports whether a net change is on its way from a reachable peer.
 func (r *Replicator) IsCatchingUp() bool {
 	for origin := range r.incoming {
-		staged, isStaged := r.ledger.GetStagedNet(origin)
+		staged, isStaged := r.ledger.History.GetStagedNet(origin)
 		if net := r.incoming[origin].net; (net.hasRecords() && r.links.IsDirect(net.source)) ||
 			(isStaged && r.links.IsDirect(staged.Source)) {
 			return true

@@ -29,7 +29,7 @@ func newReplicator(fixture *shardtest.Fixture) *Replicator {
 func newTestLeader(t *testing.T) *Replicator { return newReplicator(shardtest.NewFixture(t, 2, 1)) }
 
 func receiveRecord(t *testing.T, l *Replicator, number byte) {
-	start := l.ledger.GetStreamEnd(1)
+	start := l.ledger.History.GetStreamEnd(1)
 	records := start.AppendRecord(nil, []byte{1, number, 0, 0, 0, 0, 0, 0, 0, number, 0, 0})
 	require.NoError(t, l.ledger.Apply(ledger.AppendReplicate(nil, 1, stream.Batch{Start: start, Records: records})))
 }
@@ -46,7 +46,7 @@ func newNetHeader(start stream.Cursor) (net stream.Backlog) {
 func TestForkedOverlapRaisesOneAlarmPerTick(t *testing.T) {
 	l := newTestLeader(t)
 	receiveRecord(t, l, 1)
-	start := l.ledger.GetStreamEnd(1)
+	start := l.ledger.History.GetStreamEnd(1)
 	receiveRecord(t, l, 2)
 	start.Hash++
 	net := newNetHeader(start)
@@ -59,7 +59,7 @@ func TestForkedOverlapRaisesOneAlarmPerTick(t *testing.T) {
 func TestTransferThatItsSourceAbandonedExpires(t *testing.T) {
 	l := newTestLeader(t)
 	receiveRecord(t, l, 1)
-	net := newNetHeader(l.ledger.GetStreamEnd(1))
+	net := newNetHeader(l.ledger.History.GetStreamEnd(1))
 	require.NoError(t, l.ledger.Apply(ledger.AppendNet(nil, 1, 1, net.Batch)))
 	l = New(l.sums, l.backfill, l.group, l.links, l.proposer)
 	for number := range byte(100) {
@@ -68,7 +68,7 @@ func TestTransferThatItsSourceAbandonedExpires(t *testing.T) {
 		l.links = link.NewTable(l.turn, nil, 0, 1)
 		l.stageNets()
 	}
-	require.False(t, l.ledger.IsAbsorbingNets())
+	require.False(t, l.ledger.History.IsAbsorbingNets())
 	require.False(t, l.IsCatchingUp(), "IsCatchingUp after 100 minutes of plain records")
 }
 

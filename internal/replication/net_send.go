@@ -32,7 +32,7 @@ type outgoingNet struct {
 // flow stays plain however far it lags, unless this shard lacks the records.
 func (r *Replicator) needsNet(peer, origin int) bool {
 	outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin)
-	limit, span := r.ledger.GetNetLimit(origin), r.ledger.GetSpan(origin, cursor.Offset)
+	limit, span := r.ledger.History.GetNetLimit(origin), r.ledger.History.GetSpan(origin, cursor.Offset)
 	if encoder := outgoing.net.encoder; encoder != nil && cursor.Offset >= encoder.RangeEnd.Offset {
 		outgoing.live, outgoing.net, outgoing.isFlowing = outgoing.net.tail, outgoingNet{}, true
 	}
@@ -61,7 +61,7 @@ func (r *Replicator) needsNet(peer, origin int) bool {
 // isIdleBacklog reports whether the records from start to end are only markers, and fit in one window. A net change would
 // not deliver them sooner, and would make the peer refuse reads of its history until the backfill.
 func (r *Replicator) isIdleBacklog(origin int, start, end uint64) bool {
-	return isShortTail(start, end) && r.sums.readTimestamp(origin, start) > r.ledger.GetLatest(origin)
+	return isShortTail(start, end) && r.sums.readTimestamp(origin, start) > r.ledger.History.GetLatest(origin)
 }
 
 // isShortTail reports whether the records from start to end should follow a staged net change, and not replace it.
@@ -87,17 +87,17 @@ func (r *Replicator) continueNets() (isSending, hasMore bool) {
 // isWorthResuming is false once the tail of this region's interrupted net change would take longer than a new one.
 func (r *Replicator) isWorthResuming(net *outgoingNet) bool {
 	return net.encoder != nil &&
-		r.ledger.GetNetLimit(r.turn.Region)-net.encoder.RangeEnd.Offset < max(r.turn.Tuning.NetThreshold, net.encoder.EstimatedSize)
+		r.ledger.History.GetNetLimit(r.turn.Region)-net.encoder.RangeEnd.Offset < max(r.turn.Tuning.NetThreshold, net.encoder.EstimatedSize)
 }
 
 // chooseNetStart returns the end of the peer's stream, if this shard can sum from there. Otherwise it returns an offset
 // up to which both have all records, and the peer subtracts the overlap.
 func (r *Replicator) chooseNetStart(peer, origin int) (uint64, error) {
 	end := r.getPeerEnd(peer, origin)
-	if span := r.ledger.GetSpan(origin, end.Offset); span.GetEnd().Offset < end.Offset {
-		return min(r.ledger.GetMissingHistory(origin).Start.Offset, r.getPeerHistoryEnd(peer, origin)), nil
+	if span := r.ledger.History.GetSpan(origin, end.Offset); span.GetEnd().Offset < end.Offset {
+		return min(r.ledger.History.GetMissingHistory(origin).Start.Offset, r.getPeerHistoryEnd(peer, origin)), nil
 	}
-	expected, err := r.ledger.ReadCursor(origin, end.Offset)
+	expected, err := r.ledger.History.ReadCursor(origin, end.Offset)
 	if err == nil && expected != end {
 		err = stream.ErrFork
 	}
@@ -110,7 +110,7 @@ func (r *Replicator) cloneReadyNet(peer, origin int, start uint64) *ledger.NetBu
 	if origin != r.turn.Region {
 		counter = "relayed_nets_ready"
 	}
-	if !ready.isReusable(start, r.ledger.GetNetLimit(origin)) {
+	if !ready.isReusable(start, r.ledger.History.GetNetLimit(origin)) {
 		return nil
 	}
 	r.turn.Counters[counter]++
@@ -157,7 +157,7 @@ func (r *Replicator) continueNet(peer, origin int, budget *int) error {
 	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.Net) || r.turn.Now < net.tailTime {
 		return err
 	}
-	span := r.ledger.GetSpan(origin, net.encoder.RangeEnd.Offset)
+	span := r.ledger.History.GetSpan(origin, net.encoder.RangeEnd.Offset)
 	net.tailTime = r.turn.Now + r.turn.Tuning.CutInterval
 	return r.sendRecords(peer, &net.tail, &span, net.encoder.RangeEnd, replicationLimits, batchTemplate{origin: origin})
 }
@@ -166,10 +166,10 @@ func (r *Replicator) continueNet(peer, origin int, budget *int) error {
 // keep the net change ready without having heard from the peer.
 func (r *Replicator) recordPeerOffset(peer int, status *wire.LinkStatus) {
 	outgoing, cursor := &r.outgoing[peer][r.turn.Region], stream.DecodeCursor(status.Cursors[r.turn.Region])
-	if cursor.Offset < max(outgoing.notedOffset, r.ledger.GetPeerOffset(peer, r.turn.Region))+r.turn.Tuning.NetThreshold {
+	if cursor.Offset < max(outgoing.notedOffset, r.ledger.History.GetPeerOffset(peer, r.turn.Region))+r.turn.Tuning.NetThreshold {
 		return
 	}
-	if expected, err := r.ledger.ReadCursor(r.turn.Region, cursor.Offset); err == nil && expected == cursor {
+	if expected, err := r.ledger.History.ReadCursor(r.turn.Region, cursor.Offset); err == nil && expected == cursor {
 		open := r.proposer.OpenCommand()
 		open.Entry, outgoing.notedOffset = ledger.AppendPeerOffset(open.Entry, peer, cursor.Offset), cursor.Offset
 	}

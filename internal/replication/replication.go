@@ -99,10 +99,10 @@ func New(sums *ReadySums, backfill *BackfillSender, group FollowerLister, links 
 	r := &Replicator{
 		turn: sums.turn, shard: sums.ledger.GetShard(), ledger: sums.ledger, sums: sums, links: links, proposer: proposer,
 		backfill: backfill, group: group, incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
-		flows: make([]linkFlow, regionCount), appliedNetCount: sums.ledger.CountAppliedNets(),
+		flows: make([]linkFlow, regionCount), appliedNetCount: sums.ledger.History.CountAppliedNets(),
 	}
 	for region := range regionCount {
-		cursor := sums.ledger.GetReceiveCursor(region)
+		cursor := sums.ledger.History.GetReceiveCursor(region)
 		r.incoming[region] = incomingStream{source: region, proposed: cursor, committed: cursor.Offset, jumpTime: sums.turn.Now}
 		r.incoming[region].net = r.resumeNet(region)
 		r.outgoing[region] = make([]outgoingStream, regionCount)
@@ -112,7 +112,7 @@ func New(sums *ReadySums, backfill *BackfillSender, group FollowerLister, links 
 
 // GetProposedOffset returns the end of the stream of origin once every proposed batch is applied.
 func (r *Replicator) GetProposedOffset(origin int) uint64 {
-	return max(r.ledger.GetReceiveCursor(origin).Offset, r.incoming[origin].proposed.Offset)
+	return max(r.ledger.History.GetReceiveCursor(origin).Offset, r.incoming[origin].proposed.Offset)
 }
 
 // healSpread is how much later than one link another may come up after a heal. Meanwhile a shard prefers the origin, which
@@ -179,7 +179,7 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 	status.SendTimeMs, status.Gaps, flow.gaps = uint64(r.turn.Now.Milliseconds()), flow.gaps, nil
 	for origin := range r.incoming {
 		incoming := &r.incoming[origin]
-		status.Cursors = append(status.Cursors, r.ledger.GetStreamEnd(origin).Encode())
+		status.Cursors = append(status.Cursors, r.ledger.History.GetStreamEnd(origin).Encode())
 		if encoder := r.outgoing[peer][origin].net.encoder; encoder != nil && r.isSubscribed(peer, origin) {
 			status.OutgoingNetIds = append(status.OutgoingNetIds, encoder.ID)
 		}
@@ -199,14 +199,14 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 
 // getCatchUpStatus returns nil unless the shard is catching up with origin.
 func (r *Replicator) getCatchUpStatus(peer, origin int) *wire.CatchUpStatus {
-	incoming, missing := &r.incoming[origin], r.ledger.GetMissingHistory(origin)
-	_, isStaged := r.ledger.GetStagedNet(origin)
+	incoming, missing := &r.incoming[origin], r.ledger.History.GetMissingHistory(origin)
+	_, isStaged := r.ledger.History.GetStagedNet(origin)
 	if !isStaged && missing.Size == 0 && incoming.net == nil {
 		return nil
 	}
 	status := &wire.CatchUpStatus{Origin: uint32(origin)}
 	if isStaged {
-		status.Tail = r.ledger.GetReceiveCursor(origin).Encode()
+		status.Tail = r.ledger.History.GetReceiveCursor(origin).Encode()
 	}
 	if missing.Size > 0 {
 		status.MissingStart, status.MissingEnd = missing.Start.Encode(), missing.End.Encode()
@@ -276,7 +276,7 @@ func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
 			continue
 		}
 		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNet(peer, origin) {
-			span := r.ledger.GetSpan(origin, cursor.Offset)
+			span := r.ledger.History.GetSpan(origin, cursor.Offset)
 			r.handleStreamError(peer, origin, r.sendRecords(peer, &outgoing.live, &span, cursor, replicationLimits,
 				batchTemplate{origin: origin}))
 		}
@@ -394,7 +394,7 @@ func (r *Replicator) ObserveApplied() {
 		}
 		r.sendBatchesTo(origin, true)
 	}
-	if count := r.ledger.CountAppliedNets(); count != r.appliedNetCount {
+	if count := r.ledger.History.CountAppliedNets(); count != r.appliedNetCount {
 		r.turn.Counters["nets_applied"] += uint64(count - r.appliedNetCount)
 		r.turn.Logger.Info("net changes applied", "shard", r.shard, "count", count-r.appliedNetCount)
 		r.appliedNetCount = count

@@ -43,7 +43,7 @@ type mismatch struct {
 }
 
 func (s *Replica) getComparisonRound() uint64 {
-	return s.GetCut().Vector[s.turn.Region] / uint64(comparisonInterval)
+	return s.History.GetCut().Vector[s.turn.Region] / uint64(comparisonInterval)
 }
 
 // publishFingerprint must be called right after the entry that began a round.

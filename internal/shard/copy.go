@@ -28,15 +28,15 @@ func (s *Replica) offerCopyStep() {
 // runLedgerWork paces the replay of a copied history if the node hosts another shard. One step per tick exceeds the budget,
 // since the replay must outrun the shard's writes.
 func (s *Replica) runLedgerWork() error {
-	if s.IsCurrent() || !s.group.IsCopyPaced() || s.turn.HostedShardCount == 1 {
-		return s.RunBackgroundWork()
+	if s.Files.IsCurrent() || !s.group.IsCopyPaced() || s.turn.HostedShardCount == 1 {
+		return s.Files.RunBackgroundWork()
 	}
 	s.turn.Background.OfferStep(func() bool {
-		if s.IsCurrent() || s.turn.Err != nil {
+		if s.Files.IsCurrent() || s.turn.Err != nil {
 			return false
 		}
-		s.turn.RecordFailure(archive.IgnoreMiss(s.RunShortReplayStep()))
+		s.turn.RecordFailure(archive.IgnoreMiss(s.Files.RunShortReplayStep()))
 		return true
 	})
-	return s.RunShortReplayStep()
+	return s.Files.RunShortReplayStep()
 }

@@ -61,10 +61,10 @@ func (t *cutTracker) receiveCuts(cuts []*wire.Cut) {
 // observeApplied reports whether the entry held a new cut.
 func (t *cutTracker) observeApplied() bool {
 	t.isDirty = true
-	if t.ledger.GetCut().Number == t.appliedNumber {
+	if t.ledger.History.GetCut().Number == t.appliedNumber {
 		return false
 	}
-	t.appliedNumber, t.dirtyReportCount = t.ledger.GetCut().Number, 0
+	t.appliedNumber, t.dirtyReportCount = t.ledger.History.GetCut().Number, 0
 	t.pollWaiters()
 	return true
 }
@@ -72,7 +72,7 @@ func (t *cutTracker) observeApplied() bool {
 // waitForCut calls resume once the applied cut covers required and has at least the given number.
 func (t *cutTracker) waitForCut(operation *call.Operation, required cut.Vector, number uint64, resume func()) {
 	waiter := cutWaiter{operation, required, number, resume}
-	if applied := t.ledger.GetCut(); applied.Number >= number && applied.Vector.Covers(&required) {
+	if applied := t.ledger.History.GetCut(); applied.Number >= number && applied.Vector.Covers(&required) {
 		resume()
 	} else if !operation.IsExpired(t.turn.Now) {
 		t.waiters = append(t.waiters, waiter)
@@ -113,12 +113,12 @@ func (t *cutTracker) sendReport() {
 	}
 	report := &wire.ShardReport{
 		Shard: uint32(t.ledger.GetShard()), Closed: t.credits.GetClosedTimestamp(), Clock: t.ledger.GetClock(),
-		AppliedCutNumber: t.ledger.GetCut().Number,
+		AppliedCutNumber: t.ledger.History.GetCut().Number,
 	}
 	for origin := range t.turn.RegionCount {
-		report.Latest = append(report.Latest, t.ledger.GetLatest(origin))
-		report.SummaryTimestamps = append(report.SummaryTimestamps, t.ledger.GetSummaryTimestamp(origin))
-		report.Markers = append(report.Markers, t.ledger.GetMarker(origin).Encode(t.turn.RegionCount))
+		report.Latest = append(report.Latest, t.ledger.History.GetLatest(origin))
+		report.SummaryTimestamps = append(report.SummaryTimestamps, t.ledger.History.GetSummaryTimestamp(origin))
+		report.Markers = append(report.Markers, t.ledger.History.GetMarker(origin).Encode(t.turn.RegionCount))
 	}
 	t.replication.FillReport(report)
 	envelope.ShardReports = append(envelope.ShardReports, report)

@@ -38,7 +38,7 @@ func (l *Leader) proposeUnfreeze(operation *call.Operation) {
 // findPayment reads into record the posting of a write from this replica's history.
 func (l *Leader) findPayment(accountID, paymentID string, record *postings.Record) (bool, error) {
 	_, name := ids.Split(paymentID)
-	return l.ledger.FindPayment([]byte(accountID), l.turn.GetOwner(paymentID), []byte(name), record)
+	return l.ledger.Index.FindPayment([]byte(accountID), l.turn.GetOwner(paymentID), []byte(name), record)
 }
 
 func confirmsFreezeChange(operation *call.Operation, response *wire.Response) bool {
@@ -88,7 +88,7 @@ func (t *freezeTracker) handleTick() {
 	t.waiters = slices.DeleteFunc(t.waiters, func(waiter freezeWaiter) bool {
 		origin := int(waiter.response.Origin)
 		hasApplied := func(region int) bool {
-			return region == origin || t.ledger.GetMarker(region).Vector[origin] >= waiter.response.Timestamp
+			return region == origin || t.ledger.History.GetMarker(region).Vector[origin] >= waiter.response.Timestamp
 		}
 		for region := range t.turn.RegionCount {
 			if !hasApplied(region) && t.turn.Now < waiter.replyTime && t.links.GetState(region) != link.Unreachable {

@@ -78,7 +78,7 @@ func (l *Leader) callAll(operation *call.Operation, shards []int, requests []*wi
 
 // servePayeeLookup needs a linearizable read only to say that the account does not exist.
 func (l *Leader) servePayeeLookup(operation *call.Operation) {
-	if _, found := l.ledger.FindAccount([]byte(operation.Account)); found {
+	if _, found := l.ledger.Accounts.FindAccount([]byte(operation.Account)); found {
 		l.replyWithPayee(operation)
 	} else {
 		l.serveRead(operation, l.replyWithPayee)
@@ -86,8 +86,8 @@ func (l *Leader) servePayeeLookup(operation *call.Operation) {
 }
 
 func (l *Leader) replyWithPayee(operation *call.Operation) {
-	key, _ := l.ledger.FindAccount([]byte(operation.Account))
+	key, _ := l.ledger.Accounts.FindAccount([]byte(operation.Account))
 	l.reply(operation, &wire.Response{Payee: &wire.ResolvedPayee{
-		Key: uint32(key), Currency: uint32(l.ledger.GetCurrency(key)), Clock: l.ledger.GetClock(),
+		Key: uint32(key), Currency: uint32(l.ledger.Accounts.GetCurrency(key)), Clock: l.ledger.GetClock(),
 	}})
 }

@@ -11,7 +11,7 @@ import (
 
 // proposeHint proposes a hint for an account that exists here. It has no ID, so the region that receives it posts it.
 func (l *Leader) proposeHint(operation *call.Operation) {
-	if key, _ := l.ledger.FindAccount([]byte(operation.Account)); !l.ledger.HasRoomForHint(key) {
+	if key, _ := l.ledger.Accounts.FindAccount([]byte(operation.Account)); !l.ledger.Accounts.HasRoomForHint(key) {
 		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has hints for %d accounts", l.shard, ledger.MaxHintedAccounts)
 		return
 	}

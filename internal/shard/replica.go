@@ -82,13 +82,13 @@ func (s *Replica) EndTerm() {
 		s.leader.reader.Close()
 		s.leader.hasEnded, s.leader = true, nil
 		s.SetObserver(nil)
-		s.SetPeerFinder(nil)
+		s.Index.SetPeerFinder(nil)
 	}
 }
 
 // CanApply implements raftgroup.StateMachine.
 func (s *Replica) CanApply() bool {
-	return s.turn.Err == nil && s.IsCurrent() && !s.IsBacklogged()
+	return s.turn.Err == nil && s.Files.IsCurrent() && !s.Files.IsBacklogged()
 }
 
 // Apply implements raftgroup.StateMachine.
@@ -128,22 +128,22 @@ func (s *Replica) ObserveNewLeader(group int) {
 
 // Tick runs timers and background work.
 func (s *Replica) Tick() {
-	for count := 1; count < urgentReplayStepCount && s.turn.Err == nil && !s.IsCurrent() && !s.turn.HasLeader(s.shard); count++ {
-		s.turn.RecordFailure(archive.IgnoreMiss(s.RunBackgroundWork()))
+	for count := 1; count < urgentReplayStepCount && s.turn.Err == nil && !s.Files.IsCurrent() && !s.turn.HasLeader(s.shard); count++ {
+		s.turn.RecordFailure(archive.IgnoreMiss(s.Files.RunBackgroundWork()))
 	}
 	s.offerCopyStep()
-	if s.turn.RecordFailure(archive.IgnoreMiss(s.runLedgerWork())); s.HasFileStep() {
+	if s.turn.RecordFailure(archive.IgnoreMiss(s.runLedgerWork())); s.Files.HasFileStep() {
 		s.turn.Background.OfferStep(func() bool {
-			s.turn.RecordFailure(s.RunFileStep())
-			return s.HasFileStep()
+			s.turn.RecordFailure(s.Files.RunFileStep())
+			return s.Files.HasFileStep()
 		})
 	}
 	s.audits.handleTick()
 	s.backfill.Tick()
 	if !s.group.IsTransferring() {
-		s.CancelTransfer()
+		s.Files.CancelTransfer()
 	}
-	if s.archiving.Tick(s.leader != nil, s.leader == nil && s.CountMismatches() == 0); s.NeedsCheckpoint() {
+	if s.archiving.Tick(s.leader != nil, s.leader == nil && s.CountMismatches() == 0); s.Files.NeedsCheckpoint() {
 		s.group.StartCheckpoint()
 	}
 	s.sums.Tick()
@@ -175,12 +175,26 @@ func (s *Replica) RestoreState(state []byte) error {
 }
 
 // IsReadyToLead implements raftgroup.StateMachine.
-func (s *Replica) IsReadyToLead() bool { return s.IsCurrent() && s.HasCompleteFilter() }
+func (s *Replica) IsReadyToLead() bool { return s.Files.IsCurrent() && s.Index.HasCompleteFilter() }
+
+// IsBacklogged implements raftgroup.StateMachine.
+func (s *Replica) IsBacklogged() bool { return s.Files.IsBacklogged() }
+
+// SyncFiles implements raftgroup.StateMachine.
+func (s *Replica) SyncFiles(done func(files []byte, release func())) { s.Files.SyncFiles(done) }
+
+// FindMissingHistory implements raftgroup.StateMachine.
+func (s *Replica) FindMissingHistory(state []byte) (*wire.LogChunk, error) {
+	return s.Files.FindMissingHistory(state)
+}
+
+// ExtendHistory implements raftgroup.StateMachine.
+func (s *Replica) ExtendHistory(chunk *wire.LogChunk) bool { return s.Files.ExtendHistory(chunk) }
 
 // ReadHistory implements raftgroup.StateMachine.
 func (s *Replica) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, error) {
 	s.archiving.PinBase()
-	return s.Ledger.ReadHistory(request, sizeLimit)
+	return s.Files.ReadHistory(request, sizeLimit)
 }
 
 // ReceiveSegmentUpload takes a message from another replica. One that may have diverged uploads nothing.

@@ -46,10 +46,10 @@ type Planner struct {
 func NewPlanner(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger, proposer *proposal.Proposer, links *link.Table) *Planner {
 	peers := &Peers{turn: context, links: links}
 	if context.RegionCount > 1 {
-		state.SetPeerFinder(peers.FindPostings)
+		state.Index.SetPeerFinder(peers.FindPostings)
 	}
 	return &Planner{
-		turn: context, outbox: messages, ledger: state, proposer: proposer, proposed: state.GetArchiveProgress(),
+		turn: context, outbox: messages, ledger: state, proposer: proposer, proposed: state.History.GetArchiveProgress(),
 		peers: peers,
 	}
 }
@@ -62,7 +62,7 @@ func (p *Planner) GetHorizon() int { return p.proposed.Horizon }
 
 // Tick proposes what is due. replicatedOffset is the offset before which another region has all of this region's records.
 func (p *Planner) Tick(replicatedOffset uint64) {
-	if p.turn.ClusterVersion < version.V4 || p.ledger.GetArchive() == nil {
+	if p.turn.ClusterVersion < version.V4 || p.ledger.History.GetArchive() == nil {
 		return
 	}
 	if p.peers.Tick(); p.turn.Tuning.LocalHistory == 0 {
@@ -70,15 +70,15 @@ func (p *Planner) Tick(replicatedOffset uint64) {
 	}
 	localSize := p.turn.Tuning.LocalHistory / uint64(max(p.turn.HostedShardCount, 1))
 	segmentSize := min(localSize/segmentsPerLocalHistory+1, maxSegmentSize)
-	applied, proposed := p.ledger.GetArchiveProgress(), &p.proposed
+	applied, proposed := p.ledger.History.GetArchiveProgress(), &p.proposed
 	// The first seal starts the subtotals and the retention of open holds.
 	if proposed.SealedCount == applied.SealedCount && applied.SealedCount-applied.UploadedCount < maxWaitingSegments &&
-		(applied.SealedCount == 0 || p.ledger.GetSizeAfter(applied.SealedCount) >= segmentSize) {
+		(applied.SealedCount == 0 || p.ledger.History.GetSizeAfter(applied.SealedCount) >= segmentSize) {
 		open := p.proposer.OpenCommand()
 		open.Entry, proposed.SealedCount = ledger.AppendSeal(open.Entry, proposed.SealedCount), proposed.SealedCount+1
 	}
-	if next := proposed.Horizon + 1; next <= applied.UploadedCount && p.ledger.GetSizeAfter(next)+segmentSize >= localSize &&
-		p.ledger.GetOwnStreamEnd(next) <= replicatedOffset {
+	if next := proposed.Horizon + 1; next <= applied.UploadedCount && p.ledger.History.GetSizeAfter(next)+segmentSize >= localSize &&
+		p.ledger.History.GetOwnStreamEnd(next) <= replicatedOffset {
 		open := p.proposer.OpenCommand()
 		open.Entry, proposed.Horizon = ledger.AppendHorizon(open.Entry, next), next
 	}

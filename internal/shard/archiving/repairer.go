@@ -62,14 +62,14 @@ type damagedObject struct {
 // addDamage queues an object, or ends its back-off, since a reader may be waiting for it. A full queue drops the waiting object that
 // has failed most often.
 func (r *repairer) addDamage(id archive.ObjectID) {
-	if id.Number >= uint64(r.ledger.GetArchiveProgress().UploadedCount) {
+	if id.Number >= uint64(r.ledger.History.GetArchiveProgress().UploadedCount) {
 		return
 	}
 	if index := slices.IndexFunc(r.damaged, func(queued *damagedObject) bool { return queued.id == id }); index >= 0 {
 		r.damaged[index].retryTime = min(r.damaged[index].retryTime, r.turn.Now+repairRetryDelay)
 		return
 	}
-	segment, err := r.ledger.DescribeSegment(int(id.Number))
+	segment, err := r.ledger.History.DescribeSegment(int(id.Number))
 	if r.turn.RecordFailure(err); !segment.HasObject(id) {
 		return
 	}
@@ -81,7 +81,7 @@ func (r *repairer) addDamage(id archive.ObjectID) {
 }
 
 func (r *repairer) handleTick(isLeader bool) {
-	for _, id := range r.ledger.GetArchive().TakeDamage(r.ledger.GetShard()) {
+	for _, id := range r.ledger.History.GetArchive().TakeDamage(r.ledger.GetShard()) {
 		r.addDamage(id)
 	}
 	for _, chunk := range slices.Clone(r.chunks) {
@@ -99,13 +99,13 @@ func (r *repairer) handleTick(isLeader bool) {
 			r.startRepair(object)
 		}
 	}
-	if count := r.ledger.GetArchiveProgress().UploadedCount; isLeader && count > 0 && !r.isScrubActive && r.turn.Now >= r.scrubTime {
+	if count := r.ledger.History.GetArchiveProgress().UploadedCount; isLeader && count > 0 && !r.isScrubActive && r.turn.Now >= r.scrubTime {
 		r.scrubNextObject(count)
 	}
 }
 
 func (r *repairer) startRepair(object *damagedObject) {
-	object.repair = archive.StartRepair(r.ledger.GetArchive().GetStore(), object.segment, object.id,
+	object.repair = archive.StartRepair(r.ledger.History.GetArchive().GetStore(), object.segment, object.id,
 		func(offset uint64, length int, done func([]byte, error)) {
 			r.fetchStreams(int(object.id.Number), offset, length, done)
 		})
@@ -142,7 +142,7 @@ func (r *repairer) fetchStreams(number int, offset uint64, length int, done func
 	data, pendingCount := make([]byte, length), 0
 	var firstErr error
 	for rest := data; len(rest) > 0; {
-		part, err := r.ledger.LocateInStreams(number, offset)
+		part, err := r.ledger.History.LocateInStreams(number, offset)
 		if r.turn.RecordFailure(err); err != nil {
 			return
 		}
@@ -199,7 +199,7 @@ func (r *repairer) serveChunk(to config.NodeID, request *wire.StreamChunk) {
 	if int(request.Origin) >= r.turn.RegionCount {
 		return
 	}
-	data, err := r.ledger.ReadStream(int(request.Origin), request.Offset, int(min(request.Size, streamChunkSize)))
+	data, err := r.ledger.History.ReadStream(int(request.Origin), request.Offset, int(min(request.Size, streamChunkSize)))
 	if r.turn.RecordFailure(archive.IgnoreMiss(err)); len(data) > 0 {
 		envelope, reply := r.outbox.GetEnvelope(to, true), &wire.StreamChunk{Origin: request.Origin, Offset: request.Offset, Data: slices.Clone(data)}
 		envelope.SegmentUploads = append(envelope.SegmentUploads, &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), IsReply: true, Chunk: reply})
@@ -230,14 +230,14 @@ func (r *repairer) scrubNextObject(segmentCount int) {
 			number = r.turn.Random.IntN(segmentCount)
 		}
 		var err error
-		r.scrubbed, err = r.ledger.DescribeSegment(number)
+		r.scrubbed, err = r.ledger.History.DescribeSegment(number)
 		r.turn.RecordFailure(err)
 		r.unscrubbed = r.scrubbed.ListObjects()
 	}
 	if r.scrubTime = r.turn.Now + scrubIntervalFactor*r.turn.Tuning.ScrubInterval; len(r.unscrubbed) == 0 {
 		return
 	}
-	cache, id := r.ledger.GetArchive(), r.unscrubbed[0]
+	cache, id := r.ledger.History.GetArchive(), r.unscrubbed[0]
 	r.unscrubbed, r.isScrubActive = r.unscrubbed[1:], true
 	r.scrubbed.ScrubObject(cache.GetStore(), id, r.turn.Random, func(err error) {
 		r.isScrubActive = false

@@ -55,7 +55,7 @@ func (w *restorePointWriter) handleTick(isEligible bool) {
 	case w.upload.HasRoom():
 		w.turn.Background.OfferStep(w.runStep)
 	case w.upload.IsVerified() && w.builder != nil:
-		w.builder, w.upload = nil, archive.NewUpload(w.ledger.GetArchive().GetStore(), w.headerLocation)
+		w.builder, w.upload = nil, archive.NewUpload(w.ledger.History.GetArchive().GetStore(), w.headerLocation)
 		w.upload.Append(w.header)
 		w.upload.Close()
 	case w.upload.IsVerified():
@@ -78,7 +78,7 @@ func (w *restorePointWriter) startDueUpload() {
 	uploadID := w.turn.Random.Uint64()
 	headerLocation, bodyLocation := ledger.GetRestorePointLocations(shard, position, uploadID)
 	w.header, w.headerLocation = w.builder.EncodeHeader(w.turn.Cluster.Regions[w.turn.Region].Restore.GetID(), uploadID), headerLocation
-	w.upload = archive.NewUpload(w.ledger.GetArchive().GetStore(), bodyLocation)
+	w.upload = archive.NewUpload(w.ledger.History.GetArchive().GetStore(), bodyLocation)
 }
 
 func (w *restorePointWriter) runStep() (hasMore bool) {

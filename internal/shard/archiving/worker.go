@@ -58,7 +58,7 @@ func NewWorker(context *turn.Context, messages *outbox.Outbox, state *ledger.Led
 // PinBase is called for each request of a replica that fetches a snapshot's history.
 func (w *Worker) PinBase() {
 	w.pinnedUntil = w.turn.Now + pinDuration
-	w.ledger.SetBasePinned(true)
+	w.ledger.Files.SetBasePinned(true)
 }
 
 // ReceiveRequest starts or continues an upload. A replica that cannot do so yet does not reply.
@@ -79,23 +79,23 @@ func (w *Worker) sendReply() {
 
 // updateUpload reports whether w.running is the requested upload, and may continue. It is kept until its segment is in the catalog.
 func (w *Worker) updateUpload() bool {
-	progress, cache := w.ledger.GetArchiveProgress(), w.ledger.GetArchive()
+	progress, cache := w.ledger.History.GetArchiveProgress(), w.ledger.History.GetArchive()
 	if w.running != nil && w.running.builder.Objects.Number < uint64(progress.UploadedCount) {
 		objects := w.running.builder.Objects
-		committed, err := w.ledger.DescribeSegment(int(objects.Number))
+		committed, err := w.ledger.History.DescribeSegment(int(objects.Number))
 		if w.turn.RecordFailure(err); err == nil && committed.UploadID != objects.UploadId {
 			w.turn.Counters["archive_uploads_abandoned"]++
 			w.abandoned = append(w.abandoned, w.running.upload)
 		}
 		w.running = nil
 	}
-	if cache == nil || w.turn.Now >= w.requestDeadline || !w.ledger.IsCurrent() ||
+	if cache == nil || w.turn.Now >= w.requestDeadline || !w.ledger.Files.IsCurrent() ||
 		w.requestedNumber != uint64(progress.UploadedCount) || progress.UploadedCount == progress.SealedCount {
 		return false
 	}
 	if w.running == nil {
 		location := archive.Location{Shard: w.ledger.GetShard(), Number: w.requestedNumber, UploadID: w.turn.Random.Uint64()}
-		w.running = &runningUpload{builder: w.ledger.NewSegmentBuilder(location.UploadID), upload: archive.NewSegmentUpload(cache.GetStore(), location)}
+		w.running = &runningUpload{builder: w.ledger.Index.NewSegmentBuilder(location.UploadID), upload: archive.NewSegmentUpload(cache.GetStore(), location)}
 	}
 	return true
 }
@@ -112,12 +112,12 @@ func (w *Worker) ReceiveChunk(from config.NodeID, message *wire.SegmentUpload) {
 // Tick offers the steps of the upload and of the filter to the background budget, and deletes what it may.
 // The replica starts a restore point only if it isHealthyFollower.
 func (w *Worker) Tick(isLeader, isHealthyFollower bool) {
-	if w.ledger.GetArchive() != nil {
+	if w.ledger.History.GetArchive() != nil {
 		w.restorePoints.handleTick(isHealthyFollower)
 	}
-	w.ledger.SetBasePinned(w.turn.Now < w.pinnedUntil || w.restorePoints.needsBase())
-	if w.ledger.GetArchive() == nil {
-		if w.ledger.GetArchiveProgress().Horizon > 0 {
+	w.ledger.Files.SetBasePinned(w.turn.Now < w.pinnedUntil || w.restorePoints.needsBase())
+	if w.ledger.History.GetArchive() == nil {
+		if w.ledger.History.GetArchiveProgress().Horizon > 0 {
 			w.turn.RaiseAlarm(fmt.Sprintf("shard %d has archived history, but this node has no archive", w.ledger.GetShard()))
 		}
 		return
@@ -127,10 +127,10 @@ func (w *Worker) Tick(isLeader, isHealthyFollower bool) {
 	}
 	w.abandoned = slices.DeleteFunc(w.abandoned, func(upload *archive.SegmentUpload) bool { return upload.DeleteObjects(w.turn.Now) })
 	w.repairer.handleTick(isLeader)
-	if w.ledger.HasFilterStep() {
+	if w.ledger.Index.HasFilterStep() {
 		w.turn.Background.OfferStep(w.runFilterStep)
 	}
-	if count := w.ledger.DeleteSegments(); count > 0 {
+	if count := w.ledger.Files.DeleteSegments(); count > 0 {
 		w.turn.Counters["archive_segments_deleted"] += uint64(count)
 	}
 }
@@ -140,7 +140,7 @@ func (w *Worker) continueUpload() {
 	if upload.Tick(w.turn.Now) >= failureAlarmDelay {
 		w.turn.RaiseAlarm("uploads to the archive are failing, so history stays on the disk")
 	}
-	if progress := w.ledger.GetArchiveProgress(); progress.SealedCount-progress.UploadedCount >= unpacedSegmentCount {
+	if progress := w.ledger.History.GetArchiveProgress(); progress.SealedCount-progress.UploadedCount >= unpacedSegmentCount {
 		w.runUploadStep()
 	}
 	if upload.HasRoom() {
@@ -167,7 +167,7 @@ func (w *Worker) runUploadStep() (hasMore bool) {
 }
 
 func (w *Worker) runFilterStep() (hasMore bool) {
-	err := w.ledger.RunFilterStep()
+	err := w.ledger.Index.RunFilterStep()
 	w.turn.RecordFailure(archive.IgnoreMiss(err))
-	return err == nil && w.ledger.HasFilterStep()
+	return err == nil && w.ledger.Index.HasFilterStep()
 }

@@ -18,13 +18,13 @@ func TestScenarios(t *testing.T) {
 		awaitOwner := func() {
 			accountID := s.GetString("account")
 			b.AwaitOwner(s.NewOperation(&wire.Request{Account: accountID}), accountID, func() {
-				_, found := s.Ledger.FindAccount([]byte(accountID))
+				_, found := s.Ledger.Accounts.FindAccount([]byte(accountID))
 				s.LogEventf("%s passes the barrier: exists=%t", accountID, found)
 			})
 		}
 		receiveAnswer := func() {
 			peer := s.GetRegion("from")
-			if !b.ReceiveAnswer(peer, &wire.BarrierAnswer{Nonce: s.GetRandomID("nonce"), Timestamp: s.Ledgers[peer].GetLatest(peer)}) {
+			if !b.ReceiveAnswer(peer, &wire.BarrierAnswer{Nonce: s.GetRandomID("nonce"), Timestamp: s.Ledgers[peer].History.GetLatest(peer)}) {
 				s.LogEventf("the answer is ignored")
 			}
 			b.PollAnswers(func() {})

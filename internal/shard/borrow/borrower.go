@@ -157,7 +157,7 @@ func (b *Borrower) getView(key postings.AccountKey) rights.View {
 	view := rights.View{IsBorrowing: b.isBorrowing(key)}
 	for region := range b.turn.RegionCount {
 		if region == b.turn.Region || b.links.GetState(region) != link.Unreachable {
-			view.Reachable[region], view.Shares[region] = true, b.ledger.GetShare(key, region)
+			view.Reachable[region], view.Shares[region] = true, b.ledger.Accounts.GetShare(key, region)
 		}
 	}
 	return view
@@ -382,7 +382,7 @@ func (b *Borrower) findRefusal(debit *waitingDebit, view *rights.View) pb.Reason
 	var balance, reachable int64
 	allCovered := true
 	for region := range b.turn.RegionCount {
-		balance = money.AddSaturating(balance, b.ledger.GetShare(debit.queue.key, region))
+		balance = money.AddSaturating(balance, b.ledger.Accounts.GetShare(debit.queue.key, region))
 		if b.barrier.IsCovered(debit.ticket, region) {
 			reachable = money.AddSaturating(reachable, view.Shares[region])
 		} else {

@@ -57,7 +57,7 @@ type grant struct {
 func newLender(borrower *Borrower, proposer *proposal.Proposer) *Lender {
 	unseen := make([]unseenGrants, borrower.turn.RegionCount)
 	for peer := range unseen {
-		unseen[peer] = unseenGrants{floor: borrower.ledger.GetLatest(borrower.turn.Region), byAccount: map[postings.AccountKey][]*grant{}}
+		unseen[peer] = unseenGrants{floor: borrower.ledger.History.GetLatest(borrower.turn.Region), byAccount: map[postings.AccountKey][]*grant{}}
 	}
 	return &Lender{turn: borrower.turn, ledger: borrower.ledger, borrower: borrower, proposer: proposer, unseen: unseen}
 }
@@ -65,7 +65,7 @@ func newLender(borrower *Borrower, proposer *proposal.Proposer) *Lender {
 // ReceiveRequest grants rights to peer, which has applied this region's postings up to seen.
 func (l *Lender) ReceiveRequest(peer int, request *wire.BorrowRequest, seen cut.Timestamp) {
 	key, amount := postings.AccountKey(request.Account), request.Amount
-	if !l.ledger.HasAccount(key) || amount <= 0 || seen < l.unseen[peer].floor {
+	if !l.ledger.Accounts.HasAccount(key) || amount <= 0 || seen < l.unseen[peer].floor {
 		return
 	}
 	// A closed region keeps its rights for replays. A closed peer borrows only for its own, whose grant may be lost.
@@ -83,7 +83,7 @@ func (l *Lender) ReceiveRequest(peer int, request *wire.BorrowRequest, seen cut.
 		amount = max(0, amount-earlier.amounts[peer])
 	}
 	reserve := l.borrower.getReserveAgainst(key, peer, request.Priority)
-	if amount = min(amount, l.ledger.GetShare(key, l.turn.Region)-reserve); amount > 0 {
+	if amount = min(amount, l.ledger.Accounts.GetShare(key, l.turn.Region)-reserve); amount > 0 {
 		var amounts rights.Amounts
 		amounts[peer] = amount
 		l.proposeGrant(key, &amounts, reserve).isRequested = true
@@ -129,7 +129,7 @@ func (l *Lender) finishGrant(applied *grant, result ledger.GrantResult) {
 // Tick forgets the grants that their receivers have applied.
 func (l *Lender) Tick() {
 	for peer := range l.unseen {
-		l.unseen[peer].dropSeen(peer, l.ledger.GetMarker(peer).Vector[l.turn.Region])
+		l.unseen[peer].dropSeen(peer, l.ledger.History.GetMarker(peer).Vector[l.turn.Region])
 	}
 }
 

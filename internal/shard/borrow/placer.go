@@ -36,24 +36,24 @@ func newPlacer(borrower *Borrower, lender *Lender) *Placer {
 func (p *Placer) GetView(key postings.AccountKey) rights.View { return p.borrower.getView(key) }
 
 // IsFolding implements rights.Shard.
-func (p *Placer) IsFolding() bool { return p.ledger.IsFolding() }
+func (p *Placer) IsFolding() bool { return p.ledger.Accounts.IsFolding() }
 
 // PreloadViews implements rights.Shard.
-func (p *Placer) PreloadViews(keys []postings.AccountKey) { p.ledger.PrefetchRows(keys) }
+func (p *Placer) PreloadViews(keys []postings.AccountKey) { p.ledger.Accounts.PrefetchRows(keys) }
 
 // GetCurrency implements rights.Shard.
 func (p *Placer) GetCurrency(key postings.AccountKey) money.Currency {
-	return p.ledger.GetCurrency(key)
+	return p.ledger.Accounts.GetCurrency(key)
 }
 
 // GetPlacement implements rights.Shard.
 func (p *Placer) GetPlacement(key postings.AccountKey) ledger.Placement {
-	return p.ledger.GetPlacement(key)
+	return p.ledger.Accounts.GetPlacement(key, p.ledger.GetClock())
 }
 
 // ScanPlacements implements rights.Shard.
 func (p *Placer) ScanPlacements(rowCount int, visit func(key postings.AccountKey)) bool {
-	return p.ledger.ScanPlacements(&p.scan, rowCount, visit)
+	return p.ledger.Accounts.ScanPlacements(&p.scan, rowCount, visit)
 }
 
 // GetProgress implements rights.Shard.
@@ -61,7 +61,7 @@ func (p *Placer) GetProgress(origin int) cut.Timestamp {
 	if origin == p.turn.Region {
 		return p.ledger.GetClock()
 	}
-	return p.ledger.GetCut().Vector[origin]
+	return p.ledger.History.GetCut().Vector[origin]
 }
 
 // Grant implements rights.Shard. A closed region keeps its rights for replays.

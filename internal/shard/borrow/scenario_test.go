@@ -120,7 +120,7 @@ func (l *testLeader) observeApplied() {
 	}
 	l.lender.FinishGrants(grants)
 	key := l.GetAccountKey(l.Ledger, accountID)
-	l.LogEventf("shares=(%d,%d,%d)", l.Ledger.GetShare(key, 0), l.Ledger.GetShare(key, 1), l.Ledger.GetShare(key, 2))
+	l.LogEventf("shares=(%d,%d,%d)", l.Ledger.Accounts.GetShare(key, 0), l.Ledger.Accounts.GetShare(key, 1), l.Ledger.Accounts.GetShare(key, 2))
 }
 
 func (l *testLeader) startWithdrawal() {
@@ -137,7 +137,7 @@ func (l *testLeader) commitRemoteGrant() {
 
 func (l *testLeader) receiveAnswer() {
 	peer := l.GetRegion("from")
-	answer := &wire.BarrierAnswer{Nonce: l.GetRandomID("nonce"), Timestamp: l.Ledgers[peer].GetLatest(peer)}
+	answer := &wire.BarrierAnswer{Nonce: l.GetRandomID("nonce"), Timestamp: l.Ledgers[peer].History.GetLatest(peer)}
 	require.True(l.T, l.barrier.ReceiveAnswer(peer, answer))
 }
 
@@ -147,5 +147,5 @@ func (l *testLeader) receiveRequest() {
 	if l.Command.HasArg("age") {
 		request.Priority -= cut.Timestamp(l.GetDuration("age"))
 	}
-	l.lender.ReceiveRequest(peer, request, l.Ledgers[peer].GetCut().Vector[l.Turn.Region])
+	l.lender.ReceiveRequest(peer, request, l.Ledgers[peer].History.GetCut().Vector[l.Turn.Region])
 }

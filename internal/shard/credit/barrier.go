@@ -154,9 +154,9 @@ func (b *Barrier) CheckAccount(key postings.AccountKey, deadline time.Duration, 
 		b.readWatched(key, deadline, respond)
 		return
 	}
-	arrivalCount := b.ledger.GetArrivalCount()
+	arrivalCount := b.ledger.History.GetArrivalCount()
 	b.AwaitRound(deadline, func() {
-		hasCredit, err := b.ledger.MayHaveCreditSince(key, arrivalCount)
+		hasCredit, err := b.ledger.History.MayHaveCreditSince(key, arrivalCount)
 		if b.turn.RecordFailure(archive.IgnoreMiss(err)); hasCredit {
 			b.readWatched(key, deadline, respond)
 		} else {
@@ -167,7 +167,7 @@ func (b *Barrier) CheckAccount(key postings.AccountKey, deadline time.Duration, 
 
 // countChanges returns a number that rises with every change of an account. A net change adds no posting.
 func (b *Barrier) countChanges(key postings.AccountKey) uint64 {
-	return b.ledger.GetPostingCount(key) + uint64(b.ledger.CountAppliedNets())
+	return b.ledger.Accounts.GetPostingCount(key) + uint64(b.ledger.History.CountAppliedNets())
 }
 
 func (b *Barrier) readWatched(key postings.AccountKey, deadline time.Duration, respond func()) {

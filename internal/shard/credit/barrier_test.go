@@ -29,14 +29,14 @@ func (l *testLeader) enableBarrier() {
 
 func (l *testLeader) readAccount() {
 	name, key := l.GetString("id"), l.GetAccountKey(l.Ledger, localAccountID)
-	l.barrier.ReadAccount(key, l.NewOperation(nil).Deadline, func() { l.LogEventf("%s reads %d", name, l.Ledger.GetShare(key, 0)) })
+	l.barrier.ReadAccount(key, l.NewOperation(nil).Deadline, func() { l.LogEventf("%s reads %d", name, l.Ledger.Accounts.GetShare(key, 0)) })
 }
 
 func (l *testLeader) checkAccount() {
 	name, key := l.GetString("id"), l.GetAccountKey(l.Ledger, localAccountID)
-	copied := l.Ledger.GetShare(key, 0)
+	copied := l.Ledger.Accounts.GetShare(key, 0)
 	l.barrier.CheckAccount(key, l.NewOperation(nil).Deadline, func() { l.LogEventf("%s reads its copy, %d", name, copied) },
-		func() { l.LogEventf("%s reads %d", name, l.Ledger.GetShare(key, 0)) })
+		func() { l.LogEventf("%s reads %d", name, l.Ledger.Accounts.GetShare(key, 0)) })
 }
 
 func (l *testLeader) watchAccount() {
@@ -75,7 +75,7 @@ func (l *testLeader) receiveRound() {
 func (l *testLeader) lookUpTransfer() {
 	operation := l.NewOperation(&wire.Request{PaymentId: l.GetString("id")})
 	operation.ResolvedPayees = []ledger.Payee{{Shard: peerShard, Key: credit.UnknownKey}}
-	l.exchange.ReplyAfterCredits(operation, &wire.Response{Timestamp: l.Ledger.GetLatest(0)})
+	l.exchange.ReplyAfterCredits(operation, &wire.Response{Timestamp: l.Ledger.History.GetLatest(0)})
 }
 
 func (l *testLeader) logRounds(envelope *wire.Envelope) {

@@ -77,7 +77,7 @@ type testLeader struct {
 func (l *testLeader) buildTransfer(from, to string, payeeLedger *ledger.Ledger) (*call.Operation, *ledger.Write) {
 	operation := l.NewOperation(&wire.Request{Account: from, PaymentId: l.GetString("id"), Amount: l.GetInteger("amount")})
 	key, write := l.GetAccountKey(payeeLedger, to), shardtest.NewWrite(postings.KindDebit, operation.Request)
-	operation.ResolvedPayees = []ledger.Payee{{Shard: payeeLedger.GetShard(), Key: key, Currency: payeeLedger.GetCurrency(key)}}
+	operation.ResolvedPayees = []ledger.Payee{{Shard: payeeLedger.GetShard(), Key: key, Currency: payeeLedger.Accounts.GetCurrency(key)}}
 	write.Payees, write.Detail = operation.ResolvedPayees, postings.AppendPayeeList(nil, []*pb.Payee{{To: to, Amount: operation.Amount}})
 	return operation, write
 }
@@ -109,7 +109,7 @@ func (l *testLeader) observeApplied() {
 	l.proposed = l.proposed[len(results):]
 	l.exchange.ObserveApplied()
 	l.barrier.ObserveApplied()
-	l.LogEventf("balance=%d", l.Ledger.GetShare(l.GetAccountKey(l.Ledger, localAccountID), 0))
+	l.LogEventf("balance=%d", l.Ledger.Accounts.GetShare(l.GetAccountKey(l.Ledger, localAccountID), 0))
 }
 
 // encodeCursor changes the hash if the command has the argument forked.

@@ -128,9 +128,9 @@ func (e *Exchange) observeReplicas() (replicaCount, accountCount, openedCount in
 		if state == nil {
 			continue
 		}
-		if replicaCount, accountCount = replicaCount+1, accountCount+state.CountAccounts(); state.IsCurrent() {
-			if e.accountCounts[shard] = state.CountAccounts(); previousCount >= 0 {
-				openedCount += max(0, state.CountAccounts()-previousCount)
+		if replicaCount, accountCount = replicaCount+1, accountCount+state.Accounts.CountAccounts(); state.Files.IsCurrent() {
+			if e.accountCounts[shard] = state.Accounts.CountAccounts(); previousCount >= 0 {
+				openedCount += max(0, state.Accounts.CountAccounts()-previousCount)
 			}
 		}
 	}

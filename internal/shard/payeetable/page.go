@@ -18,14 +18,14 @@ const (
 
 // encodeAccounts returns the accounts of one page from key start on, and the key after them.
 func encodeAccounts(state *ledger.Ledger, start postings.AccountKey) (accounts []byte, end postings.AccountKey) {
-	count := min(state.CountAccountsFrom(start), pageAccountCount)
+	count := min(state.Accounts.CountAccountsFrom(start), pageAccountCount)
 	accounts = make([]byte, 0, min(pageSize, count*pageSize/pageAccountCount))
 	for end = start; count > 0; count, end = count-1, end.GetSuccessor() {
-		accountID := state.GetAccountID(end)
+		accountID := state.Accounts.GetAccountID(end)
 		if len(accounts)+accountHeaderSize+len(accountID) > pageSize {
 			break
 		}
-		accounts = binary.LittleEndian.AppendUint16(accounts, uint16(state.GetCurrency(end)))
+		accounts = binary.LittleEndian.AppendUint16(accounts, uint16(state.Accounts.GetCurrency(end)))
 		accounts = append(append(accounts, byte(len(accountID))), accountID...)
 	}
 	return accounts, end

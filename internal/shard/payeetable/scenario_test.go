@@ -127,7 +127,7 @@ func (r *testRegion) logEnvelope(sent sentEnvelope, envelope *wire.Envelope) {
 func (r *testRegion) openAccounts() {
 	state := r.ledgers[r.GetInteger("shard")]
 	for range r.GetInteger("count") {
-		r.OpenAccount(state, fmt.Sprintf("us.s%d-%d", r.GetInteger("shard"), state.CountAccounts()), []int64{0, 0, 0})
+		r.OpenAccount(state, fmt.Sprintf("us.s%d-%d", r.GetInteger("shard"), state.Accounts.CountAccounts()), []int64{0, 0, 0})
 	}
 }
 
@@ -140,7 +140,7 @@ func (r *testRegion) findAccount() {
 		return
 	}
 	require.Equal(r.T, r.GetAccountKey(r.Ledger, accountID), key)
-	require.Equal(r.T, r.Ledger.GetCurrency(key), currency)
+	require.Equal(r.T, r.Ledger.Accounts.GetCurrency(key), currency)
 	r.LogEventf("%s is found", accountID)
 }
 
@@ -160,11 +160,11 @@ func (r *testRegion) openStaleLedger() *ledger.Ledger {
 	require.NoError(r.T, err)
 	r.OpenAccount(state, "us.alice", []int64{0, 0, 0})
 	var files []byte
-	state.SyncFiles(func(synced []byte, _ func()) { files = synced })
+	state.Files.SyncFiles(func(synced []byte, _ func()) { files = synced })
 	require.NoError(r.T, scheduler.RunAll())
 	stale, err := ledger.OpenWithoutReplay(options, state.EncodeState(), files, ledger.DamagedFiles{})
 	require.NoError(r.T, err)
-	require.False(r.T, stale.IsCurrent())
+	require.False(r.T, stale.Files.IsCurrent())
 	return stale
 }
 

@@ -39,7 +39,7 @@ type answer struct {
 
 // findCurrentLedger returns nil unless the node has a replica of shard whose accounts are complete up to its clock.
 func (s *source) findCurrentLedger(shard int) *ledger.Ledger {
-	if state := s.findLedger(shard); state != nil && state.IsCurrent() {
+	if state := s.findLedger(shard); state != nil && state.Files.IsCurrent() {
 		return state
 	}
 	return nil
@@ -52,7 +52,7 @@ func (s *source) receiveRequest(from config.NodeID, request *wire.PayeeRequest) 
 		return
 	}
 	for _, key := range request.StartKeys {
-		if count := state.CountAccountsFrom(postings.AccountKey(key)); count > 0 {
+		if count := state.Accounts.CountAccountsFrom(postings.AccountKey(key)); count > 0 {
 			next.startKeys, accountCount = append(next.startKeys, postings.AccountKey(key)), accountCount+count
 		}
 	}
@@ -81,7 +81,7 @@ func (s *source) runStep() (hasMore bool) {
 
 func (a *answer) takePage(state *ledger.Ledger) *wire.PayeePage {
 	page := &wire.PayeePage{StartKey: uint32(a.startKeys[0]), Clock: state.GetClock()}
-	if page.Accounts, a.startKeys[0] = encodeAccounts(state, a.startKeys[0]); !state.HasAccount(a.startKeys[0]) {
+	if page.Accounts, a.startKeys[0] = encodeAccounts(state, a.startKeys[0]); !state.Accounts.HasAccount(a.startKeys[0]) {
 		a.startKeys = a.startKeys[1:]
 	}
 	a.pageCount++

@@ -62,7 +62,7 @@ func (a *Auditor) DropAudits() { a.waiting, a.rewinding, a.running = nil, nil, n
 
 // Tick offers the steps of audits to the background budget, and runs those that cannot wait for it.
 func (a *Auditor) Tick() {
-	if !a.ledger.IsCurrent() {
+	if !a.ledger.Files.IsCurrent() {
 		a.DropAudits()
 	}
 	a.waiting = slices.DeleteFunc(a.waiting, func(operation *call.Operation) bool {
@@ -93,13 +93,13 @@ func (a *Auditor) ListRunning() (operations []*call.Operation) {
 
 // startIfApplied requires the position's arrivals too, since a backfill adds some between two cuts.
 func (a *Auditor) startIfApplied(operation *call.Operation) bool {
-	if a.ledger.GetCut().Number < operation.Position.GetCutNumber() || a.ledger.GetArrivalCount() < operation.Position.GetArrivalCount() {
+	if a.ledger.History.GetCut().Number < operation.Position.GetCutNumber() || a.ledger.History.GetArrivalCount() < operation.Position.GetArrivalCount() {
 		return false
 	}
 	if operation.CutOff != nil {
 		a.rewinding = append(a.rewinding, operation)
 	} else {
-		a.running = append(a.running, runningAudit{operation, a.turn.Now, a.ledger.StartAudit(getSnapshot(operation))})
+		a.running = append(a.running, runningAudit{operation, a.turn.Now, a.ledger.Audits.StartAudit(getSnapshot(operation))})
 	}
 	return true
 }

@@ -60,7 +60,7 @@ func (r *Reader) getPaymentID(record *postings.Record) string {
 	case record.Kind == postings.KindOpening:
 		return string(record.AccountID)
 	case record.GetSource() == postings.KindOpening:
-		return string(r.ledger.GetAccountID(record.Account))
+		return string(r.ledger.Accounts.GetAccountID(record.Account))
 	case record.IsSummary() || record.Kind == postings.KindGrant:
 		return r.formatID(record, fmt.Appendf(nil, "restore-summary-%d", record.GetSortKey().Offset))
 	default:
@@ -97,7 +97,7 @@ func (r *Reader) describeAccount(accountID string, account *ledger.Account) (_ *
 	}
 	if account.IsAnnotated && err == nil {
 		var opening postings.Record
-		_, err = r.ledger.FindPayment([]byte(accountID), r.turn.GetOwner(accountID), nil, &opening)
+		_, err = r.ledger.Index.FindPayment([]byte(accountID), r.turn.GetOwner(accountID), nil, &opening)
 		state.Annotation = opening.Annotation
 	}
 	return state, err
@@ -118,7 +118,7 @@ func (r *Reader) DescribePayment(record *postings.Record) *pb.Payment {
 		payment.Status, payment.AccountId, payment.AmountLimit = pb.Status_refused, string(record.AccountID), record.GetAmountLimit()
 		return payment
 	}
-	payment.AccountId, payment.Currency = string(r.ledger.GetAccountID(record.Account)), r.ledger.GetCurrency(record.Account).String()
+	payment.AccountId, payment.Currency = string(r.ledger.Accounts.GetAccountID(record.Account)), r.ledger.Accounts.GetCurrency(record.Account).String()
 	// The kind separates an expiry from its hold, and an opening from a payment that has the account's ID.
 	payment.ChangeId = payment.AccountId + "/" + payment.Kind.String() + "/" + cmp.Or(payment.Id, payment.RelatedId)
 	// A replayed adjustment may have reopened a hold that then expires again.
@@ -180,7 +180,7 @@ func (r *Reader) DescribeHold(hold *ledger.Hold) *pb.Hold {
 		CreateTime: payment.Time, ExpireTime: describeTime(progress.Hold.Deadline),
 		Reference: payment.Reference, Metadata: payment.Metadata,
 	}
-	if !r.ledger.IsHoldStateUnknown(hold) {
+	if !r.ledger.Index.IsHoldStateUnknown(hold) {
 		described.State, described.Captured, described.Remaining = hold.GetState(), hold.GetCaptured(), progress.Remaining
 		described.Released, described.Excess = progress.Released+progress.Totals.EarlierReleased, omitZero(progress.Totals.Excess)
 	}

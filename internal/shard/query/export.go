@@ -13,10 +13,10 @@ const exportChunkSize = 128 << 10
 func readExportChunk(shard *ledger.Ledger, request *pb.ReadStreamRequest) (data []byte, isNetted bool, err error) {
 	origin := int(request.GetOrigin())
 	if request != nil && request.NetChangePosition != nil {
-		return shard.ReadNet(origin, request.GetOffset(), request.GetNetChangePosition(), exportChunkSize)
+		return shard.History.ReadNet(origin, request.GetOffset(), request.GetNetChangePosition(), exportChunkSize)
 	}
-	if _, isNetted, err = shard.ReadNet(origin, request.GetOffset(), 0, 0); !isNetted {
-		data, err = shard.ReadStream(origin, request.GetOffset(), exportChunkSize)
+	if _, isNetted, err = shard.History.ReadNet(origin, request.GetOffset(), 0, 0); !isNetted {
+		data, err = shard.History.ReadStream(origin, request.GetOffset(), exportChunkSize)
 	}
 	return data, isNetted, err
 }
@@ -26,7 +26,7 @@ func readExportChunk(shard *ledger.Ledger, request *pb.ReadStreamRequest) (data 
 func (r *Reader) ReplyWithStream(operation *call.Operation, endOffset uint64) error {
 	origin := int(operation.Stream.GetOrigin())
 	data, isNetted, err := readExportChunk(r.ledger, operation.Stream)
-	_, isStaged := r.ledger.GetStagedNet(origin)
+	_, isStaged := r.ledger.History.GetStagedNet(origin)
 	if err == nil {
 		r.reply(operation, &wire.Response{Stream: &pb.ReadStreamResponse{
 			Data: data, EndOffset: endOffset, IsNetted: isNetted, HasStagedNetChange: isStaged,
@@ -38,11 +38,11 @@ func (r *Reader) ReplyWithStream(operation *call.Operation, endOffset uint64) er
 
 // ReplyWithPostings answers FIND_POSTINGS. With an error it does not answer.
 func (r *Reader) ReplyWithPostings(operation *call.Operation) error {
-	if !r.ledger.CanFindPostings(operation.KeyQuery) {
+	if !r.ledger.Index.CanFindPostings(operation.KeyQuery) {
 		r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d lacks some postings of the period", r.shard)
 		return nil
 	}
-	postings, err := r.ledger.FindPostings(operation.KeyQuery)
+	postings, err := r.ledger.Index.FindPostings(operation.KeyQuery)
 	if err == nil {
 		r.reply(operation, &wire.Response{FoundPostings: postings})
 	}

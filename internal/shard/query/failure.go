@@ -19,7 +19,7 @@ func NewSummarizedFailure(id string) *wire.Response {
 
 // NewNotFoundFailure returns the failure of a lookup of an ID of origin that shard lacks.
 func NewNotFoundFailure(shard *ledger.Ledger, origin int, id, message string) *wire.Response {
-	if _, name := ids.Split(id); shard.MayBeSummarized(origin, new(postings.NewName([]byte(name)))) {
+	if _, name := ids.Split(id); shard.Restores.MayBeSummarized(origin, new(postings.NewName([]byte(name)))) {
 		return NewSummarizedFailure(id)
 	}
 	return wire.NewFailure(wire.Code_NOT_FOUND, message)

@@ -37,7 +37,7 @@ func newFeedPosition(index uint64, previous *postings.Record) feedPosition {
 func (r *Reader) getFeedPosition(index uint64) (_ feedPosition, err error) {
 	var previous postings.Record
 	if index > 0 {
-		err = r.ledger.ReadArrival(index-1, &previous)
+		err = r.ledger.History.ReadArrival(index-1, &previous)
 	}
 	return newFeedPosition(index, &previous), err
 }
@@ -57,11 +57,11 @@ func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
 
 // startFeedScan returns nil after an error, or if it has rejected operation.
 func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
-	index, arrivalCount := operation.PageStart>>feedChecksumBits, r.ledger.GetArrivalCount()
+	index, arrivalCount := operation.PageStart>>feedChecksumBits, r.ledger.History.GetArrivalCount()
 	startTimestamp := operation.Position.GetFeedStart()
 	skipsToStart := operation.PageStart == 0 && startTimestamp > 0
 	if skipsToStart {
-		index = r.ledger.FindTimeFloor(startTimestamp - 1)
+		index = r.ledger.History.FindTimeFloor(startTimestamp - 1)
 	}
 	if operation.PageSize == 0 || index > arrivalCount {
 		index = arrivalCount
@@ -77,11 +77,11 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 	}
 	// A token promises that the client's payments are listed, which netted ones are not yet.
 	for origin, timestamp := range operation.Token[:min(len(operation.Token), r.turn.RegionCount)] {
-		if missing := r.ledger.GetMissingHistory(origin); missing.Size > 0 && timestamp > missing.Timestamp && !r.RequireHistory(operation) {
+		if missing := r.ledger.History.GetMissingHistory(origin); missing.Size > 0 && timestamp > missing.Timestamp && !r.RequireHistory(operation) {
 			return nil, nil
 		}
 	}
-	_, isIncomplete := r.ledger.FindIncompleteOrigin()
+	_, isIncomplete := r.ledger.History.FindIncompleteOrigin()
 	endIndex := min(arrivalCount, index+maxArrivalsPerFeedPage)
 	return &feedScan{
 		page: &wire.FeedPage{HasMore: endIndex < arrivalCount || isIncomplete}, position: position, endIndex: endIndex,
@@ -97,7 +97,7 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 		if index == stepEnd {
 			return true, nil
 		}
-		if err := r.ledger.ReadArrival(index, &record); err != nil {
+		if err := r.ledger.History.ReadArrival(index, &record); err != nil {
 			return false, err
 		}
 		if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&

@@ -17,11 +17,11 @@ func (r *Reader) formatFreezeID(freeze postings.Freeze) string {
 
 // describeFreezes returns the freezes that nothing has lifted from an account, which must exist.
 func (r *Reader) describeFreezes(accountID string) (described []*pb.Freeze, _ error) {
-	key, _ := r.ledger.FindAccount([]byte(accountID))
-	freezes, err := r.ledger.ListFreezes(key)
+	key, _ := r.ledger.Accounts.FindAccount([]byte(accountID))
+	freezes, err := r.ledger.Freezes.ListFreezes(key)
 	for _, freeze := range freezes {
 		var record postings.Record
-		_, lookupErr := r.ledger.FindPayment([]byte(accountID), freeze.Origin, []byte(freeze.Name), &record)
+		_, lookupErr := r.ledger.Index.FindPayment([]byte(accountID), freeze.Origin, []byte(freeze.Name), &record)
 		err = cmp.Or(err, lookupErr)
 		reference, _ := annotation.Decode(record.Annotation)
 		tokenName, _ := describeAuthor(&record)

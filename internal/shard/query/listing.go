@@ -12,8 +12,8 @@ const refundsPerStep = 128
 
 // ReplyWithHolds serves LIST_HOLDS.
 func (r *Reader) ReplyWithHolds(operation *call.Operation) {
-	key, _ := r.ledger.FindAccount([]byte(operation.Account))
-	scan := r.ledger.StartHoldScan(key)
+	key, _ := r.ledger.Accounts.FindAccount([]byte(operation.Account))
+	scan := r.ledger.Listings.StartHoldScan(key)
 	if position := operation.Listing; position != nil {
 		scan = ledger.HoldScan{ArrivalCount: position.ArrivalCount, Ordinal: min(position.Ordinal, scan.Ordinal), UnlistedAmount: position.UnlistedAmount}
 	} else if !scan.IsDone() && !r.RequireHistory(operation) {
@@ -22,7 +22,7 @@ func (r *Reader) ReplyWithHolds(operation *call.Operation) {
 	page, firstOrdinal := new(wire.ListingPage), scan.Ordinal
 	hasRoom := func() bool { return len(page.Holds) < int(operation.PageSize) }
 	r.scheduleRead(operation, func() (bool, error) {
-		err := r.ledger.ContinueHoldScan(key, &scan, func(hold *ledger.Hold) bool {
+		err := r.ledger.Listings.ContinueHoldScan(key, &scan, func(hold *ledger.Hold) bool {
 			page.Holds = append(page.Holds, r.DescribeHold(hold))
 			return hasRoom()
 		})
@@ -50,13 +50,13 @@ func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 	if origin != r.turn.Region && !r.RequireHistory(operation) {
 		return
 	}
-	key, _ := r.ledger.FindAccount([]byte(operation.Account))
+	key, _ := r.ledger.Accounts.FindAccount([]byte(operation.Account))
 	page := new(wire.ListingPage)
 	r.scheduleRead(operation, func() (bool, error) {
 		for range refundsPerStep {
 			var record postings.Record
 			sequence := operation.PageStart + uint64(len(page.Refunds)) + 1
-			found, err := r.ledger.FindRefund(key, origin, operation.Payees[0].To, operation.GetRelatedName(), sequence, &record)
+			found, err := r.ledger.Index.FindRefund(key, origin, operation.Payees[0].To, operation.GetRelatedName(), sequence, &record)
 			if err != nil {
 				return false, err
 			}

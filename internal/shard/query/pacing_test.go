@@ -98,11 +98,11 @@ func TestQueuedReadsOfAnAccountOmitLaterPostings(t *testing.T) {
 	f.reader.ReplyWithEntries(f.newOperation(1))
 	f.reader.StartStatement(f.newOperation(2))
 	require.Empty(t, f.responses)
-	key, _ := f.Ledger.FindAccount([]byte("us.0"))
+	key, _ := f.Ledger.Accounts.FindAccount([]byte("us.0"))
 	require.NoError(t, f.Ledger.Apply(ledger.AppendWrite(nil, &ledger.Write{Posting: postings.Posting{
 		Kind: postings.KindDeposit, AccountID: []byte("us.0"), PaymentName: postings.NewName([]byte("later")), Amount: 1,
 	}})))
-	require.EqualValues(t, 2, f.Ledger.GetPostingCount(key))
+	require.EqualValues(t, 2, f.Ledger.Accounts.GetPostingCount(key))
 	f.runTick()
 	require.Len(t, f.responses, 3)
 	for _, response := range f.responses {

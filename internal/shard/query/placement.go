@@ -17,8 +17,8 @@ func (r *Reader) describeRegions(regions []byte) (names []string) {
 
 // describePlacement sets the live rights regions and hints of an account, which must exist.
 func (r *Reader) describePlacement(state *wire.AccountState) {
-	key, _ := r.ledger.FindAccount([]byte(state.Id))
-	placement, now := r.ledger.GetPlacement(key), r.ledger.GetClock()
+	key, _ := r.ledger.Accounts.FindAccount([]byte(state.Id))
+	placement, now := r.ledger.Accounts.GetPlacement(key, r.ledger.GetClock()), r.ledger.GetClock()
 	state.RightsRegions = r.describeRegions(placement.Regions.GetRegions())
 	for _, hint := range placement.Hints {
 		state.PlacementHints = append(state.PlacementHints, &pb.PlacementHint{

@@ -44,10 +44,10 @@ func (r *Reader) NewAccountResponse(operation *call.Operation, account *ledger.A
 
 // ReplyWithPosition answers with the shard's applied cut and the end of its history.
 func (r *Reader) ReplyWithPosition(operation *call.Operation) {
-	applied := *r.ledger.GetCut()
+	applied := *r.ledger.History.GetCut()
 	r.reply(operation, &wire.Response{Position: &wire.Position{
 		CutNumber: applied.Number, Cut: applied.Vector[:r.turn.RegionCount],
-		LatestTimestamp: r.ledger.GetLatest(r.turn.Region), ArrivalCount: r.ledger.GetArrivalCount(),
+		LatestTimestamp: r.ledger.History.GetLatest(r.turn.Region), ArrivalCount: r.ledger.History.GetArrivalCount(),
 	}})
 }
 
@@ -63,11 +63,11 @@ func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
 	}
 	snapshot, response, freezeCount := getSnapshot(operation), new(wire.Response), 0
 	for _, accountID := range operation.Accounts {
-		key, exists := r.ledger.FindAccount([]byte(accountID))
+		key, exists := r.ledger.Accounts.FindAccount([]byte(accountID))
 		var account ledger.Account
 		if exists {
 			var err error
-			if account, exists, err = r.ledger.GetAccountAt(key, &snapshot); r.HandleError(operation, err, r.ReplyWithSnapshot) {
+			if account, exists, err = r.ledger.Audits.GetAccountAt(key, &snapshot); r.HandleError(operation, err, r.ReplyWithSnapshot) {
 				return
 			}
 		}
@@ -98,9 +98,9 @@ func (r *Reader) ReplyWithEntries(operation *call.Operation) {
 	if !r.RequireHistory(operation) {
 		return
 	}
-	key, _ := r.ledger.FindAccount([]byte(operation.Account))
+	key, _ := r.ledger.Accounts.FindAccount([]byte(operation.Account))
 	// The read is linearizable now. Later postings may include a debit without an earlier credit.
-	lastOrdinal := r.ledger.GetPostingCount(key)
+	lastOrdinal := r.ledger.Accounts.GetPostingCount(key)
 	r.scheduleRead(operation, func() (bool, error) { return false, r.sendEntries(operation, key, lastOrdinal) })
 }
 
@@ -109,7 +109,7 @@ func (r *Reader) sendEntries(operation *call.Operation, key postings.AccountKey,
 	if operation.NewestFirst {
 		startOrdinal = min(cmp.Or(startOrdinal, lastOrdinal), lastOrdinal)
 	}
-	cursor := r.ledger.NewPostingCursor(key, startOrdinal, operation.NewestFirst)
+	cursor := r.ledger.Listings.NewPostingCursor(key, startOrdinal, operation.NewestFirst)
 	for postingCount, byteCount := 0, 0; ; postingCount++ {
 		ordinal, record, err := cursor.ReadPosting(max(pageSize+1-len(response.Entries), 64))
 		if err != nil {
@@ -144,18 +144,18 @@ func (r *Reader) RequireHistory(operation *call.Operation) bool {
 
 // checkHistory returns a retryable failure if the history of state lacks postings that its balances include, or else nil.
 func checkHistory(context *turn.Context, state *ledger.Ledger) *wire.Response {
-	origin, isIncomplete := state.FindIncompleteOrigin()
+	origin, isIncomplete := state.History.FindIncompleteOrigin()
 	if !isIncomplete {
 		return nil
 	}
 	context.Counters["history_reads_deferred"]++
 	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the history from region %s is being backfilled after a partition, with %d bytes left on shard %d",
-		context.Cluster.Regions[origin].Name, state.GetMissingHistory(origin).Size, state.GetShard()))
+		context.Cluster.Regions[origin].Name, state.History.GetMissingHistory(origin).Size, state.GetShard()))
 }
 
 // checkSnapshot returns a retryable failure if state cannot derive the operation's snapshot, or else nil.
 func checkSnapshot(context *turn.Context, state *ledger.Ledger, operation *call.Operation) *wire.Response {
-	if state.CanRewind(new(getSnapshot(operation))) {
+	if state.History.CanRewind(new(getSnapshot(operation).Cut)) {
 		return nil
 	}
 	context.Counters["snapshots_overtaken"]++

@@ -34,7 +34,7 @@ func (a *Auditor) getRewind(operation *call.Operation) *ledger.Rewind {
 		rewind = a.rewinds[index]
 		a.rewinds = slices.Delete(a.rewinds, index, index+1)
 	} else {
-		rewind = a.ledger.StartRewind(cutOff, snapshot.Floor)
+		rewind = a.ledger.Audits.StartRewind(cutOff, snapshot.Floor)
 	}
 	a.rewinds = slices.Insert(a.rewinds[:min(len(a.rewinds), maxAuditCount)], 0, rewind)
 	return rewind

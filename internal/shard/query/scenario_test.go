@@ -65,7 +65,7 @@ func (s *readerScenario) applyWrite(kind postings.Kind, amount int64, detail []b
 func (s *readerScenario) applyHold() {
 	amount, key := s.GetInteger("amount"), s.GetAccountKey(s.Ledger, s.GetString("to"))
 	detail := postings.AppendHoldDetail(nil, time.Hour, []*pb.Payee{{To: s.GetString("to"), Amount: amount}})
-	s.applyWrite(postings.KindHold, amount, detail, ledger.Payee{Key: key, Currency: s.Ledger.GetCurrency(key)})
+	s.applyWrite(postings.KindHold, amount, detail, ledger.Payee{Key: key, Currency: s.Ledger.Accounts.GetCurrency(key)})
 }
 
 func (s *readerScenario) applyVoid() {
@@ -75,8 +75,8 @@ func (s *readerScenario) applyVoid() {
 
 func (s *readerScenario) storePosition() {
 	s.ApplyCut(s.Turn.Region)
-	applied := *s.Ledger.GetCut()
-	s.position = &wire.Position{CutNumber: applied.Number, Cut: applied.Vector[:s.Turn.RegionCount], ArrivalCount: s.Ledger.GetArrivalCount()}
+	applied := *s.Ledger.History.GetCut()
+	s.position = &wire.Position{CutNumber: applied.Number, Cut: applied.Vector[:s.Turn.RegionCount], ArrivalCount: s.Ledger.History.GetArrivalCount()}
 }
 
 func (s *readerScenario) readFirstPage() {

@@ -22,12 +22,12 @@ type runningStatement struct {
 
 // StartStatement serves a statement or a past balance.
 func (r *Reader) StartStatement(operation *call.Operation) {
-	key, _ := r.ledger.FindAccount([]byte(operation.Account))
+	key, _ := r.ledger.Accounts.FindAccount([]byte(operation.Account))
 	requested := operation.Statement
 	switch {
 	case !r.RequireHistory(operation):
 		return
-	case requested.GetPostingCount() > r.ledger.GetPostingCount(key):
+	case requested.GetPostingCount() > r.ledger.Accounts.GetPostingCount(key):
 		r.reply.SendFailure(operation, wire.Code_INVALID, "invalid page_token: it is past the history of account %q", operation.Account)
 		return
 	case requested.GetPostingCount() == 0:
@@ -43,7 +43,7 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 		// One more entry tells where the next page starts.
 		query.Limit = int(operation.PageSize) + 1
 	}
-	statement := runningStatement{r.ledger.StartStatement(query, &r.summaries), operation, requested}
+	statement := runningStatement{r.ledger.Listings.StartStatement(query, &r.summaries), operation, requested}
 	r.scheduleRead(operation, func() (bool, error) {
 		isDone, err := statement.RunStep(statementStepSize)
 		if isDone {
@@ -57,20 +57,20 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 func (r *Reader) fixPeriod(key postings.AccountKey, requested *wire.StatementQuery) *wire.StatementQuery {
 	query := &wire.StatementQuery{
 		Start: requested.GetStart(), End: requested.GetEnd(), FirstTimestamp: requested.GetStart(),
-		PostingCount: r.ledger.GetPostingCount(key),
+		PostingCount: r.ledger.Accounts.GetPostingCount(key),
 	}
 	if query.End == 0 {
 		query.End = max(query.Start, r.ledger.GetClock()+1)
 	}
-	query.Final = slices.Min(r.ledger.GetCut().Vector[:r.turn.RegionCount]) >= query.End-1
+	query.Final = slices.Min(r.ledger.History.GetCut().Vector[:r.turn.RegionCount]) >= query.End-1
 	return query
 }
 
 func (r *Reader) describeStatement(statement runningStatement) *wire.StatementPage {
 	accountID, query := statement.operation.Account, statement.query
-	key, _ := r.ledger.FindAccount([]byte(accountID))
+	key, _ := r.ledger.Accounts.FindAccount([]byte(accountID))
 	page := &wire.StatementPage{Statement: &pb.Statement{
-		AccountId: accountID, Currency: r.ledger.GetCurrency(key).String(),
+		AccountId: accountID, Currency: r.ledger.Accounts.GetCurrency(key).String(),
 		StartTime: describeTime(query.Start), EndTime: describeTime(query.End), Final: query.Final,
 		OpeningBalance: statement.Opening.String(), ClosingBalance: statement.Closing.String(),
 	}}

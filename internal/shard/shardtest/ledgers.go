@@ -52,7 +52,7 @@ func (s *Scenario) OpenAccount(state *ledger.Ledger, accountID string, shares []
 
 // GetAccountKey returns the key of an account that state must have.
 func (s *Scenario) GetAccountKey(state *ledger.Ledger, accountID string) postings.AccountKey {
-	key, found := state.FindAccount([]byte(accountID))
+	key, found := state.Accounts.FindAccount([]byte(accountID))
 	require.True(s.T, found, "account %q does not exist", accountID)
 	return key
 }
@@ -60,8 +60,8 @@ func (s *Scenario) GetAccountKey(state *ledger.Ledger, accountID string) posting
 // ReadPostings applies a cut in origin, and returns the part of its stream that receiver lacks.
 func (s *Scenario) ReadPostings(origin, receiver int) stream.Batch {
 	s.ApplyCut(origin)
-	start := s.Ledgers[receiver].GetReceiveCursor(origin)
-	span := s.Ledgers[origin].GetSpan(origin, start.Offset)
+	start := s.Ledgers[receiver].History.GetReceiveCursor(origin)
+	span := s.Ledgers[origin].History.GetSpan(origin, start.Offset)
 	records, err := stream.ReadRecords(&span, start.Offset, math.MaxInt32)
 	require.NoError(s.T, err)
 	return stream.Batch{Start: start, Records: records}
@@ -75,10 +75,10 @@ func (s *Scenario) replicatePostings(origin, receiver int) {
 // ApplyCut applies a cut that covers the postings of region, and every marker that it has received.
 func (s *Scenario) ApplyCut(region int) {
 	state := s.Ledgers[region]
-	next := *state.GetCut()
+	next := *state.History.GetCut()
 	next.Number++
 	for origin := range s.Ledgers {
-		next.Vector[origin] = state.GetMarker(origin).Vector[origin]
+		next.Vector[origin] = state.History.GetMarker(origin).Vector[origin]
 	}
 	next.Clock = max(s.GetWallTime(), state.GetClock())
 	next.Vector[region] = next.Clock
