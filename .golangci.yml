@@ -19,6 +19,10 @@ linters:
     - usestdlibvars
   exclusions:
     presets: [std-error-handling]
+    rules:
+      # The ledger's tests are external packages only because ledgertest imports the ledger, so they import it without a qualifier.
+      - path: (ledger|rebuild)/.*_test\.go
+        text: dot-imports
 
 formatters:
   enable: [gofmt, goimports]

@@ -16,8 +16,8 @@ import (
 	"woodhaven.example/escrowdb/internal/admin"
 	"woodhaven.example/escrowdb/internal/backup"
 	"woodhaven.example/escrowdb/internal/devcluster"
-	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/provision"
+	"woodhaven.example/escrowdb/internal/rebuild"
 )
 
 type restoreCommand struct {
@@ -169,16 +169,16 @@ func (r *restoreCommand) printReport(report *admin.RestoreReport) {
 		r.Logger.Printf("Warning: %s", warning)
 	}
 	for _, region := range report.Regions {
-		counts := map[ledger.RepairKind]int{}
+		counts := map[rebuild.RepairKind]int{}
 		for _, repair := range region.Repairs {
 			counts[repair.Kind]++
 		}
 		r.Logger.Printf("%s has every write until %s. Later ones may be lost.", region.Region, region.CompleteUntil.Format(time.RFC3339Nano))
-		r.Logger.Printf("  Completed from their other half: %d credits, %d debits", counts[ledger.RepairCredit], counts[ledger.RepairDebit])
+		r.Logger.Printf("  Completed from their other half: %d credits, %d debits", counts[rebuild.RepairCredit], counts[rebuild.RepairDebit])
 		r.Logger.Printf("  Settled once the lost writes are replayed: %d openings, %d holds, %d advances",
-			counts[ledger.RepairOpening], counts[ledger.RepairHold], counts[ledger.RepairAdvance])
+			counts[rebuild.RepairOpening], counts[rebuild.RepairHold], counts[rebuild.RepairAdvance])
 		r.Logger.Printf("  Reserved again once their holds are replayed: %d voided holds, %d released amounts",
-			counts[ledger.RepairVoid], counts[ledger.RepairRelease])
+			counts[rebuild.RepairVoid], counts[rebuild.RepairRelease])
 		for _, period := range region.SummarizedPeriods {
 			r.Logger.Printf("  Shard %d has only summaries of the writes from %s to %s. Replay them, so that their IDs are known again.",
 				period.Shard, period.After.Format(time.RFC3339Nano), period.Until.Format(time.RFC3339Nano))

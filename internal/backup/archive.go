@@ -16,7 +16,8 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
+	"woodhaven.example/escrowdb/internal/restorepoint"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/version"
 )
@@ -39,7 +40,7 @@ type Archive struct {
 	// key is nil unless the archive is encrypted.
 	key []byte
 	// restorePoints is indexed by shard and region. It is nil except in the archive of a Gatherer.
-	restorePoints [][]*ledger.RestorePoint
+	restorePoints [][]*restorepoint.RestorePoint
 }
 
 // Manifest describes an Archive.
@@ -57,7 +58,7 @@ type Manifest struct {
 // ShardManifest describes the streams of one shard.
 type ShardManifest struct {
 	// Streams is indexed by origin.
-	Streams []ledger.StreamSummary `json:"streams"`
+	Streams []history.StreamSummary `json:"streams"`
 	// Term and Index are set in a salvaged archive: those of the replica's last Raft entry.
 	Term  uint64 `json:"term,omitempty"`
 	Index uint64 `json:"index,omitempty"`
@@ -104,7 +105,7 @@ func (a *Archive) loadManifest(cluster *config.Cluster, create bool) error {
 		}
 		a.FormatVersion, a.ClusterID, a.Shards = cluster.GetClusterVersion(), cluster.ID, make([]ShardManifest, cluster.ShardCount)
 		for shard := range a.Shards {
-			a.Shards[shard].Streams = make([]ledger.StreamSummary, len(cluster.Regions))
+			a.Shards[shard].Streams = make([]history.StreamSummary, len(cluster.Regions))
 		}
 		return a.Save()
 	}
@@ -209,7 +210,7 @@ func (a *Archive) Extend(shard, origin int, source Source) (err error) {
 }
 
 // readRecords calls visit with the verified records that follow summary in source, after adding them to summary.
-func readRecords(source Source, summary *ledger.StreamSummary, regionCount int, visit func(records []byte) error) error {
+func readRecords(source Source, summary *history.StreamSummary, regionCount int, visit func(records []byte) error) error {
 	var pending []byte
 	for {
 		data, err := source(summary.End.Offset + uint64(len(pending)))
@@ -265,11 +266,11 @@ func (a *Archive) readChunk(shard, origin int, offset, length uint64) ([]byte, e
 
 // VisitRecords calls visit with consecutive verified records of a stream.
 func (a *Archive) VisitRecords(shard, origin int, visit func(records []byte) error) error {
-	return a.visitRecordsAfter(shard, origin, ledger.StreamSummary{}, visit)
+	return a.visitRecordsAfter(shard, origin, history.StreamSummary{}, visit)
 }
 
 // visitRecordsAfter is VisitRecords for the records after the prefix that summary describes.
-func (a *Archive) visitRecordsAfter(shard, origin int, summary ledger.StreamSummary, visit func(records []byte) error) error {
+func (a *Archive) visitRecordsAfter(shard, origin int, summary history.StreamSummary, visit func(records []byte) error) error {
 	isWhole := summary.End.Offset == 0 && a.restorePoints == nil
 	err := readRecords(a.GetSource(shard, origin), &summary, len(a.Shards[shard].Streams), visit)
 	// The Latest of a restore point omits padding, so only the ends must agree after one.
@@ -309,7 +310,7 @@ func (a *Archive) forEachShard(visit func(shard int) error) error {
 }
 
 // Summaries describes a prefix of each stream, by shard and origin.
-type Summaries map[[2]int]ledger.StreamSummary
+type Summaries map[[2]int]history.StreamSummary
 
 // CopySummaries returns the present ends of the streams.
 func (a *Archive) CopySummaries() Summaries {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/config/configtest"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 )
@@ -102,7 +102,7 @@ func TestOpenRejectsOtherDirectories(t *testing.T) {
 func FuzzReadRecords(f *testing.F) {
 	f.Add(encodeDeposits(1, 2))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var summary ledger.StreamSummary
+		var summary history.StreamSummary
 		if readRecords(newSource(data), &summary, 2, func([]byte) error { return nil }) == nil {
 			require.EqualValues(t, len(data), summary.End.Offset)
 		}

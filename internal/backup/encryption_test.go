@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/credentials"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -37,7 +37,7 @@ func TestEncryptionKeepsStreamsAndFragments(t *testing.T) {
 	require.NoError(t, extendArchive(archive, records))
 	// As if all after the first record were fragments.
 	fragment := Fragment{Start: 1000, End: uint64(len(records))}
-	archive.Shards[0].Streams[0], archive.Shards[0].Fragments = ledger.StreamSummary{}, []Fragment{fragment}
+	archive.Shards[0].Streams[0], archive.Shards[0].Fragments = history.StreamSummary{}, []Fragment{fragment}
 	require.NoError(t, extendArchive(archive, encodeLongStream(0)))
 	require.NoError(t, archive.Encrypt(testKey))
 	require.NoError(t, archive.Close())

@@ -10,8 +10,10 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
+	"woodhaven.example/escrowdb/internal/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
+	"woodhaven.example/escrowdb/internal/rebuild"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -57,7 +59,7 @@ type Gatherer struct {
 
 type gatheredShard struct {
 	// fetched is, by origin, the prefix of the stream that a peer or a restore point has too. The rest is rewritten in each pass.
-	fetched []ledger.StreamSummary
+	fetched []history.StreamSummary
 	// obstacle and warnings are those of the last pass.
 	obstacle string
 	warnings []string
@@ -199,7 +201,7 @@ func (g *Gatherer) mergeSources(shard, origin int) error {
 func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	nearest := copies[0]
 	streams := g.Archive.Shards[nearest.Shard].Streams
-	var net *ledger.Net
+	var net *netchange.Net
 	for _, from := range copies {
 		candidate, err := g.fetchNet(from, streams[from.Origin].End.Offset)
 		if err != nil {
@@ -227,14 +229,14 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 }
 
 // fetchNet returns the net change that stands for the missing history at offset. It is incomplete if there is none.
-func (g *Gatherer) fetchNet(from StreamCopy, offset uint64) (*ledger.Net, error) {
+func (g *Gatherer) fetchNet(from StreamCopy, offset uint64) (*netchange.Net, error) {
 	var records []byte
 	for {
 		request := from.NewRequest(offset)
 		request.NetChangePosition = new(uint64(len(records)))
 		data, err := g.Peers.ReadChunk(from.Region, request)
 		if records = append(records, data...); len(data) == 0 {
-			net := new(ledger.Net)
+			net := new(netchange.Net)
 			return net, cmp.Or(err, net.Extend(records))
 		}
 	}
@@ -256,13 +258,13 @@ func (g *Gatherer) fetchMarker(from StreamCopy, offset uint64) (cut.Cut, error) 
 }
 
 // buildFiller returns the records from the end of a stream to that of net, which starts within the stream.
-func (a *Archive) buildFiller(shard, origin int, net *ledger.Net, nextCut *cut.Cut) ([]byte, error) {
-	regionCount, openings := len(a.Shards[shard].Streams), ledger.OpeningTable{}
-	gap, err := ledger.NewGap(origin, regionCount, net)
+func (a *Archive) buildFiller(shard, origin int, net *netchange.Net, nextCut *cut.Cut) ([]byte, error) {
+	regionCount, openings := len(a.Shards[shard].Streams), rebuild.OpeningTable{}
+	gap, err := rebuild.NewGap(origin, regionCount, net)
 	for other := 0; err == nil && other < regionCount; other++ {
 		err = a.VisitRecords(shard, other, openings.AddRecords)
 	}
-	overlap := ledger.StreamSummary{End: net.RangeStart}
+	overlap := history.StreamSummary{End: net.RangeStart}
 	if err == nil {
 		err = readRecords(a.GetSource(shard, origin), &overlap, regionCount, gap.RemoveRecords)
 	}

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/rebuild"
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
@@ -40,7 +40,7 @@ func (a *Archive) TrimFrom(backup *Archive) error {
 	}
 	return a.ForEachStream(func(shard, origin int) error {
 		prefix := a.Shards[shard].Streams[origin]
-		trimmer := ledger.StreamTrimmer{Origin: origin, RegionCount: len(a.Shards[shard].Streams), Cut: last, End: prefix.End}
+		trimmer := rebuild.StreamTrimmer{Origin: origin, RegionCount: len(a.Shards[shard].Streams), Cut: last, End: prefix.End}
 		var kept []byte
 		flush := func() error {
 			return a.Extend(shard, origin, func(uint64) (data []byte, _ error) {

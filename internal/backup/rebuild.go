@@ -11,6 +11,9 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
+	"woodhaven.example/escrowdb/internal/ledger/history"
+	"woodhaven.example/escrowdb/internal/rebuild"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/version"
@@ -24,8 +27,8 @@ type RegionReport struct {
 	CompleteUntil time.Time `json:"complete_until"`
 	// ShardsCompleteUntil is, by shard, the time up to which the writes that it decided survive. Later ones are lost,
 	// unless Repairs lists them.
-	ShardsCompleteUntil []time.Time     `json:"shards_complete_until"`
-	Repairs             []ledger.Repair `json:"repairs"`
+	ShardsCompleteUntil []time.Time      `json:"shards_complete_until"`
+	Repairs             []rebuild.Repair `json:"repairs"`
 	// SummarizedPeriods precede CompleteUntil.
 	SummarizedPeriods []SummarizedPeriod `json:"summarized_periods"`
 }
@@ -76,7 +79,7 @@ func (a *Archive) Rebuild(cluster *config.Cluster, region int, resumeTimestamp c
 type builtShard struct {
 	ledger    *ledger.Ledger
 	scheduler storage.InlineScheduler
-	rebuilder ledger.Rebuilder
+	rebuilder rebuild.Rebuilder
 }
 
 // replayShard opens built.ledger at its restore point, if it has one, and replays the later history.
@@ -97,7 +100,7 @@ func (a *Archive) replayShard(built *builtShard, options ledger.Options, enableR
 		err = built.rebuilder.Resume(shard, point)
 	}
 	for step := 1; err == nil && step <= options.RegionCount; step++ {
-		var prefix ledger.StreamSummary
+		var prefix history.StreamSummary
 		origin := (options.Region + step) % options.RegionCount
 		if point != nil {
 			prefix = point.GetStreamSummary(origin)
@@ -113,7 +116,7 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimesta
 	shards []builtShard,
 ) (*RegionReport, []replica.Checkpoint, error) {
 	settings := cluster.Regions[region]
-	rebuilder := &ledger.Rebuilder{
+	rebuilder := &rebuild.Rebuilder{
 		Shards: make([]*ledger.Ledger, len(shards)), Floor: a.GetOldestMarker(region),
 		RegionName: settings.Name, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
 	}
@@ -140,7 +143,7 @@ func (a *Archive) buildShards(cluster *config.Cluster, region int, resumeTimesta
 		return nil, nil, err
 	}
 	// A nil slice would be encoded as null.
-	report.Repairs, report.SummarizedPeriods = append([]ledger.Repair{}, repairs...), []SummarizedPeriod{}
+	report.Repairs, report.SummarizedPeriods = append([]rebuild.Repair{}, repairs...), []SummarizedPeriod{}
 	for _, period := range rebuilder.SummarizedPeriods {
 		report.SummarizedPeriods = append(report.SummarizedPeriods,
 			SummarizedPeriod{Shard: period.Shard, After: convertTimestamp(period.After), Until: convertTimestamp(period.Until)})
@@ -172,7 +175,7 @@ func convertTimestamp(timestamp cut.Timestamp) time.Time { return time.Unix(0, i
 func copyFiles(target, source storage.FS, shard *ledger.Ledger) error {
 	names, err := source.List()
 	for _, name := range names {
-		if index, _, isShardFile := ledger.ParseFileName(name); err == nil && isShardFile && index == shard.GetShard() {
+		if index, _, isShardFile := checkpoint.ParseFileName(name); err == nil && isShardFile && index == shard.GetShard() {
 			var start int64
 			if log := shard.History.FindHistoryLog(name); log != nil {
 				start = log.GetFileStart()

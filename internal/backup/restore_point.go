@@ -10,6 +10,8 @@ import (
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
+	"woodhaven.example/escrowdb/internal/restorepoint"
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
@@ -65,8 +67,8 @@ func newLedgerOptions(cluster *config.Cluster, region, shard int) ledger.Options
 }
 
 // findRestorePoint returns the newest intact restore point of a shard that satisfies isUsable, or nil.
-func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard int, isUsable func(point *ledger.RestorePoint) bool,
-) (*ledger.RestorePoint, error) {
+func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard int, isUsable func(point *restorepoint.RestorePoint) bool,
+) (*restorepoint.RestorePoint, error) {
 	// The loss of a region may have interrupted an upload.
 	dropIncomplete := func(err error) error {
 		if err == nil || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, os.ErrNotExist) {
@@ -76,16 +78,18 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 	}
 	options := newLedgerOptions(cluster, region, shard)
 	options.Archive = r.NewCache(region)
-	var points []*ledger.RestorePoint
+	var points []*restorepoint.RestorePoint
 	for position := range config.ReplicaCount {
-		point, err := ledger.OpenRestorePoint(options, position, cluster.Regions[region].Restore.GetID())
+		point, err := restorepoint.OpenRestorePoint(options, position, cluster.Regions[region].Restore.GetID())
 		if err == nil && point != nil && isUsable(point) {
 			points = append(points, point)
 		} else if err := dropIncomplete(err); err != nil {
 			return nil, err
 		}
 	}
-	slices.SortFunc(points, func(a, b *ledger.RestorePoint) int { return cmp.Compare(b.GetArrivalCount(), a.GetArrivalCount()) })
+	slices.SortFunc(points, func(a, b *restorepoint.RestorePoint) int {
+		return cmp.Compare(b.GetArrivalCount(), a.GetArrivalCount())
+	})
 	for _, point := range points {
 		if err := point.Verify(); err == nil {
 			return point, nil
@@ -100,10 +104,10 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 // number of these. cluster must not record the restore yet.
 func (g *Gatherer) LoadRestorePoints(cluster *config.Cluster, regions []int, read ObjectReader) (count int, err error) {
 	a := g.Archive
-	a.restorePoints = make([][]*ledger.RestorePoint, len(a.Shards))
+	a.restorePoints = make([][]*restorepoint.RestorePoint, len(a.Shards))
 	err = a.forEachShard(func(shard int) (err error) {
-		a.restorePoints[shard] = make([]*ledger.RestorePoint, len(cluster.Regions))
-		isUsable := func(point *ledger.RestorePoint) bool {
+		a.restorePoints[shard] = make([]*restorepoint.RestorePoint, len(cluster.Regions))
+		isUsable := func(point *restorepoint.RestorePoint) bool {
 			return !g.isTrimming() || g.Sources[0].coversRestorePoint(shard, point)
 		}
 		for _, region := range regions {
@@ -125,7 +129,7 @@ func (g *Gatherer) LoadRestorePoints(cluster *config.Cluster, regions []int, rea
 }
 
 // coversRestorePoint reports whether TrimFrom keeps every record that point has.
-func (a *Archive) coversRestorePoint(shard int, point *ledger.RestorePoint) bool {
+func (a *Archive) coversRestorePoint(shard int, point *restorepoint.RestorePoint) bool {
 	for origin, copied := range a.Shards[shard].Streams {
 		summary := point.GetStreamSummary(origin)
 		if summary.End.Offset > copied.End.Offset || summary.Latest > a.Cut.Vector[origin] || !a.Cut.Vector.Covers(&summary.Marker.Vector) {
@@ -136,7 +140,7 @@ func (a *Archive) coversRestorePoint(shard int, point *ledger.RestorePoint) bool
 }
 
 // getRestorePoint returns nil if the shard of region has to be rebuilt from the whole history.
-func (a *Archive) getRestorePoint(shard, region int) *ledger.RestorePoint {
+func (a *Archive) getRestorePoint(shard, region int) *restorepoint.RestorePoint {
 	if a.restorePoints == nil {
 		return nil
 	}
@@ -144,7 +148,7 @@ func (a *Archive) getRestorePoint(shard, region int) *ledger.RestorePoint {
 }
 
 // findPrefix returns the restore point with the longest prefix of a stream, which the archive's own file then lacks.
-func (a *Archive) findPrefix(shard, origin int) (longest *ledger.RestorePoint, prefix ledger.StreamSummary) {
+func (a *Archive) findPrefix(shard, origin int) (longest *restorepoint.RestorePoint, prefix history.StreamSummary) {
 	for region := range a.Shards[shard].Streams {
 		if point := a.getRestorePoint(shard, region); point != nil && point.GetStreamSummary(origin).End.Offset > prefix.End.Offset {
 			longest, prefix = point, point.GetStreamSummary(origin)

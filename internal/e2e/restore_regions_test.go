@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/ids"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
 )
 
 // recordingCluster has the regions us and eu with two shards, and keeps the clients' record.
@@ -101,7 +101,7 @@ func TestDevRestoreUsesTheIntactPartOfADisk(t *testing.T) {
 	c.applyFault(t, "kill us-1")
 	c.removeDisks(t, "us-2", "us-3")
 	require.NoError(t, os.Remove(filepath.Join(c.directory, "us-1", "wal.manifest")))
-	require.NoError(t, os.RemoveAll(filepath.Join(c.directory, "us-1", ledger.GetStreamFileName(0, 0))))
+	require.NoError(t, os.RemoveAll(filepath.Join(c.directory, "us-1", history.GetStreamFileName(0, 0))))
 	c.applyRegionFault(t, "start", "eu")
 
 	output, err := newCommand(t, "restore", "us", "--accept-data-loss", "--data-dir", c.directory).CombinedOutput()

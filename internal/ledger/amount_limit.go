@@ -18,7 +18,7 @@ func (l *Ledger) encodeAmountLimit(write *Write, result *Result) []byte {
 	case pb.Reason_insufficient_funds:
 		limit = new(l.Accounts.GetAccount(write.Account)).GetAvailable().Clamp()
 	case pb.Reason_rights_unavailable:
-		limit = max(0, l.Accounts.getLocalShare(write.Account, l.Accounts.getRow(write.Account)).AddAmount(-write.Reserve).Clamp())
+		limit = max(0, l.Accounts.GetLocalShare(write.Account, l.Accounts.GetRow(write.Account)).AddAmount(-write.Reserve).Clamp())
 	case pb.Reason_amount_exceeds_hold, pb.Reason_amount_exceeds_payment:
 		limit = result.Remaining
 	default:

@@ -1,4 +1,4 @@
-package ledger
+package ledger_test
 
 import (
 	"runtime"
@@ -7,6 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/ledger/audit"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -20,19 +24,19 @@ func BenchmarkAudit(b *testing.B) {
 	require.NoError(b, err)
 	defer func() { require.NoError(b, disk.Close()) }()
 	s := &benchmarkShard{b: b, now: uint64(time.Now().UnixNano())}
-	s.Ledger, err = Open(Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: &s.scheduler}, nil, nil)
+	s.Ledger, err = ledger.Open(ledger.Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: &s.scheduler}, nil, nil)
 	require.NoError(b, err)
 	for s.Accounts.CountAccounts() < *benchmarkAccountCount {
 		s.applyPostings(s.newOpening)
 	}
 	timer := &stepTimer{durations: map[string][]time.Duration{}}
 	runAudit := func(task string, hasPostings bool) {
-		audit, postingCount := s.Audits.StartAudit(Snapshot{Cut: s.History.cut.Vector, Floor: s.History.GetArrivalCount()}), uint64(0)
+		shardAudit, postingCount := s.Audits.StartAudit(audit.Snapshot{Cut: s.History.GetCut().Vector, Floor: s.History.GetArrivalCount()}), uint64(0)
 		for result := (*wire.ShardAudit)(nil); result == nil; {
-			for ; hasPostings && 100*float64(postingCount) < audit.GetProgress()*float64(s.Accounts.CountAccounts()); postingCount += postingsPerEntry {
+			for ; hasPostings && 100*float64(postingCount) < shardAudit.GetProgress()*float64(s.Accounts.CountAccounts()); postingCount += postingsPerEntry {
 				s.applyPostings(s.newPayment)
 			}
-			timer.timeStep(task, func() { result, err = audit.RunStep(AuditStepSize) })
+			timer.timeStep(task, func() { result, err = shardAudit.RunStep(audit.AuditStepSize) })
 			require.NoError(b, err)
 		}
 	}
@@ -59,10 +63,12 @@ func BenchmarkAudit(b *testing.B) {
 	}
 }
 
-func sumFirstWords(table *accountTable) (sum uint64) {
-	for _, chunks := range table.rowChunks {
-		for _, words := range chunks {
-			for index := 0; index < len(words); index += table.rowWords {
+func sumFirstWords(table *accounts.Table) (sum uint64) {
+	for owner, count := range table.GetCounts() {
+		for first := 0; first < count; first += accounts.RowsPerChunk {
+			firstRow := table.GetRow(postings.NewAccountKey(owner, first))
+			words := firstRow[:min(accounts.RowsPerChunk, count-first)*len(firstRow)]
+			for index := 0; index < len(words); index += len(firstRow) {
 				sum += words[index]
 			}
 		}

@@ -5,23 +5,24 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
 // prepareCapture is checkWrite for a capture of hold that may take what the hold lacks. It also sets the Progress and the payee.
 // A freeze stops only that excess, since the rest was promised before it.
-func (l *Ledger) prepareCapture(write *Write, hold *Hold, last *postings.Progress) Result {
+func (l *Ledger) prepareCapture(write *Write, hold *lookup.Hold, last *postings.Progress) Result {
 	next := last.GetNextAfterCapture(&write.Posting)
 	if write.IsSplitCapture() {
 		if refusal := l.checkSplitPayees(write, hold); refusal != pb.Reason_none {
 			return Result{Refusal: refusal}
 		}
 	} else {
-		next.PayeeID = hold.getPayeeID()
+		next.PayeeID = hold.GetPayeeID()
 		write.Payees = append(write.Payees[:0], Payee{Shard: ids.GetShard(string(next.PayeeID), l.options.ShardCount), Key: next.PayeeKey})
 	}
 	result := l.checkDrawnAmount(write, next.Drawn)
-	if result.isConfirmed() {
+	if result.IsConfirmed() {
 		result.PayeeID = next.PayeeID
 		l.setProgress(&write.Posting, &next)
 	}
@@ -29,8 +30,8 @@ func (l *Ledger) prepareCapture(write *Write, hold *Hold, last *postings.Progres
 }
 
 // checkSplitPayees returns the reason to refuse the payee list of a capture of hold, if any.
-func (l *Ledger) checkSplitPayees(write *Write, hold *Hold) pb.Reason {
-	holdPayeeID, isListed := hold.getPayeeID(), false
+func (l *Ledger) checkSplitPayees(write *Write, hold *lookup.Hold) pb.Reason {
+	holdPayeeID, isListed := hold.GetPayeeID(), false
 	write.VisitPayees(func(payeeID []byte, _ int64) { isListed = isListed || bytes.Equal(payeeID, holdPayeeID) })
 	switch {
 	case !isListed:

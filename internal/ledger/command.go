@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 
@@ -15,10 +14,8 @@ import (
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/wire"
 )
-
-// ErrInvariant means that committed input contradicts the ledger's state. The replica must stop.
-var ErrInvariant = errors.New("ledger invariant broken")
 
 // A Raft entry is a sequence of commands, each starting with its type. The values are stored.
 const (
@@ -153,12 +150,12 @@ func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.
 // Apply executes the commands of one committed entry. After an error the Ledger must not be used.
 func (l *Ledger) Apply(entry []byte) error {
 	l.results, l.grants = l.results[:0], l.grants[:0]
-	l.Index.startApply()
-	defer l.Index.finishApply()
+	l.Index.StartApply()
+	defer l.Index.FinishApply()
 	for reader := codec.NewReader(entry); reader.HasMore(); {
 		err := l.applyCommand(&reader)
 		if err == nil {
-			err = l.repayAdvances()
+			err = l.RepayAdvances()
 		}
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", l.options.Shard, err)
@@ -193,8 +190,8 @@ func (l *Ledger) applyWrites(reader *codec.Reader) error {
 	err := reader.Err()
 	l.prefetchWrites(l.writeBatch[:count])
 	for index := 0; index < count && err == nil; index++ {
-		if err = l.applyWrite(&l.writeBatch[index]); err == nil && len(l.Restores.advances.changed) > 0 {
-			err = l.repayAdvances()
+		if err = l.applyWrite(&l.writeBatch[index]); err == nil && l.Restores.HasChangedDebtor() {
+			err = l.RepayAdvances()
 		}
 	}
 	return err
@@ -206,9 +203,9 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
 	case commandAgreedTime:
-		l.Holds.expiry.applyAgreedTime(reader.ReadUint64())
+		l.Holds.Expiry.ApplyAgreedTime(reader.ReadUint64())
 	case commandElapsedTime, commandLaggingTime:
-		l.Holds.expiry.applyElapsedTime(reader.ReadUint64(), command == commandLaggingTime, l.clock)
+		l.Holds.Expiry.ApplyElapsedTime(reader.ReadUint64(), command == commandLaggingTime, l.clock)
 	case commandVersion:
 		l.version = max(l.version, version.Number(reader.ReadUvarint(math.MaxUint32)))
 	case commandWrite:
@@ -232,38 +229,38 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
 	case commandReplicate:
 		if origin, batch := l.unpacker.ReadPackedBatch(reader, l.options.RegionCount); reader.Err() == nil {
-			return l.History.receivePostings(origin, batch)
+			return l.History.ReceivePostings(origin, batch)
 		}
 	case commandNet:
 		source := int(reader.ReadUvarint(uint64(l.options.RegionCount - 1)))
 		if origin, batch := readBatch(reader, l.options.RegionCount); reader.Err() == nil {
-			return l.History.receiveNet(origin, source, batch)
+			return l.History.ReceiveNet(origin, source, batch)
 		}
 	case commandBackfill:
 		if origin, batch := readBatch(reader, l.options.RegionCount); reader.Err() == nil {
-			return l.History.receiveBackfill(origin, batch, l.applyRecord)
+			return l.History.ReceiveBackfill(origin, batch, l.ApplyRecord)
 		}
 	case commandPeerOffset:
-		l.History.raisePeerOffset(int(reader.ReadUvarint(uint64(l.options.RegionCount-1))), reader.ReadUvarint(math.MaxUint64))
+		l.History.RaisePeerOffset(int(reader.ReadUvarint(uint64(l.options.RegionCount-1))), reader.ReadUvarint(math.MaxUint64))
 	case commandSeal:
 		if number := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
 			return l.applySeal(number)
 		}
 	case commandCatalog:
 		if objects := reader.ReadBytes(); reader.Err() == nil {
-			return l.History.archive.applyCatalog(objects)
+			return l.History.Archive.ApplyCatalog(objects)
 		}
 	case commandHorizon:
-		l.History.archive.horizon = max(l.History.archive.horizon, int(reader.ReadUvarint(uint64(l.History.archive.countUploaded()))))
+		l.History.Archive.RaiseHorizon(int(reader.ReadUvarint(uint64(l.History.Archive.CountUploaded()))))
 	case commandEvidence:
-		return l.Index.applyEvidence(reader)
+		return l.Index.ApplyEvidence(reader)
 	case commandCut:
 		next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64(), NetEpoch: reader.ReadUvarint(math.MaxUint64)}
 		for origin := range l.options.RegionCount {
 			next.Vector[origin] = reader.ReadUint64()
 		}
 		if reader.Err() == nil {
-			return l.applyCut(&next)
+			return l.ApplyCut(&next)
 		}
 	default:
 		return fmt.Errorf("command type %d is %w", command, version.ErrUnsupported)
@@ -325,7 +322,8 @@ type Result struct {
 	Author []byte
 }
 
-func (r *Result) isConfirmed() bool { return r.Outcome == Decided && r.Refusal == pb.Reason_none }
+// IsConfirmed reports whether the write is decided, and not refused.
+func (r *Result) IsConfirmed() bool { return r.Outcome == Decided && r.Refusal == pb.Reason_none }
 
 // GrantResult answers one grant command. Amount is 0 if there was nothing to grant.
 type GrantResult struct {
@@ -335,3 +333,34 @@ type GrantResult struct {
 
 // GetResults returns the results of the last entry's commands, in order. They are valid until the next Apply.
 func (l *Ledger) GetResults() ([]Result, []GrantResult) { return l.results, l.grants }
+
+// AppendNet appends the command to stage a batch of a net change of origin, which the region source sent.
+func AppendNet(entry []byte, origin, source int, batch stream.Batch) []byte {
+	return appendBatch(binary.AppendUvarint(append(entry, commandNet), uint64(source)), origin, batch)
+}
+
+// AppendBackfill appends the command to receive a batch of the missing history of origin.
+func AppendBackfill(entry []byte, origin int, batch stream.Batch) []byte {
+	return appendBatch(append(entry, commandBackfill), origin, batch)
+}
+
+// AppendPeerOffset appends the command to note that peer has committed this region's stream up to offset.
+func AppendPeerOffset(entry []byte, peer int, offset uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(entry, commandPeerOffset), uint64(peer)), offset)
+}
+
+// AppendSeal appends the command that ends the segment number. It has no effect unless that is the next one.
+func AppendSeal(entry []byte, number int) []byte {
+	return binary.AppendUvarint(append(entry, commandSeal), uint64(number))
+}
+
+// AppendCatalog appends the command that records a verified upload. It has no effect unless that is of the oldest sealed segment.
+func AppendCatalog(entry []byte, objects *wire.SegmentObjects) []byte {
+	return codec.AppendBytes(append(entry, commandCatalog), wire.Marshal(objects))
+}
+
+// AppendHorizon appends the command after which the state machine does not read the first segmentCount segments, which must
+// be in the catalog. Every later write and expiry needs CollectEvidence or AppendDueExpiries with that horizon.
+func AppendHorizon(entry []byte, segmentCount int) []byte {
+	return binary.AppendUvarint(append(entry, commandHorizon), uint64(segmentCount))
+}

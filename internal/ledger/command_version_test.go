@@ -1,4 +1,4 @@
-package ledger
+package ledger_test
 
 import (
 	"encoding/hex"
@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger"
+	. "woodhaven.example/escrowdb/internal/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/version"
@@ -16,9 +18,9 @@ import (
 func TestCommandVersionCoversEveryEnumeration(t *testing.T) {
 	requireVersion := func(isReleased bool, command []byte) {
 		t.Helper()
-		require.Equal(t, isReleased, GetCommandVersion(command) == version.Negotiated, "command %x", command)
+		require.Equal(t, isReleased, ledger.GetCommandVersion(command) == version.Negotiated, "command %x", command)
 	}
-	encodeWrite := func(posting postings.Posting) []byte { return AppendWrite(nil, &Write{Posting: posting}) }
+	encodeWrite := func(posting postings.Posting) []byte { return ledger.AppendWrite(nil, &ledger.Write{Posting: posting}) }
 	for value := uint8(3); value < 64; value++ {
 		requireVersion(value <= 13, []byte{value})
 		requireVersion(value <= 3, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Role: postings.RepairRole(value)}))
@@ -37,31 +39,31 @@ func TestCommandVersionCoversEveryEnumeration(t *testing.T) {
 
 // applyLocalOnlyCommands applies local_only withdrawals of 61, 101 and 60, as 72d9fb2 encodes them, to an account with a local
 // share of 60 and a balance of 100.
-func applyLocalOnlyCommands(t *testing.T, number version.Number) (results []Result, streamEnd stream.Cursor) {
-	c := newTestClusterAtVersion(t, number)
-	c.requireConfirmed(us, newOpening("us.alice", 60, 40))
-	target := c.getReplica(us, "us.alice")
+func applyLocalOnlyCommands(t *testing.T, number version.Number) (results []ledger.Result, streamEnd stream.Cursor) {
+	c := NewClusterAtVersion(t, number)
+	c.RequireConfirmed(US, NewOpening("us.alice", 60, 40))
+	target := c.GetReplica(US, "us.alice")
 	for _, encoded := range []string{
 		"0214016100003d07030875732e616c6963650000", "0214016200006507030875732e616c6963650000", "0214016300003c07030875732e616c6963650000",
 	} {
 		entry, err := hex.DecodeString(encoded)
 		require.NoError(t, err)
-		c.applyEntry(target, entry)
+		c.ApplyEntry(target, entry)
 		entryResults, _ := target.GetResults()
-		results = append(results, Result{Outcome: entryResults[0].Outcome, Refusal: entryResults[0].Refusal})
+		results = append(results, ledger.Result{Outcome: entryResults[0].Outcome, Refusal: entryResults[0].Refusal})
 	}
-	return results, target.History.GetStreamEnd(us)
+	return results, target.History.GetStreamEnd(US)
 }
 
 // The expected values are those of 72d9fb2. A replica that decided otherwise would diverge during an upgrade.
 func TestReleasedLocalOnlyCommandsApplyAsBefore(t *testing.T) {
 	results, streamEnd := applyLocalOnlyCommands(t, 0)
-	refused := Result{Outcome: Decided, Refusal: pb.Reason_rights_unavailable}
-	require.Equal(t, []Result{refused, refused, {Outcome: Decided}}, results)
+	refused := ledger.Result{Outcome: ledger.Decided, Refusal: pb.Reason_rights_unavailable}
+	require.Equal(t, []ledger.Result{refused, refused, {Outcome: ledger.Decided}}, results)
 	require.Equal(t, stream.Cursor{Offset: 114, Hash: 2598540174}, streamEnd)
 }
 
 func TestLeaderDecidesLocalOnlyRefusalsFromVersion4(t *testing.T) {
 	results, _ := applyLocalOnlyCommands(t, version.V4)
-	require.Equal(t, []Result{{Outcome: ShareTooSmall}, {Outcome: ShareTooSmall}, {Outcome: Decided}}, results)
+	require.Equal(t, []ledger.Result{{Outcome: ledger.ShareTooSmall}, {Outcome: ledger.ShareTooSmall}, {Outcome: ledger.Decided}}, results)
 }

@@ -2,185 +2,27 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
-	"fmt"
-	"math"
-	"slices"
 
-	"woodhaven.example/escrowdb/internal/archive"
-	"woodhaven.example/escrowdb/internal/codec"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
-	"woodhaven.example/escrowdb/internal/storage"
-	"woodhaven.example/escrowdb/internal/stream"
 )
-
-// evidence holds the postings below the horizon that a command looks up.
-//
-// The leader collects them by making the command's lookups before it proposes the command. Commands in flight only add history
-// above the horizon, so they cannot make that evidence incomplete (journal/archive.md).
-type evidence struct {
-	items []evidenceItem
-	// isApplying is set during Apply, and isCollecting during a leader's lookups for horizon.
-	isApplying, isCollecting bool
-	horizon                  int
-}
-
-type evidenceItem struct {
-	// Both fields of segmentEntry are 0 for a hold that is read by its offset.
-	segmentEntry
-	postings.Arrival
-	// record is the stream record.
-	record []byte
-}
-
-func (i *evidenceItem) appendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, i.hash), i.link), uint64(i.Previous))
-	return codec.AppendBytes(binary.AppendUvarint(append(buffer, byte(i.Origin)), i.Offset), i.record)
-}
-
-func readEvidenceItem(reader *codec.Reader) evidenceItem {
-	return evidenceItem{
-		segmentEntry{reader.ReadUint64(), reader.ReadUvarint(math.MaxUint64)},
-		postings.Arrival{Previous: postings.Link(reader.ReadUvarint(storage.MaxIndexValue)), Origin: int(reader.ReadUint8()), Offset: reader.ReadUvarint(math.MaxUint64)},
-		reader.ReadBytes(),
-	}
-}
-
-func (e *evidence) appendLinks(links []uint64, key historyKey) []uint64 {
-	for _, item := range e.items {
-		if item.hash == key.Hash && item.link != 0 {
-			links = append(links, item.link)
-		}
-	}
-	return links
-}
-
-func decodeItem(r *postings.Record, item *evidenceItem) error {
-	r.Arrival = item.Arrival
-	return r.DecodeStreamRecord(item.record)
-}
-
-// readCandidate reads one of l.candidates.
-func (x *LookupIndex) readCandidate(candidate uint64, record *postings.Record) error {
-	items := x.archivedItems
-	if x.evidence.isApplying {
-		items = x.evidence.items
-	}
-	if index := slices.IndexFunc(items, func(item evidenceItem) bool { return item.link == candidate }); index >= 0 {
-		return decodeItem(record, &items[index])
-	}
-	return x.history.readRecord(postings.Link(candidate), record)
-}
-
-// readOwnPosting reads the posting at offset in this region's stream, and collects it if it is below the horizon.
-func (x *LookupIndex) readOwnPosting(offset uint64, record *postings.Record) (err error) {
-	items, item := x.retainedHolds.current, evidenceItem{Arrival: postings.Arrival{Origin: x.region, Offset: offset}}
-	if x.evidence.isApplying {
-		items = x.evidence.items
-	}
-	if index := slices.IndexFunc(items, func(other evidenceItem) bool { return other.Origin == item.Origin && other.Offset == offset }); index >= 0 {
-		item.record = items[index].record
-	} else if offset >= x.history.getOwnLength() {
-		return fmt.Errorf("%w: there is no posting at offset %d", ErrInvariant, offset)
-	} else if item.record, err = x.history.readStreamRecord(item.Arrival); err != nil {
-		return err
-	}
-	if x.evidence.isCollecting && offset < x.history.GetOwnStreamEnd(x.evidence.horizon) {
-		x.evidence.items = append(x.evidence.items, item)
-	}
-	return decodeItem(record, &item)
-}
-
-func (s *Store) readStreamRecord(position postings.Arrival) ([]byte, error) {
-	records, err := s.readStreamRecords(position, typicalRecordSize)
-	_, size := stream.SplitRecord(records)
-	return records[:size], err
-}
-
-// loadItems reads the postings at links, which are indexed under hash. It continues after a miss.
-func (x *LookupIndex) loadItems(hash uint64, links []uint64) (items []evidenceItem, missErr error) {
-	for _, target := range links {
-		item := evidenceItem{segmentEntry: segmentEntry{hash, target}}
-		var err error
-		if item.Arrival, err = x.history.readArrival(postings.Link(target)); err == nil {
-			item.record, err = x.history.readStreamRecord(item.Arrival)
-		}
-		if missErr = archive.SelectError(missErr, err); err == nil {
-			items = append(items, item)
-		}
-	}
-	return items, missErr
-}
-
-// collectCandidates adds the local candidates of key that are below the horizon, and the archived ones, unless an earlier lookup has.
-func (x *LookupIndex) collectCandidates(key historyKey) error {
-	if len(x.candidates) == 0 || len(x.evidence.appendLinks(nil, key)) > 0 {
-		return nil
-	}
-	links := x.candidates[:len(x.candidates)-len(x.archivedItems)]
-	for len(links) > 0 && links[0] > x.history.countArchivedArrivals(x.evidence.horizon) {
-		links = links[1:]
-	}
-	items, err := x.loadItems(key.Hash, links)
-	x.evidence.items = append(append(x.evidence.items, items...), x.archivedItems...)
-	return err
-}
-
-// startApply restricts the lookups until finishApply to what every replica finds: the history above the horizon, and the evidence.
-func (x *LookupIndex) startApply() { x.evidence.isApplying = true }
-
-// finishApply discards the evidence of the entry.
-func (x *LookupIndex) finishApply() { x.evidence = evidence{} }
-
-// appendEvidence appends a command of the type command with the postings below horizon that lookUp finds, if there are any.
-func (x *LookupIndex) appendEvidence(entry []byte, command byte, horizon int, lookUp func() error) ([]byte, error) {
-	if horizon == 0 {
-		return entry, nil
-	}
-	x.evidence = evidence{isCollecting: true, horizon: horizon}
-	err := lookUp()
-	items := x.evidence.items
-	if x.evidence = (evidence{}); err != nil || len(items) == 0 {
-		return entry, err
-	}
-	entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, command), uint64(horizon)), uint64(len(items)))
-	for _, item := range items {
-		entry = item.appendTo(entry)
-	}
-	return entry, nil
-}
-
-// applyEvidence replaces the evidence of the commands that follow in the entry.
-func (x *LookupIndex) applyEvidence(reader *codec.Reader) error {
-	if horizon := reader.ReadUvarint(math.MaxUint64); horizon == 0 || horizon != uint64(x.history.archive.horizon) {
-		return fmt.Errorf("%w: evidence is for horizon %d, but the horizon is %d", ErrInvariant, horizon, x.history.archive.horizon)
-	}
-	x.evidence.items = nil
-	for count := reader.ReadUvarint(math.MaxUint32); count > 0 && reader.Err() == nil; count-- {
-		item := readEvidenceItem(reader)
-		if item.Origin >= x.history.countOrigins() {
-			reader.Fail()
-		}
-		x.evidence.items = append(x.evidence.items, item)
-	}
-	return reader.Err()
-}
 
 // CollectEvidence adds to write what AppendWrite must include of the history below horizon, the last one that was proposed. The
 // error may be an archive.Miss.
 func (l *Ledger) CollectEvidence(write *Write, horizon int) (err error) {
-	write.evidence, err = l.Index.appendEvidence(nil, commandEvidence, horizon, func() error { return l.lookUpWrite(write) })
+	write.evidence, err = l.Index.AppendEvidence(nil, commandEvidence, horizon, func() error { return l.lookUpWrite(write) })
 	return err
 }
 
 // lookUpWrite makes every lookup that applyWrite or replayWrite may make for write.
 func (l *Ledger) lookUpWrite(write *Write) error {
-	idHash, region := hashID(write.AccountID), l.options.Region
-	err := l.Index.findCandidates(newPaymentKey(idHash, region, &write.PaymentName))
+	idHash, region := accounts.HashID(write.AccountID), l.options.Region
+	err := l.Index.FindCandidates(lookup.NewPaymentKey(idHash, region, &write.PaymentName))
 	var relatedErr error
 	switch {
 	case write.Kind == postings.KindOpening && write.OpensFrozen:
-		relatedErr = l.Index.findCandidates(newPaymentKey(idHash, region, &openingFreezeName))
+		relatedErr = l.Index.FindCandidates(lookup.NewPaymentKey(idHash, region, &openingFreezeName))
 	case write.Kind == postings.KindHold:
 		relatedErr = l.lookUpHold(write, []byte(write.PaymentName.String()))
 	case write.Kind.FollowsHold():
@@ -196,24 +38,24 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 			freezes = append(freezes, write.Answer.LiftedFreezes...)
 		}
 		for _, freeze := range freezes {
-			relatedErr = cmp.Or(relatedErr, l.Index.findCandidates(newPaymentKey(idHash, freeze.Origin, new(postings.NewName([]byte(freeze.Name))))))
+			relatedErr = cmp.Or(relatedErr, l.Index.FindCandidates(lookup.NewPaymentKey(idHash, freeze.Origin, new(postings.NewName([]byte(freeze.Name))))))
 		}
 	}
 	return cmp.Or(err, relatedErr)
 }
 
 func (l *Ledger) lookUpHold(write *Write, holdName []byte) error {
-	var hold Hold
+	var hold lookup.Hold
 	found, err := l.Index.FindHold(write.AccountID, l.options.Region, holdName, &hold)
 	if write.Answer == nil {
 		return err
 	}
 	if found && err == nil {
-		_, err = l.Index.isVoidedByRestore(&hold)
+		_, err = l.Index.IsVoidedByRestore(&hold)
 	}
 	key, _ := l.Accounts.FindAccount(write.AccountID)
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: key, Detail: postings.AppendVoidDetail(nil, string(holdName), 0)}
-	return cmp.Or(err, l.Index.findCandidates(newExpiryKey(&sibling, l.options.Region)))
+	return cmp.Or(err, l.Index.FindCandidates(lookup.NewExpiryKey(&sibling, l.options.Region)))
 }
 
 func (l *Ledger) lookUpRefunds(refund Write) (err error) {
@@ -221,7 +63,7 @@ func (l *Ledger) lookUpRefunds(refund Write) (err error) {
 	if refund.Account, exists = l.Accounts.FindAccount(refund.AccountID); !exists {
 		return nil
 	}
-	if _, err = l.Index.findLastFollowUp(&refund.Posting, l.options.Region, 0, new(postings.Record)); err == nil && l.Restores.replay != nil {
+	if _, err = l.Index.FindLastFollowUp(&refund.Posting, l.options.Region, 0, new(postings.Record)); err == nil && l.Restores.IsEnabled() {
 		_, err = l.sumRefunds(&refund)
 	}
 	return err

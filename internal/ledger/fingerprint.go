@@ -17,7 +17,7 @@ const fingerprintWindowSize = 512
 // account table. Consecutive rounds take consecutive windows, so that all accounts are covered at a bounded cost per
 // call. Replicas that have applied the same entries return the same values.
 func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
-	counts := l.Accounts.getCounts()
+	counts := l.Accounts.GetCounts()
 	window = uint32(round % uint64(slices.Max(counts[:])/fingerprintWindowSize+1))
 	state := l.buildState()
 	state.TimeMarks = nil

@@ -14,7 +14,7 @@ func newFingerprintLedger(accountCount int) *Ledger {
 	const regionCount = 5
 	l := newLedger(Options{RegionCount: regionCount})
 	for index := range accountCount {
-		l.Accounts.add(index%regionCount, fmt.Appendf(nil, "us.account-%d", index), 1)
+		l.Accounts.Add(index%regionCount, fmt.Appendf(nil, "us.account-%d", index), 1)
 	}
 	return l
 }
@@ -28,12 +28,12 @@ func TestFingerprintsCoverEveryAccount(t *testing.T) {
 	}
 	for _, counter := range []int{0, fingerprintWindowSize - 1, fingerprintWindowSize, windowCount*fingerprintWindowSize - 2} {
 		key := postings.NewAccountKey(4, counter)
-		l.Accounts.setShare(key, l.Accounts.getRow(key), 3, money.NewSum(1))
+		l.Accounts.SetStoredShare(key, l.Accounts.GetRow(key), 3, money.NewSum(1))
 		for round := range uint64(2 * windowCount) {
 			window, hash := l.ComputeFingerprint(round)
 			require.Equal(t, int(window) == counter/fingerprintWindowSize, hash != healthy[window], "counter %d, round %d", counter, round)
 		}
-		l.Accounts.setShare(key, l.Accounts.getRow(key), 3, money.Sum{})
+		l.Accounts.SetStoredShare(key, l.Accounts.GetRow(key), 3, money.Sum{})
 	}
 }
 
@@ -42,15 +42,4 @@ func BenchmarkComputeFingerprint(b *testing.B) {
 	for round := uint64(0); b.Loop(); round++ {
 		l.ComputeFingerprint(round)
 	}
-}
-
-func TestFingerprintIgnoresOffsetBounds(t *testing.T) {
-	const regionCount = 3
-	l := newLedger(Options{RegionCount: regionCount})
-	oldState := l.EncodeState()
-	_, expected := l.ComputeFingerprint(0)
-	l.History.origins[1].offsetBounds[2].offset = 100
-	_, actual := l.ComputeFingerprint(0)
-	require.Equal(t, expected, actual)
-	require.NotEqual(t, oldState, l.EncodeState())
 }

@@ -1,101 +1,28 @@
 package ledger
 
 import (
-	"cmp"
-	"fmt"
-
-	"github.com/google/btree"
-
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
-	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/version"
 )
-
-// openHoldsDegree puts 63 to 127 holds in a node, so the garbage collector sees few pointers.
-const openHoldsDegree = 64
-
-func newOpenHolds() *btree.BTreeG[postings.OpenHold] {
-	return btree.NewG(openHoldsDegree, func(a, b postings.OpenHold) bool {
-		return a.Deadline < b.Deadline || (a.Deadline == b.Deadline && a.Offset < b.Offset)
-	})
-}
-
-// CountOpenHolds returns the number of this region's open holds.
-func (s *Schedule) CountOpenHolds() int { return s.openHolds.Len() }
-
-// Hold is a confirmed hold, and the posting that last changed it.
-type Hold struct {
-	postings.Record
-	// Last is the hold itself if it has no follow-up.
-	Last postings.Record
-}
-
-// GetAmount returns the hold's total after its adjustments.
-func (h *Hold) GetAmount() int64 { return cmp.Or(h.Last.GetProgress().Totals.Amount, h.Amount) }
-
-// GetCaptured returns the sum of the hold's captures, up to math.MaxInt64.
-func (h *Hold) GetCaptured() int64 {
-	last := h.Last.GetProgress()
-	return money.AddSaturating(max(0, h.GetAmount()-last.Remaining-last.Released-last.Totals.EarlierReleased), last.Totals.Excess)
-}
-
-// GetState returns whether the hold is open, or what closed it. See also IsHoldStateUnknown.
-func (h *Hold) GetState() pb.HoldState {
-	switch last := h.Last.GetProgress(); {
-	case last.Remaining > 0:
-		return pb.HoldState_open
-	case h.Last.Kind == postings.KindVoid:
-		return pb.HoldState_voided
-	case h.Last.Kind == postings.KindExpiry || (h.Last.Kind == postings.KindAdjustment && last.Totals.EarlierReleased > 0):
-		return pb.HoldState_expired
-	default:
-		return pb.HoldState_captured
-	}
-}
-
-func (h *Hold) getPayeeID() (payeeID []byte) {
-	h.VisitPayees(func(accountID []byte, _ int64) { payeeID = accountID })
-	return payeeID
-}
-
-// FindHold reads into hold the confirmed hold that origin made under the given name on an account.
-func (x *LookupIndex) FindHold(accountID []byte, origin int, holdName []byte, hold *Hold) (bool, error) {
-	x.selectRetainedHold(accountID, origin, holdName)
-	defer x.deselectRetainedHold()
-	found, err := x.FindPayment(accountID, origin, holdName, &hold.Record)
-	if !found || hold.Kind != postings.KindHold || hold.IsRefused() {
-		return false, err
-	}
-	return true, x.loadLastChange(hold)
-}
-
-func (x *LookupIndex) loadLastChange(hold *Hold) error {
-	var detail [1 + ids.MaxNameLength]byte
-	sibling := postings.Posting{Kind: postings.KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName.String())}
-	if hold.Last = hold.Record; hold.Role == postings.RoleRecorded {
-		return nil // The restore has released it, whatever its surviving follow-ups say.
-	}
-	// After a restore, a part of a hold can be newer than its captures.
-	_, err := x.findLastFollowUp(&sibling, hold.Origin, hold.GetSequence(), &hold.Last)
-	return err
-}
 
 // prepareHold is checkWrite for a hold. It also sets the hold's Progress.
 func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 	result := l.checkWrite(write, write.Account, exists)
-	if result.isConfirmed() {
+	if result.IsConfirmed() {
 		open := l.newOpenHold(write)
 		l.setProgress(&write.Posting, &postings.Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
-		l.Holds.expiry.observeHold(open)
+		l.Holds.Expiry.ObserveHold(open)
 	}
 	return result
 }
 
 // prepareSettlement is checkWrite for an adjustment, capture or void. It also sets the write's Progress and payee.
 func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
-	var hold Hold
+	var hold lookup.Hold
 	found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 	options, _ := write.GetHoldOptions()
 	switch {
@@ -107,13 +34,13 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	// The refusal hold_expired promises that the money is available again.
 	expired, err := l.expireIfDue(&hold)
 	if expired && err == nil {
-		err = l.Index.loadLastChange(&hold)
+		err = l.Index.LoadLastChange(&hold)
 	}
 	last := hold.Last.GetProgress()
 	switch {
 	case err != nil:
 		return Result{}, err
-	case options&postings.AllowExcess != 0 && !l.Index.isEnded(&hold):
+	case options&postings.AllowExcess != 0 && !l.Index.IsEnded(&hold):
 		return l.prepareCapture(write, &hold, &last), nil
 	case last.Remaining == 0 && hold.GetState() == pb.HoldState_expired:
 		return Result{Refusal: pb.Reason_hold_expired}, nil
@@ -130,35 +57,8 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	return Result{}, nil
 }
 
-// isEnded reports whether a void or a final capture has closed hold, or may have. Any other hold accepts a capture with AllowExcess.
-func (x *LookupIndex) isEnded(hold *Hold) bool {
-	last := &hold.Last
-	return last.GetProgress().Remaining == 0 &&
-		(last.Kind == postings.KindHold || last.Kind == postings.KindVoid || (last.Kind == postings.KindCapture && !last.KeepsHoldOpen()) || x.IsHoldStateUnknown(hold))
-}
-
-// readOwnHold returns the hold at offset in this region's stream. If an adjustment is there, the Record is that adjustment under
-// the hold's name, so an expiry needs no lookup of the hold, which a summary may hide.
-func (x *LookupIndex) readOwnHold(offset uint64) (hold Hold, err error) {
-	if !x.evidence.isApplying {
-		x.retainedHolds.current = decodeRetainedHold(x.retainedHolds.findByOffset(offset))
-		defer x.deselectRetainedHold()
-	}
-	if err := x.readOwnPosting(offset, &hold.Record); err != nil {
-		return hold, err
-	}
-	if (hold.Kind != postings.KindHold && hold.Kind != postings.KindAdjustment) || hold.IsRefused() {
-		return hold, fmt.Errorf("%w: there is no hold at offset %d", ErrInvariant, offset)
-	}
-	if hold.Kind == postings.KindAdjustment {
-		hold.PaymentName = postings.NewName(hold.GetRelatedName())
-	}
-	err = x.loadLastChange(&hold)
-	return hold, err
-}
-
 func (l *Ledger) applyExpire(offset uint64) error {
-	hold, err := l.Index.readOwnHold(offset)
+	hold, err := l.Index.ReadOwnHold(offset)
 	if err == nil {
 		_, err = l.expireIfDue(&hold)
 	}
@@ -166,16 +66,16 @@ func (l *Ledger) applyExpire(offset uint64) error {
 }
 
 // expireIfDue releases a hold of this region that is open at or after its deadline, and reports whether it did.
-func (l *Ledger) expireIfDue(hold *Hold) (bool, error) {
+func (l *Ledger) expireIfDue(hold *lookup.Hold) (bool, error) {
 	progress := hold.Last.GetProgress()
-	if progress.Remaining == 0 || l.Holds.expiry.getTime(l.clock) < l.Holds.expiry.getDeadline(progress.Hold) {
+	if progress.Remaining == 0 || l.Holds.Expiry.GetTime(l.clock) < l.Holds.Expiry.GetDeadline(progress.Hold) {
 		return false, nil
 	}
 	return true, l.expireHold(hold)
 }
 
 // expireHold releases an open hold of this region.
-func (l *Ledger) expireHold(hold *Hold) error {
+func (l *Ledger) expireHold(hold *lookup.Hold) error {
 	l.clock++
 	progress := hold.Last.GetProgress()
 	var detail [1 + ids.MaxNameLength]byte
@@ -183,5 +83,66 @@ func (l *Ledger) expireHold(hold *Hold) error {
 	expiry.Detail = codec.AppendBytes(detail[:0], hold.PaymentName.String())
 	next := progress.GetNext(0, false)
 	l.setProgress(&expiry, &next)
-	return l.appendPosting(&expiry)
+	return l.AppendPosting(&expiry)
+}
+
+// setProgress stores progress in posting, where it is valid until the next call.
+func (l *Ledger) setProgress(posting *postings.Posting, progress *postings.Progress) {
+	progress.HasAgreedDate = (posting.Kind == postings.KindHold || posting.Kind == postings.KindAdjustment) && l.version >= version.V4 && !l.Holds.Expiry.MayLag
+	l.derivedBuffer = progress.AppendTo(l.derivedBuffer[:0])
+	posting.Derived = l.derivedBuffer
+}
+
+// prepareAdjustment is checkWrite for an adjustment of hold, which is open unless write is a replay. It also sets the Progress.
+//
+// An adjustment that sets a deadline takes over the hold's entry in holds.Schedule, under its own offset. So the deadline is
+// postponed by the clock's error at the adjustment, not by that at the hold.
+func (l *Ledger) prepareAdjustment(write *Write, hold *lookup.Hold) Result {
+	last, captured := hold.Last.GetProgress(), hold.GetCaptured()
+	isReplay, confirmedTime := write.Answer != nil, l.clock+1
+	if isReplay {
+		confirmedTime = write.Answer.Timestamp
+	} else if write.Amount < captured {
+		return Result{Refusal: pb.Reason_amount_below_captured}
+	}
+	next := last.GetNext(0, true)
+	totals := &next.Totals
+	if !isReplay || confirmedTime > totals.AmountTime {
+		totals.Amount, totals.AmountTime = write.Amount, confirmedTime
+	}
+	setsDeadline := write.GetHoldTimeout() != 0 && (!isReplay || confirmedTime > totals.DeadlineTime)
+	// After a restore, the hold may have expired for lack of a lost adjustment, and later captures may precede this replay.
+	totals.Excess, next.Remaining = max(0, captured-totals.Amount), max(0, totals.Amount-captured)
+	if totals.EarlierReleased > 0 && !setsDeadline {
+		totals.EarlierReleased, next.Remaining = next.Remaining, 0
+	} else {
+		totals.EarlierReleased = 0
+	}
+	next.Drawn = next.Remaining - last.Remaining
+	result := l.checkDrawnAmount(write, next.Drawn)
+	if !result.IsConfirmed() {
+		return result
+	}
+	if setsDeadline || (last.Remaining == 0 && next.Remaining > 0) {
+		if next.Replaced, next.Hold = last.Hold, l.newOpenHold(write); setsDeadline {
+			totals.DeadlineTime = confirmedTime
+		} else {
+			next.Hold.Deadline = max(l.clock+1, l.Holds.Expiry.GetDeadline(last.Hold))
+		}
+		l.Holds.Expiry.ObserveHold(next.Hold)
+	}
+	l.setProgress(&write.Posting, &next)
+	return result
+}
+
+// checkDrawnAmount is checkWrite for the part of an adjustment or capture that the share must fund, which may be 0 or negative.
+func (l *Ledger) checkDrawnAmount(write *Write, drawn int64) Result {
+	if drawn <= 0 {
+		return Result{}
+	}
+	debit := *write
+	debit.Amount, debit.Payees = drawn, nil
+	result := l.checkWrite(&debit, write.Account, true)
+	result.PaidAmount = write.Amount - drawn
+	return result
 }

@@ -1,4 +1,4 @@
-package ledger
+package ledger_test
 
 import (
 	"fmt"
@@ -9,102 +9,106 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
+	. "woodhaven.example/escrowdb/internal/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 )
 
 func TestHeldMoneyCannotBeSpentOrGranted(t *testing.T) {
-	c := newFundedCluster(t)
-	c.requireConfirmed(us, newHold(alice, "h", shop, 90))
-	c.grantRights(us, alice, 100)
-	c.replicate()
-	c.requireBalance(eu, alice, 150, 90)
-	require.EqualValues(t, 60, c.getAccount(eu, alice).Shares[eu].Clamp())
-	debit := newTransfer(alice, "p", bob, 61)
+	c := NewFundedCluster(t)
+	c.RequireConfirmed(US, NewHold(Alice, "h", Shop, 90))
+	c.GrantRights(US, Alice, 100)
+	c.Replicate()
+	c.RequireBalance(EU, Alice, 150, 90)
+	require.EqualValues(t, 60, c.GetAccount(EU, Alice).Shares[EU].Clamp())
+	debit := NewTransfer(Alice, "p", Bob, 61)
 	debit.Refusal = pb.Reason_insufficient_funds
-	c.requireOutcome(eu, debit, pb.Reason_insufficient_funds)
+	c.RequireOutcome(EU, debit, pb.Reason_insufficient_funds)
 }
 
 func TestCapturesInParts(t *testing.T) {
-	c := newFundedCluster(t)
-	c.requireConfirmed(us, newHold(alice, "h", shop, 90))
-	require.Equal(t, shop, string(c.requireOutcome(us, newCapture(alice, "a", "h", 40, true), pb.Reason_none).PayeeID))
-	c.requireBalance(us, alice, 110, 50)
-	c.requireOutcome(us, newCapture(alice, "b", "h", 51, true), pb.Reason_amount_exceeds_hold)
-	c.requireConfirmed(us, newCapture(alice, "c", "h", 20, false))
-	c.requireOutcome(us, newCapture(alice, "d", "h", 1, false), pb.Reason_hold_closed)
-	c.requireOutcome(us, newVoid(alice, "e", "h"), pb.Reason_hold_closed)
-	c.replicate()
-	c.requireBalance(eu, alice, 90, 0)
-	c.requireBalance(eu, shop, 60, 0)
-	require.Zero(t, c.getReplica(us, alice).Holds.CountOpenHolds())
+	c := NewFundedCluster(t)
+	c.RequireConfirmed(US, NewHold(Alice, "h", Shop, 90))
+	require.Equal(t, Shop, string(c.RequireOutcome(US, NewCapture(Alice, "a", "h", 40, true), pb.Reason_none).PayeeID))
+	c.RequireBalance(US, Alice, 110, 50)
+	c.RequireOutcome(US, NewCapture(Alice, "b", "h", 51, true), pb.Reason_amount_exceeds_hold)
+	c.RequireConfirmed(US, NewCapture(Alice, "c", "h", 20, false))
+	c.RequireOutcome(US, NewCapture(Alice, "d", "h", 1, false), pb.Reason_hold_closed)
+	c.RequireOutcome(US, NewVoid(Alice, "e", "h"), pb.Reason_hold_closed)
+	c.Replicate()
+	c.RequireBalance(EU, Alice, 90, 0)
+	c.RequireBalance(EU, Shop, 60, 0)
+	require.Zero(t, c.GetReplica(US, Alice).Holds.CountOpenHolds())
 
-	var hold Hold
-	found, err := c.getReplica(eu, alice).Index.FindHold([]byte(alice), us, []byte("h"), &hold)
+	var hold lookup.Hold
+	found, err := c.GetReplica(EU, Alice).Index.FindHold([]byte(Alice), US, []byte("h"), &hold)
 	require.NoError(t, err)
 	require.True(t, found)
 	require.EqualValues(t, 30, hold.Last.GetProgress().Released)
 }
 
 func TestOnlyAConfirmedHoldCanBeCaptured(t *testing.T) {
-	c := newFundedCluster(t)
-	refused := newHold(alice, "refused", shop, 101)
+	c := NewFundedCluster(t)
+	refused := NewHold(Alice, "refused", Shop, 101)
 	refused.LocalOnly = true
-	c.requireOutcome(us, refused, pb.Reason_rights_unavailable)
-	c.requireConfirmed(us, newTransfer(alice, "transfer", shop, 1), newHold(alice, "h", shop, 1))
-	c.replicate()
+	c.RequireOutcome(US, refused, pb.Reason_rights_unavailable)
+	c.RequireConfirmed(US, NewTransfer(Alice, "transfer", Shop, 1), NewHold(Alice, "h", Shop, 1))
+	c.Replicate()
 	for _, holdName := range []string{"refused", "transfer", "absent"} {
-		c.requireOutcome(us, newCapture(alice, "c-"+holdName, holdName, 1, false), pb.Reason_hold_not_found)
+		c.RequireOutcome(US, NewCapture(Alice, "c-"+holdName, holdName, 1, false), pb.Reason_hold_not_found)
 	}
-	c.requireOutcome(eu, newVoid(alice, "v", "h"), pb.Reason_hold_not_found)
-	c.requireOutcome(us, newVoid("us.absent", "v", "h"), pb.Reason_hold_not_found)
+	c.RequireOutcome(EU, NewVoid(Alice, "v", "h"), pb.Reason_hold_not_found)
+	c.RequireOutcome(US, NewVoid("us.absent", "v", "h"), pb.Reason_hold_not_found)
 }
 
 func TestExpiryRacesWithCaptures(t *testing.T) {
-	c := newFundedCluster(t)
-	c.requireConfirmed(us, newHold(alice, "early", shop, 30), newHold(alice, "late", shop, 40), newCapture(alice, "a", "late", 5, true))
-	target := c.getReplica(us, alice)
-	expiries := c.appendDueExpiries(target, nil, c.now+cut.Timestamp(testHoldTimeout), 10)
-	c.applyEntry(target, expiries)
-	c.requireBalance(us, alice, 145, 65)
+	c := NewFundedCluster(t)
+	c.RequireConfirmed(US, NewHold(Alice, "early", Shop, 30), NewHold(Alice, "late", Shop, 40), NewCapture(Alice, "a", "late", 5, true))
+	target := c.GetReplica(US, Alice)
+	expiries := c.AppendDueExpiries(target, nil, c.Now+cut.Timestamp(HoldTimeout), 10)
+	c.ApplyEntry(target, expiries)
+	c.RequireBalance(US, Alice, 145, 65)
 
-	c.requireConfirmed(us, newCapture(alice, "b", "early", 30, false))
-	c.now += cut.Timestamp(testHoldTimeout)
-	c.requireOutcome(us, newCapture(alice, "c", "late", 5, true), pb.Reason_hold_expired)
-	c.requireBalance(us, alice, 115, 0)
-	c.applyEntry(target, expiries)
-	c.requireOutcome(us, newVoid(alice, "d", "late"), pb.Reason_hold_expired)
-	c.requireOutcome(us, newVoid(alice, "e", "early"), pb.Reason_hold_closed)
-	c.requireBalance(us, alice, 115, 0)
+	c.RequireConfirmed(US, NewCapture(Alice, "b", "early", 30, false))
+	c.Now += cut.Timestamp(HoldTimeout)
+	c.RequireOutcome(US, NewCapture(Alice, "c", "late", 5, true), pb.Reason_hold_expired)
+	c.RequireBalance(US, Alice, 115, 0)
+	c.ApplyEntry(target, expiries)
+	c.RequireOutcome(US, NewVoid(Alice, "d", "late"), pb.Reason_hold_expired)
+	c.RequireOutcome(US, NewVoid(Alice, "e", "early"), pb.Reason_hold_closed)
+	c.RequireBalance(US, Alice, 115, 0)
 }
 
 func TestManyHoldsSurviveAFuzzyImageAndExpireInBatches(t *testing.T) {
-	const holdCount, batchSize = 3*accountsPerStep + 10, 1000
-	c := newFundedCluster(t)
-	c.requireConfirmed(us, newWrite(postings.KindDeposit, bob, "d", holdCount, nil))
-	holds := make([]Write, holdCount)
+	const holdCount, batchSize = 3*checkpoint.AccountsPerStep + 10, 1000
+	c := NewFundedCluster(t)
+	c.RequireConfirmed(US, NewWrite(postings.KindDeposit, Bob, "d", holdCount, nil))
+	holds := make([]ledger.Write, holdCount)
 	for index := range holds {
-		holds[index] = newHold(bob, fmt.Sprint(index), shop, 1)
+		holds[index] = NewHold(Bob, fmt.Sprint(index), Shop, 1)
 	}
-	c.applyWrites(us, holds...)
-	target := c.getReplica(us, bob)
+	c.ApplyWrites(US, holds...)
+	target := c.GetReplica(US, Bob)
 	require.NoError(t, target.Files.RunBackgroundWork())
 	// The image has copied the first hold, and not yet the last.
-	c.requireConfirmed(us, newVoid(bob, "a", "0"), newVoid(bob, "b", fmt.Sprint(holdCount-1)), newHold(bob, "new", shop, 1))
-	for target.Files.images.current == nil {
+	c.RequireConfirmed(US, NewVoid(Bob, "a", "0"), NewVoid(Bob, "b", fmt.Sprint(holdCount-1)), NewHold(Bob, "new", Shop, 1))
+	for target.Files.GetImage() == nil {
 		require.NoError(t, target.Files.RunBackgroundWork())
-		require.NoError(t, target.scheduler.RunAll())
+		require.NoError(t, target.Scheduler.RunAll())
 	}
-	c.restartReplica(us, target.options.Shard)
+	c.RestartReplica(US, target.Options.Shard)
 
-	target, c.now = c.getReplica(us, bob), c.now+cut.Timestamp(testHoldTimeout)
+	target, c.Now = c.GetReplica(US, Bob), c.Now+cut.Timestamp(HoldTimeout)
 	for remaining := holdCount - 1; remaining > 0; remaining -= batchSize {
 		require.Equal(t, remaining, target.Holds.CountOpenHolds())
-		c.requireBalance(us, bob, holdCount, int64(remaining))
-		c.expireHolds(us, batchSize)
+		c.RequireBalance(US, Bob, holdCount, int64(remaining))
+		c.ExpireHolds(US, batchSize)
 	}
-	require.False(t, target.HasDueHold(c.now))
-	c.requireBalance(us, bob, holdCount, 0)
+	require.False(t, target.HasDueHold(c.Now))
+	c.RequireBalance(US, Bob, holdCount, 0)
 }
 
 // BenchmarkExpireHolds opens a million holds with one deadline, and times their expiry in the leader's batch size.
@@ -112,23 +116,23 @@ func BenchmarkExpireHolds(b *testing.B) {
 	const holdCount, batchSize = 1_000_000, 512
 	for b.Loop() {
 		b.StopTimer()
-		c := newTestCluster(b)
-		shard := c.getReplica(us, bob).options.Shard
-		target := openTestReplica(b, Options{RegionCount: testRegionCount, Shard: shard, ShardCount: testShardCount}, memfs.New(), nil, nil)
-		c.replicas[us][shard] = target
-		c.requireConfirmed(us, newOpening(bob, holdCount), newOpening(shop))
-		for batch := range slices.Chunk(make([]Write, holdCount), batchSize) {
+		c := NewCluster(b)
+		shard := c.GetReplica(US, Bob).Options.Shard
+		target := OpenReplica(b, ledger.Options{RegionCount: RegionCount, Shard: shard, ShardCount: ShardCount}, memfs.New(), nil, nil)
+		c.Replicas[US][shard] = target
+		c.RequireConfirmed(US, NewOpening(Bob, holdCount), NewOpening(Shop))
+		for batch := range slices.Chunk(make([]ledger.Write, holdCount), batchSize) {
 			for index := range batch {
-				batch[index] = newHold(bob, fmt.Sprint(target.Holds.CountOpenHolds()+index), shop, 1)
+				batch[index] = NewHold(Bob, fmt.Sprint(target.Holds.CountOpenHolds()+index), Shop, 1)
 			}
-			c.applyWrites(us, batch...)
-			require.NoError(b, target.scheduler.RunAll())
+			c.ApplyWrites(US, batch...)
+			require.NoError(b, target.Scheduler.RunAll())
 		}
-		c.now += cut.Timestamp(2 * testHoldTimeout)
+		c.Now += cut.Timestamp(2 * HoldTimeout)
 		b.StartTimer()
 		for target.Holds.CountOpenHolds() > 0 {
-			c.expireHolds(us, batchSize)
-			require.NoError(b, target.scheduler.RunAll())
+			c.ExpireHolds(US, batchSize)
+			require.NoError(b, target.Scheduler.RunAll())
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*holdCount), "ns/hold")

@@ -16,7 +16,7 @@ func (l *Ledger) prepareMissingVoid(write *Write, exists bool) (Result, error) {
 		return Result{}, err
 	}
 	l.clock++
-	return Result{}, l.appendPosting(&postings.Posting{
+	return Result{}, l.AppendPosting(&postings.Posting{
 		Kind: postings.KindHold, Refusal: pb.Reason_hold_closed, Timestamp: l.clock, PaymentName: postings.NewName(write.GetRelatedName()), AccountID: write.AccountID,
 	})
 }

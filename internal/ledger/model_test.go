@@ -1,4 +1,4 @@
-package ledger
+package ledger_test
 
 import (
 	"fmt"
@@ -11,12 +11,16 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/ledger/audit"
+	. "woodhaven.example/escrowdb/internal/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
 
 type modelAccount struct {
-	shares [testRegionCount]int64
+	shares [RegionCount]int64
 	held   int64
 	// freezeSteps holds the steps that made the freezes that are not lifted.
 	freezeSteps []int
@@ -34,19 +38,19 @@ type modelPayment struct {
 
 type modelRetry struct {
 	region int
-	write  Write
-	result Result
+	write  ledger.Write
+	result ledger.Result
 }
 
 // model predicts every outcome and balance with maps. views holds what each region has applied, and unsent what it
 // has not sent to the other.
 type model struct {
-	*testCluster
+	*Cluster
 	random          *rand.Rand
 	step            int
 	accountIDs      []string
-	views           [testRegionCount]map[string]modelAccount
-	unsent          [testRegionCount][]func(view map[string]modelAccount)
+	views           [RegionCount]map[string]modelAccount
+	unsent          [RegionCount][]func(view map[string]modelAccount)
 	holds, payments []*modelPayment
 	retries         []modelRetry
 	reasonCounts    map[pb.Reason]int
@@ -75,9 +79,9 @@ func (m *model) addAmounts(region int, accountID string, share, held int64) {
 }
 
 // executeWrite requires the expected outcome, and reports whether that is a confirmation.
-func (m *model) executeWrite(region int, write Write, expected pb.Reason) bool {
+func (m *model) executeWrite(region int, write ledger.Write, expected pb.Reason) bool {
 	write.LocalOnly = true
-	m.retries = append(m.retries, modelRetry{region, write, m.requireOutcome(region, write, expected)})
+	m.retries = append(m.retries, modelRetry{region, write, m.RequireOutcome(region, write, expected)})
 	m.reasonCounts[expected]++
 	return expected == pb.Reason_none
 }
@@ -94,7 +98,7 @@ func (m *model) predictDebit(region int, accountID string, amount int64) pb.Reas
 }
 
 func (m *model) expireIfDue(hold *modelPayment) {
-	if hold.remaining > 0 && hold.deadline <= m.now {
+	if hold.remaining > 0 && hold.deadline <= m.Now {
 		m.addAmounts(hold.region, hold.payerID, hold.remaining, -hold.remaining)
 		hold.remaining, hold.isExpired = 0, true
 	}
@@ -102,9 +106,9 @@ func (m *model) expireIfDue(hold *modelPayment) {
 
 func (m *model) settleHold(hold *modelPayment, name string, amount int64) {
 	keepOpen := m.random.IntN(3) > 0
-	write, expected := newCapture(hold.payerID, name, hold.name, amount, keepOpen), pb.Reason_none
+	write, expected := NewCapture(hold.payerID, name, hold.name, amount, keepOpen), pb.Reason_none
 	if m.random.IntN(5) == 0 {
-		write, amount, keepOpen = newVoid(hold.payerID, name, hold.name), 0, false
+		write, amount, keepOpen = NewVoid(hold.payerID, name, hold.name), 0, false
 	}
 	switch m.expireIfDue(hold); {
 	case hold.isExpired:
@@ -133,7 +137,7 @@ func (m *model) refundPayment(original *modelPayment, name string, amount int64)
 	if amount > original.remaining {
 		expected = pb.Reason_amount_exceeds_payment
 	}
-	if m.executeWrite(original.region, newRefund(original.payeeID, name, original.payerID, original.name, original.amount, amount), expected) {
+	if m.executeWrite(original.region, NewRefund(original.payeeID, name, original.payerID, original.name, original.amount, amount), expected) {
 		original.remaining -= amount
 		m.addAmounts(original.region, original.payeeID, -amount, 0)
 		m.addAmounts(original.region, original.payerID, amount, 0)
@@ -141,29 +145,29 @@ func (m *model) refundPayment(original *modelPayment, name string, amount int64)
 }
 
 func (m *model) runWriteStep() {
-	region, name, amount := m.random.IntN(testRegionCount), fmt.Sprint("p", m.step), 1+m.random.Int64N(40)
+	region, name, amount := m.random.IntN(RegionCount), fmt.Sprint("p", m.step), 1+m.random.Int64N(40)
 	order := m.random.Perm(len(m.accountIDs))
 	payment := &modelPayment{region, name, m.accountIDs[order[0]], m.accountIDs[order[1]], amount, amount, 0, false}
 	payerID, debitOutcome := payment.payerID, m.predictDebit(region, payment.payerID, amount)
 	switch draw := m.random.IntN(100); {
 	case draw < 10:
-		m.executeWrite(region, newWrite(postings.KindDeposit, payerID, name, amount, nil), pb.Reason_none)
+		m.executeWrite(region, NewWrite(postings.KindDeposit, payerID, name, amount, nil), pb.Reason_none)
 		m.addAmounts(region, payerID, amount, 0)
 	case draw < 15:
-		if m.executeWrite(region, newWrite(postings.KindWithdrawal, payerID, name, amount, nil), debitOutcome) {
+		if m.executeWrite(region, NewWrite(postings.KindWithdrawal, payerID, name, amount, nil), debitOutcome) {
 			m.addAmounts(region, payerID, -amount, 0)
 		}
 	case draw < 30:
-		if m.executeWrite(region, newTransfer(payerID, name, payment.payeeID, amount), debitOutcome) {
+		if m.executeWrite(region, NewTransfer(payerID, name, payment.payeeID, amount), debitOutcome) {
 			m.addAmounts(region, payerID, -amount, 0)
 			m.addAmounts(region, payment.payeeID, amount, 0)
 			m.payments = append(m.payments, payment)
 		}
 	case draw < 50:
-		if m.executeWrite(region, newHold(payerID, name, payment.payeeID, amount), debitOutcome) {
+		if m.executeWrite(region, NewHold(payerID, name, payment.payeeID, amount), debitOutcome) {
 			m.addAmounts(region, payerID, -amount, amount)
 			// Time advances in steps that are far larger than the error of this deadline.
-			payment.deadline, m.holds = m.now+cut.Timestamp(testHoldTimeout), append(m.holds, payment)
+			payment.deadline, m.holds = m.Now+cut.Timestamp(HoldTimeout), append(m.holds, payment)
 		}
 	case draw < 72 && len(m.holds) > 0:
 		m.settleHold(drawElement(m.random, m.holds), name, 1+amount/4)
@@ -175,7 +179,7 @@ func (m *model) runWriteStep() {
 		if kind == postings.KindUnfreeze && len(observed) > 1 {
 			observed, expected = nil, pb.Reason_freeze_id_required
 		}
-		m.executeWrite(region, newWrite(kind, payerID, name, 0, nil), expected)
+		m.executeWrite(region, NewWrite(kind, payerID, name, 0, nil), expected)
 		m.changeAccount(region, payerID, func(account *modelAccount) {
 			if account.freezeSteps = slices.Clone(account.freezeSteps); kind == postings.KindFreeze {
 				account.freezeSteps = append(account.freezeSteps, step)
@@ -184,7 +188,7 @@ func (m *model) runWriteStep() {
 			}
 		})
 	default:
-		m.grantRights(region, payerID, amount)
+		m.GrantRights(region, payerID, amount)
 		granted := min(amount, m.views[region][payerID].shares[region])
 		m.changeAccount(region, payerID, func(account *modelAccount) {
 			account.shares[region] -= granted
@@ -194,37 +198,37 @@ func (m *model) runWriteStep() {
 }
 
 func (m *model) runOtherStep() {
-	region, shard := m.random.IntN(testRegionCount), m.random.IntN(testShardCount)
+	region, shard := m.random.IntN(RegionCount), m.random.IntN(ShardCount)
 	switch draw := m.random.IntN(100); {
 	case draw < 15:
 		m.replicateModel()
 	case draw < 25:
-		m.now += cut.Timestamp(testHoldTimeout * 3 / 5)
+		m.Now += cut.Timestamp(HoldTimeout * 3 / 5)
 	case draw < 35:
-		m.expireHolds(region, len(m.holds))
+		m.ExpireHolds(region, len(m.holds))
 		for _, hold := range m.holds {
 			if hold.region == region {
 				m.expireIfDue(hold)
 			}
 		}
 	case draw < 45:
-		m.restartReplica(region, shard)
+		m.RestartReplica(region, shard)
 	case draw < 48:
-		m.replaceReplica(region, shard)
+		m.ReplaceReplica(region, shard)
 	case draw < 75:
-		require.NoError(m.t, m.replicas[region][shard].Files.RunBackgroundWork())
+		require.NoError(m.T, m.Replicas[region][shard].Files.RunBackgroundWork())
 		for range m.random.IntN(40) {
-			require.NoError(m.t, m.replicas[region][shard].scheduler.RunRandom(m.random))
+			require.NoError(m.T, m.Replicas[region][shard].Scheduler.RunRandom(m.random))
 		}
 	case len(m.retries) > 0:
 		retry := m.retries[m.random.IntN(len(m.retries))]
-		require.Equal(m.t, retry.result, m.applyWrites(retry.region, retry.write)[0])
+		require.Equal(m.T, retry.result, m.ApplyWrites(retry.region, retry.write)[0])
 	}
 }
 
 func (m *model) replicateModel() {
-	m.replicate()
-	for origin := range testRegionCount {
+	m.Replicate()
+	for origin := range RegionCount {
 		for _, apply := range m.unsent[origin] {
 			apply(m.views[1-origin])
 		}
@@ -232,15 +236,15 @@ func (m *model) replicateModel() {
 	}
 }
 
-func (m *model) requireAccount(expected modelAccount, actual Account) {
-	require.Equal(m.t, []money.Sum{money.NewSum(expected.shares[us]), money.NewSum(expected.shares[eu]), money.NewSum(expected.held)},
-		[]money.Sum{actual.Shares[us], actual.Shares[eu], actual.Held}, "step %d", m.step)
+func (m *model) requireAccount(expected modelAccount, actual accounts.Account) {
+	require.Equal(m.T, []money.Sum{money.NewSum(expected.shares[US]), money.NewSum(expected.shares[EU]), money.NewSum(expected.held)},
+		[]money.Sum{actual.Shares[US], actual.Shares[EU], actual.Held}, "step %d", m.step)
 }
 
 // runRound makes random steps, and checks that they leave the snapshot from before them unchanged.
 func (m *model) runRound(region int) {
-	vector, expectedSnapshot := m.applyCut(region), maps.Clone(m.views[region])
-	expectedAudit := m.auditRegion(region, vector)
+	vector, expectedSnapshot := m.ApplyCut(region), maps.Clone(m.views[region])
+	expectedAudit := m.AuditRegion(region, vector)
 	for range 60 {
 		if m.step++; m.random.IntN(4) == 0 {
 			m.runOtherStep()
@@ -249,17 +253,17 @@ func (m *model) runRound(region int) {
 		}
 		for viewRegion, view := range m.views {
 			for accountID, expected := range view {
-				actual := m.getAccount(viewRegion, accountID)
+				actual := m.GetAccount(viewRegion, accountID)
 				m.requireAccount(expected, actual)
-				require.Equal(m.t, len(expected.freezeSteps) > 0, actual.Frozen, "step %d", m.step)
+				require.Equal(m.T, len(expected.freezeSteps) > 0, actual.Frozen, "step %d", m.step)
 			}
 		}
 	}
-	require.Equal(m.t, expectedAudit, m.auditRegion(region, vector))
+	require.Equal(m.T, expectedAudit, m.AuditRegion(region, vector))
 	for accountID, expected := range expectedSnapshot {
-		actual, exists, err := m.getReplica(region, accountID).Audits.GetAccountAt(m.getKey(region, accountID), &Snapshot{Cut: vector})
-		require.NoError(m.t, err)
-		require.True(m.t, exists)
+		actual, exists, err := m.GetReplica(region, accountID).Audits.GetAccountAt(m.GetKey(region, accountID), &audit.Snapshot{Cut: vector})
+		require.NoError(m.T, err)
+		require.True(m.T, exists)
 		m.requireAccount(expected, actual)
 	}
 }
@@ -269,21 +273,21 @@ func TestLedgerMatchesModel(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &model{
-				testCluster: newTestCluster(t), random: rand.New(rand.NewPCG(seed, 0)), reasonCounts: reasonCounts,
-				views: [testRegionCount]map[string]modelAccount{{}, {}},
+				Cluster: NewCluster(t), random: rand.New(rand.NewPCG(seed, 0)), reasonCounts: reasonCounts,
+				views: [RegionCount]map[string]modelAccount{{}, {}},
 			}
 			for index := range 6 {
 				accountID := fmt.Sprint("account-", index)
 				m.accountIDs = append(m.accountIDs, accountID)
-				m.requireConfirmed(index%testRegionCount, newOpening(accountID, 100, 100))
-				m.changeAccount(index%testRegionCount, accountID, func(account *modelAccount) { account.shares = [2]int64{100, 100} })
+				m.RequireConfirmed(index%RegionCount, NewOpening(accountID, 100, 100))
+				m.changeAccount(index%RegionCount, accountID, func(account *modelAccount) { account.shares = [2]int64{100, 100} })
 			}
 			m.replicateModel()
 			for round := range 15 {
-				m.runRound(round % testRegionCount)
+				m.runRound(round % RegionCount)
 			}
 			m.replicateModel()
-			require.Equal(t, m.auditRegion(us, m.applyCut(us)), m.auditRegion(eu, m.applyCut(eu)))
+			require.Equal(t, m.AuditRegion(US, m.ApplyCut(US)), m.AuditRegion(EU, m.ApplyCut(EU)))
 		})
 	}
 	require.Len(t, reasonCounts, 8, "outcomes reached: %v", reasonCounts)

@@ -37,7 +37,7 @@ func (l *Ledger) notifyObserver(record *postings.Record) {
 	if record.Kind == postings.KindGrant {
 		record.VisitChanges(record.Origin, func(region int, amount, _ int64) {
 			if region == l.options.Region && amount > 0 {
-				l.observer.ObserveGrant(record.Account, l.Accounts.getShare(record.Account, l.Accounts.getRow(record.Account), region).AddAmount(amount).Clamp())
+				l.observer.ObserveGrant(record.Account, l.Accounts.GetStoredShare(record.Account, l.Accounts.GetRow(record.Account), region).AddAmount(amount).Clamp())
 			}
 		})
 	}
@@ -55,9 +55,15 @@ func (l *Ledger) notifyObserver(record *postings.Record) {
 		return
 	}
 	if activity.Change != 0 {
-		account := l.Accounts.getRow(activity.Account)
-		activity.Currency, activity.Share = account.getCurrency(), max(0, l.Accounts.getShare(activity.Account, account, record.Origin).Clamp())
-		activity.HasPlacement = account.hasPlacement()
+		account := l.Accounts.GetRow(activity.Account)
+		activity.Currency, activity.Share = account.GetCurrency(), max(0, l.Accounts.GetStoredShare(activity.Account, account, record.Origin).Clamp())
+		activity.HasPlacement = account.HasPlacement()
 		l.observer.ObserveActivity(activity)
+	}
+}
+
+func (l *Ledger) notifyPlacementChange(key postings.AccountKey) {
+	if l.observer != nil {
+		l.observer.ObservePlacementChange(key)
 	}
 }

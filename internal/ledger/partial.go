@@ -2,65 +2,16 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
-
-// mergeParts replaces record, which is one of several postings that satisfy matches, with the write that they form.
-func (x *LookupIndex) mergeParts(key historyKey, record *postings.Record, matches func() bool) error {
-	var parts []postings.Record
-	_, err := x.findRecord(key, record, func() bool {
-		if matches() {
-			parts = append(parts, *record)
-		}
-		return false
-	})
-	if err != nil {
-		return err
-	}
-	if len(parts) > 1 {
-		parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return part.IsTombstone() })
-	}
-	slices.SortFunc(parts, func(a, b postings.Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-	for _, part := range slices.Backward(parts) {
-		if *record = part; record.Role == postings.RoleCompletion {
-			x.expandCompletion(&record.Posting)
-		}
-		if !record.IsPartial() {
-			return nil
-		}
-	}
-	*record = parts[len(parts)-1]
-	var payees []*pb.Payee
-	record.Amount = 0
-	for index := range parts {
-		payees, record.Amount = append(payees, parts[index].GetPayees()...), record.Amount+parts[index].Amount
-	}
-	if record.Kind == postings.KindDebit {
-		record.Detail = postings.AppendPayeeList(nil, payees)
-	} else if record.IsDetachedCapture() {
-		record.SetDetachedCapture(record.GetRelatedName(), payees)
-	}
-	return nil
-}
-
-// expandCompletion turns a completion into the whole write. That of an opening is a deposit. Where the Detail of the
-// write differs from that of the posting, it is in Derived.
-func (x *LookupIndex) expandCompletion(p *postings.Posting) {
-	if p.Amount = p.WholeAmount; p.CompletesOpening() {
-		p.Kind, p.AccountID = postings.KindOpening, x.accounts.GetAccountID(p.Account)
-	}
-	if p.Kind == postings.KindOpening || p.Kind == postings.KindDebit {
-		p.Detail, p.Derived = p.Derived, nil
-	}
-}
 
 // completeWrite posts what write has beyond partial. A refusal is not recorded, since a part of the write stays in effect.
 func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 	// A later restore may have summarized the completion, which the summary's payment count does not show.
-	if l.Restores.replay != nil && partial.Timestamp <= l.History.GetSummaryTimestamp(l.options.Region) {
+	if l.Restores.IsEnabled() && partial.Timestamp <= l.History.GetSummaryTimestamp(l.options.Region) {
 		return l.addResult(Result{Outcome: Summarized})
 	}
 	rest, result := write, Result{Timestamp: partial.Timestamp, Author: write.Author}
@@ -83,7 +34,7 @@ func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 		rest.Derived = write.Detail
 		rest.Detail, rest.Payees = selectUnpaidPayees(&partial.Posting, write.GetPayees(), write.Payees)
 	}
-	if err == nil && !hasRest && l.Restores.replay != nil {
+	if err == nil && !hasRest && l.Restores.IsEnabled() {
 		// Until its whole body is stored, the ID would also confirm any other write of which partial is a part.
 		write.Role, write.Account, write.Derived = postings.RoleCompletion, partial.Account, nil
 		if write.Kind == postings.KindCapture {
@@ -107,7 +58,7 @@ func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 	l.clock++
 	posting := rest.Posting
 	posting.Timestamp, posting.Refusal, posting.AccountID, result.Timestamp = l.clock, pb.Reason_none, nil, l.clock
-	if err = l.appendPosting(&posting); err == nil && (posting.Kind == postings.KindDebit || rest.IsSplitCapture()) {
+	if err = l.AppendPosting(&posting); err == nil && (posting.Kind == postings.KindDebit || rest.IsSplitCapture()) {
 		err = l.issueCredits(&rest)
 	} else if err == nil && posting.OpensFrozen {
 		err = l.appendOpeningFreeze(&posting)
@@ -131,7 +82,7 @@ func selectUnpaidPayees(p *postings.Posting, named []*pb.Payee, resolved []Payee
 
 // prepareHoldCompletion reserves what the captures have left of a hold, unless a final capture has been repeated already.
 func (l *Ledger) prepareHoldCompletion(rest *Write) error {
-	var hold Hold
+	var hold lookup.Hold
 	if _, err := l.Index.FindHold(rest.AccountID, l.options.Region, []byte(rest.PaymentName.String()), &hold); err != nil {
 		return err
 	}
@@ -139,8 +90,8 @@ func (l *Ledger) prepareHoldCompletion(rest *Write) error {
 	progress := postings.Progress{Sequence: last.Sequence, Remaining: rest.Amount, PayeeKey: last.PayeeKey, Hold: l.newOpenHold(rest)}
 	if !hold.Last.KeepsHoldOpen() {
 		rest.Amount, progress.Remaining, progress.Released = 0, 0, rest.Amount
-	} else if l.Restores.replay != nil {
-		l.Holds.expiry.observeHold(progress.Hold)
+	} else if l.Restores.IsEnabled() {
+		l.Holds.Expiry.ObserveHold(progress.Hold)
 	}
 	l.setProgress(&rest.Posting, &progress)
 	return nil
@@ -148,7 +99,7 @@ func (l *Ledger) prepareHoldCompletion(rest *Write) error {
 
 // prepareCaptureCompletion reports whether rest is a final capture that has yet to close its hold, and sets its Progress.
 func (l *Ledger) prepareCaptureCompletion(rest *Write, payeeID []byte) (bool, error) {
-	var hold Hold
+	var hold lookup.Hold
 	found, err := l.Index.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
 	last := hold.Last.GetProgress()
 	if !found || rest.KeepsHoldOpen() || (last.Remaining == 0 && !hold.Last.KeepsHoldOpen()) {
@@ -158,4 +109,46 @@ func (l *Ledger) prepareCaptureCompletion(rest *Write, payeeID []byte) (bool, er
 	next.PayeeID = payeeID
 	l.setProgress(&rest.Posting, &next)
 	return true, err
+}
+
+// prepareDetachedCompletion is checkWrite for rest, the completion of the detached capture partial. It also sets the Progress, and
+// reduces rest.Payees to the unpaid ones.
+func (l *Ledger) prepareDetachedCompletion(rest *Write, partial *postings.Posting) (Result, error) {
+	var hold lookup.Hold
+	found, err := l.Index.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
+	if err != nil || !found || hold.IsPartial() {
+		return Result{Refusal: pb.Reason_hold_not_found}, err
+	}
+	whole, last := rest.Posting, hold.Last.GetProgress()
+	whole.Amount = rest.WholeAmount
+	if last.Remaining > 0 && last.Remaining < whole.Amount && !whole.HasHoldOption(postings.AllowExcess) {
+		return Result{Refusal: pb.Reason_amount_exceeds_hold}, nil
+	}
+	next := last.GetNextAfterCapture(&whole)
+	isEnded, err := l.Index.IsEndedForReplay(&hold)
+	if isEnded {
+		next = postings.Progress{Drawn: whole.Amount}
+	}
+	next.Drawn -= partial.Amount
+	if !whole.IsSplitCapture() {
+		next.PayeeID = hold.GetPayeeID()
+	} else if next.UnpaidPayees, rest.Payees = selectUnpaidPayees(partial, whole.GetPayees(), rest.Payees); rest.Amount > 0 && len(rest.Payees) == 0 {
+		return Result{Refusal: pb.Reason_account_not_found}, err
+	}
+	l.setProgress(&rest.Posting, &next)
+	result := l.checkDrawnAmount(rest, next.Drawn)
+	result.PaidAmount += partial.Amount
+	return result, err
+}
+
+// appendOpeningRegions posts the rights regions of the completion of an opening, which a net change reduces to a sum. Every
+// other rights change supersedes them.
+func (l *Ledger) appendOpeningRegions(completion *postings.Posting) error {
+	regions := completion.GetRightsRegions()
+	if len(regions) == 0 {
+		return nil
+	}
+	return l.AppendPosting(&postings.Posting{
+		Kind: postings.KindRightsChange, Timestamp: completion.Timestamp, Account: completion.Account, Detail: regions, Derived: make([]byte, 8),
+	})
 }

@@ -9,6 +9,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/codec"
 	"woodhaven.example/escrowdb/internal/cut"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
@@ -118,10 +119,10 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	answer, exists := write.Answer, false
 	write.Account, exists = l.Accounts.FindAccount(write.AccountID)
 	var first postings.Record
-	found, err := l.Index.findNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
+	found, err := l.Index.FindNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
 	isPartial := found && first.IsPartial() && first.IsPartOf(&write.Posting)
 	isSummarized, isAmbiguous := l.locateAnswer(write)
-	if found && first.IsTombstone() && write.Kind == postings.KindHold && l.Restores.replay != nil {
+	if found && first.IsTombstone() && write.Kind == postings.KindHold && l.Restores.IsEnabled() {
 		// The replay of its void has overtaken the hold, which is therefore only recorded.
 		found, isSummarized, isAmbiguous = false, true, false
 	}
@@ -130,11 +131,11 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		return 0, err
 	case found && (first.IsRefused() != (answer.Refusal != pb.Reason_none) || (!isPartial && !first.HasSameBody(&write.Posting))):
 		return pb.ReplayOutcome_conflict, l.addResult(Result{Outcome: Conflict})
-	case found && !isPartial && answer.ReconcilesHold && first.Kind == postings.KindHold && !first.IsRefused() && l.Restores.replay != nil:
+	case found && !isPartial && answer.ReconcilesHold && first.Kind == postings.KindHold && !first.IsRefused() && l.Restores.IsEnabled():
 		return l.reconcileHold(write)
 	case found && !isPartial:
 		return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&first.Posting))
-	case l.Restores.replay == nil:
+	case !l.Restores.IsEnabled():
 		return pb.ReplayOutcome_invalid, l.addResult(Result{Outcome: NotReplayed})
 	case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():
 		return l.replayExpiry(write)
@@ -174,7 +175,7 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 
 // replayExpiry is replayWrite for a refusal with hold_expired, which proves an expiry that the restore may have lost.
 func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
-	var hold Hold
+	var hold lookup.Hold
 	found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 	if err == nil && (!found || hold.IsPartial()) {
 		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: pb.Reason_hold_not_found})
@@ -198,7 +199,7 @@ func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
 		return false, write.Kind.IsUnfreeze() && answer.Bound == BoundUpper
 	case answer.Bound == BoundLower:
 		return false, l.Restores.MayHidePaymentsAfter(answer.Timestamp)
-	case l.Restores.findSummarizedPeriod(answer.Timestamp) != nil:
+	case l.Restores.FindSummarizedPeriod(answer.Timestamp) != nil:
 		return true, false
 	default:
 		// A write from before a summarized period has no record only if an earlier restore lost it.
@@ -211,7 +212,7 @@ func (l *Ledger) recordWrite(write *postings.Posting, result Result) error {
 	inner := *write
 	inner.Timestamp, inner.Refusal, inner.AccountID = result.Timestamp, pb.Reason_none, nil
 	l.clock++
-	err := l.appendPosting(&postings.Posting{
+	err := l.AppendPosting(&postings.Posting{
 		Kind: postings.KindRecorded, Timestamp: l.clock, Account: write.Account, PaymentName: write.PaymentName, Detail: inner.AppendTo(nil),
 	})
 	return cmp.Or(err, l.addResult(result))
@@ -229,12 +230,12 @@ func (l *Ledger) prepareRecord(write *Write, isPartial bool) (result Result, err
 	case write.HasHoldOption(postings.AllowMissing):
 		return l.prepareMissingVoid(write, true)
 	case write.Kind == postings.KindCapture && !write.IsSplitCapture():
-		var hold Hold
+		var hold lookup.Hold
 		found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 		if !found {
 			return Result{Refusal: pb.Reason_hold_not_found}, err
 		}
-		progress.PayeeID, result.PayeeID = hold.getPayeeID(), hold.getPayeeID()
+		progress.PayeeID, result.PayeeID = hold.GetPayeeID(), hold.GetPayeeID()
 	case write.Kind == postings.KindRefund && write.OriginalAmount == 0:
 		result.Refusal = pb.Reason_payment_not_found
 	case write.Kind == postings.KindRefund && !isPartial:
@@ -252,7 +253,7 @@ func (l *Ledger) prepareRecord(write *Write, isPartial bool) (result Result, err
 func (l *Ledger) sumRefunds(refund *Write) (postings.Progress, error) {
 	for progress := (postings.Progress{Remaining: refund.OriginalAmount}); ; progress.Sequence++ {
 		var record postings.Record
-		if found, err := l.Index.findFollowUp(&refund.Posting, l.options.Region, progress.Sequence+1, &record); !found {
+		if found, err := l.Index.FindFollowUp(&refund.Posting, l.options.Region, progress.Sequence+1, &record); !found {
 			return progress, err
 		}
 		progress.Remaining = max(0, progress.Remaining-record.Amount)
@@ -263,7 +264,7 @@ func (l *Ledger) sumRefunds(refund *Write) (postings.Progress, error) {
 // its amount from the share, and a void is only recorded. So is an adjustment, unless the hold has merely expired. The leader
 // resolves the capture's payee, whose key differs from that in the hold if its opening was lost.
 func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecorded bool, err error) {
-	var hold Hold
+	var hold lookup.Hold
 	found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
 	if err == nil && !found && write.HasHoldOption(postings.AllowMissing) {
 		result, err = l.prepareMissingVoid(write, true)
@@ -272,7 +273,7 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 	if err != nil || !found || hold.IsPartial() {
 		return Result{Refusal: pb.Reason_hold_not_found}, false, err
 	}
-	isEnded, err := l.Index.isEndedForReplay(&hold)
+	isEnded, err := l.Index.IsEndedForReplay(&hold)
 	last := hold.Last.GetProgress()
 	next := last.GetNextAfterCapture(&write.Posting)
 	switch {
@@ -297,7 +298,7 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 		result.Refusal = pb.Reason_amount_exceeds_hold
 	}
 	if write.Kind == postings.KindCapture && !write.IsSplitCapture() {
-		next.PayeeID, next.PayeeKey, result.PayeeID = hold.getPayeeID(), write.Payees[0].Key, hold.getPayeeID()
+		next.PayeeID, next.PayeeKey, result.PayeeID = hold.GetPayeeID(), write.Payees[0].Key, hold.GetPayeeID()
 	}
 	l.setProgress(&write.Posting, &next)
 	return result, false, nil

@@ -1,9 +1,8 @@
 package ledger
 
 import (
-	"bytes"
-
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
@@ -14,7 +13,7 @@ func (l *Ledger) newOpenHold(write *Write) postings.OpenHold {
 	if write.Answer != nil && write.Answer.ReconcilesHold {
 		timeout = write.Answer.HoldTimeout
 	}
-	open := postings.OpenHold{Deadline: l.clock + 1 + timeout, Offset: l.History.getOwnLength()}
+	open := postings.OpenHold{Deadline: l.clock + 1 + timeout, Offset: l.History.GetOwnLength()}
 	if write.Answer != nil && write.Answer.HoldDeadline > l.clock+1 {
 		open.Deadline = min(open.Deadline, write.Answer.HoldDeadline)
 	}
@@ -24,18 +23,18 @@ func (l *Ledger) newOpenHold(write *Write) postings.OpenHold {
 // reconcileHold is replayWrite for an Answer with ReconcilesHold. It expires a hold that would have expired without the
 // restore, and reopens one that only the restore has closed.
 func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
-	var hold Hold
+	var hold lookup.Hold
 	if _, err := l.Index.FindHold(write.AccountID, l.options.Region, []byte(write.PaymentName.String()), &hold); err != nil {
 		return 0, err
 	}
 	answer, last := write.Answer, hold.Last.GetProgress()
 	isOpen := last.Remaining > 0
 	hasExpired := answer.HoldDeadline != 0 && answer.HoldDeadline <= l.clock+1
-	if isOpen && answer.HoldDeadline == 0 && l.Restores.advances.debts[hold.Account] > 0 {
+	if isOpen && answer.HoldDeadline == 0 && l.Restores.GetDebt(hold.Account) > 0 {
 		// A confirmed debit after the deadline still lacks its funding.
-		hasExpired = l.Restores.sumReconstructedDebits(hold.Account, answer.HoldStart+answer.HoldTimeout) > 0
+		hasExpired = l.Restores.SumReconstructedDebits(hold.Account, answer.HoldStart+answer.HoldTimeout) > 0
 	}
-	isVoidedByRestore, err := l.Index.isVoidedByRestore(&hold)
+	isVoidedByRestore, err := l.Index.IsVoidedByRestore(&hold)
 	switch {
 	case err != nil:
 		return 0, err
@@ -70,41 +69,6 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 		progress.Totals.Amount = answer.HoldAmount
 	}
 	l.setProgress(&rest.Posting, &progress)
-	l.Holds.expiry.observeHold(open)
+	l.Holds.Expiry.ObserveHold(open)
 	return pb.ReplayOutcome_applied, l.postWrite(&rest, result)
-}
-
-// isEndedForReplay is isEnded, but also true if replayed captures have followed the void of a restore.
-func (x *LookupIndex) isEndedForReplay(hold *Hold) (bool, error) {
-	if x.isEnded(hold) {
-		return true, nil
-	}
-	return x.isVoidedByRestore(hold)
-}
-
-// isVoidedByRestore reports whether a restore closed hold, which no surviving expiry or later write has closed.
-func (x *LookupIndex) isVoidedByRestore(hold *Hold) (bool, error) {
-	last := hold.Last
-	for last.Role == postings.RoleUnreserved && last.KeepsHoldOpen() {
-		sibling := last.Posting
-		if found, err := x.findFollowUp(&sibling, hold.Origin, sibling.GetProgress().Sequence-1, &last); !found {
-			return false, err
-		}
-	}
-	if last.Role != postings.RoleRecorded && !last.IsRestoreVoid() {
-		return false, nil
-	}
-	sibling := postings.Posting{Kind: postings.KindVoid, Account: hold.Account, Detail: postings.AppendVoidDetail(nil, hold.PaymentName.String(), 0)}
-	found, err := x.findRecord(newExpiryKey(&sibling, hold.Origin), &last, func() bool {
-		return last.Kind == postings.KindExpiry && last.Account == hold.Account && last.Origin == hold.Origin && bytes.Equal(last.Detail, sibling.Detail)
-	})
-	return found == 0, err
-}
-
-// newExpiryKey returns the key under which a restored shard also indexes the expiry of the hold that sibling follows. Its sequence
-// number is unknown if a summary hides the hold's captures.
-func newExpiryKey(sibling *postings.Posting, origin int) historyKey {
-	key := newFollowUpKey(sibling, origin, 0)
-	key.origin = noOrigin
-	return key
 }

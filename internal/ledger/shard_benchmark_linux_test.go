@@ -1,4 +1,4 @@
-package ledger
+package ledger_test
 
 import (
 	"flag"
@@ -15,6 +15,9 @@ import (
 
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/audit"
+	. "woodhaven.example/escrowdb/internal/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -31,7 +34,7 @@ const (
 
 // benchmarkShard is a replica in region 0, on a real disk, that receives postings from all other regions.
 type benchmarkShard struct {
-	*Ledger
+	*ledger.Ledger
 	b             *testing.B
 	scheduler     storage.InlineScheduler
 	now           cut.Timestamp
@@ -40,7 +43,7 @@ type benchmarkShard struct {
 
 // applyPostings commits one entry with postingsPerEntry postings, and a cut that covers them.
 func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) postings.Posting) {
-	next := cut.Cut{Number: s.History.cut.Number + 1}
+	next := cut.Cut{Number: s.History.GetCut().Number + 1}
 	for origin := range benchmarkRegionCount {
 		next.Vector[origin] = s.now + postingsPerEntry
 	}
@@ -53,9 +56,9 @@ func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) postin
 			backlog.Append(posting.AppendTo(nil))
 		}
 		backlog.Append(postings.AppendMarker(nil, &next, origin, benchmarkRegionCount))
-		entry = AppendReplicate(entry, origin, backlog.Batch)
+		entry = ledger.AppendReplicate(entry, origin, backlog.Batch)
 	}
-	entry, s.now = AppendCut(entry, &next, benchmarkRegionCount), s.now+postingsPerEntry
+	entry, s.now = ledger.AppendCut(entry, &next, benchmarkRegionCount), s.now+postingsPerEntry
 	startTime := time.Now()
 	require.NoError(s.b, s.Apply(entry))
 	s.applyDuration += time.Since(startTime)
@@ -63,7 +66,7 @@ func (s *benchmarkShard) applyPostings(newPosting func(origin, index int) postin
 }
 
 func (s *benchmarkShard) newOpening(origin, index int) postings.Posting {
-	key := postings.NewAccountKey(origin, s.Accounts.counts[origin]+index)
+	key := postings.NewAccountKey(origin, s.Accounts.GetCounts()[origin]+index)
 	shares := []int64{15_000, 15_000, 15_000, 15_000, 15_000}
 	shares[origin] = 90_000
 	return postings.Posting{
@@ -75,8 +78,8 @@ func (s *benchmarkShard) newOpening(origin, index int) postings.Posting {
 // newPayment returns a debit or a credit of a uniformly chosen account.
 func (s *benchmarkShard) newPayment(origin, index int) postings.Posting {
 	_, name := ids.Split(ids.MintOrdered("eu", time.Unix(0, int64(s.now)), rand.Uint64))
-	posting := newTransfer("", name, "eu.0123456789", 200).Posting
-	if posting.Account = postings.NewAccountKey(origin, rand.IntN(s.Accounts.counts[origin])); index%2 == 0 {
+	posting := NewTransfer("", name, "eu.0123456789", 200).Posting
+	if posting.Account = postings.NewAccountKey(origin, rand.IntN(s.Accounts.GetCounts()[origin])); index%2 == 0 {
 		posting.Kind = postings.KindCredit
 	}
 	return posting
@@ -89,19 +92,19 @@ func BenchmarkShard(b *testing.B) {
 	require.NoError(b, err)
 	defer func() { require.NoError(b, disk.Close()) }()
 	s := &benchmarkShard{b: b, now: uint64(time.Now().UnixNano())}
-	options := Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: &s.scheduler}
-	s.Ledger, err = Open(options, nil, nil)
+	options := ledger.Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: &s.scheduler}
+	s.Ledger, err = ledger.Open(options, nil, nil)
 	require.NoError(b, err)
 	for s.Accounts.CountAccounts() < *benchmarkAccountCount {
 		s.applyPostings(s.newOpening)
 	}
-	for s.Files.images.current == nil {
+	for s.Files.GetImage() == nil {
 		require.NoError(b, s.Files.RunBackgroundWork())
 		require.NoError(b, s.scheduler.RunAll())
 	}
 
 	var auditDuration time.Duration
-	audit := s.Audits.StartAudit(Snapshot{Cut: s.History.cut.Vector, Floor: s.History.GetArrivalCount()})
+	audit := s.Audits.StartAudit(audit.Snapshot{Cut: s.History.GetCut().Vector, Floor: s.History.GetArrivalCount()})
 	for result := (*wire.ShardAudit)(nil); result == nil; {
 		s.applyPostings(s.newPayment)
 		startTime := time.Now()
@@ -125,7 +128,7 @@ func BenchmarkShard(b *testing.B) {
 	debug.FreeOSMemory()
 	evictFiles(b, directory)
 	startTime := time.Now()
-	_, err = Open(options, state, files)
+	_, err = ledger.Open(options, state, files)
 	require.NoError(b, err)
 	b.ReportMetric(time.Since(startTime).Seconds(), "restart-s")
 }

@@ -1,4 +1,4 @@
-package ledger
+package ledger_test
 
 import (
 	"maps"
@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/audit"
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
@@ -54,7 +56,7 @@ func BenchmarkBackgroundSteps(b *testing.B) {
 	defer func() { require.NoError(b, disk.Close()) }()
 	s := &benchmarkShard{b: b, now: uint64(time.Now().UnixNano())}
 	timer := &stepTimer{scheduler: &s.scheduler, durations: map[string][]time.Duration{}}
-	s.Ledger, err = Open(Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: timer, IsPaced: true}, nil, nil)
+	s.Ledger, err = ledger.Open(ledger.Options{RegionCount: benchmarkRegionCount, ShardCount: 1, FS: disk, Scheduler: timer, IsPaced: true}, nil, nil)
 	require.NoError(b, err)
 	for s.Accounts.CountAccounts() < *benchmarkAccountCount {
 		s.applyPostings(s.newOpening)
@@ -62,7 +64,7 @@ func BenchmarkBackgroundSteps(b *testing.B) {
 	clear(timer.durations)
 	s.applyDuration = 0
 
-	var audit *Audit
+	var shardAudit *audit.Audit
 	for entry := range 600 * entriesPerSecond {
 		timer.task = "history"
 		s.applyPostings(s.newPayment)
@@ -73,17 +75,17 @@ func BenchmarkBackgroundSteps(b *testing.B) {
 			timer.timeStep("files", func() { s.Files.SyncFiles(func(_ []byte, release func()) { timer.timeStep("files", release) }) })
 		}
 		if entry%(60*entriesPerSecond) == 0 {
-			audit = s.Audits.StartAudit(Snapshot{Cut: s.History.cut.Vector, Floor: s.History.GetArrivalCount()})
+			shardAudit = s.Audits.StartAudit(audit.Snapshot{Cut: s.History.GetCut().Vector, Floor: s.History.GetArrivalCount()})
 		}
 		for range 4 {
 			if s.Files.HasFileStep() {
 				timer.timeStep("files", func() { require.NoError(b, s.Files.RunFileStep()) })
 			}
-			if require.NoError(b, s.scheduler.RunAll()); audit != nil {
+			if require.NoError(b, s.scheduler.RunAll()); shardAudit != nil {
 				timer.timeStep("audit", func() {
-					result, err := audit.RunStep(AuditStepSize)
+					result, err := shardAudit.RunStep(audit.AuditStepSize)
 					if require.NoError(b, err); result != nil {
-						audit = nil
+						shardAudit = nil
 					}
 				})
 			}

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
 )
 
 const (
@@ -46,7 +46,7 @@ func (u *diskUsage) sampleDirectory(path string) {
 	}
 	var blockCount int64
 	for _, entry := range entries {
-		if _, _, isShardFile := ledger.ParseFileName(entry.Name()); !isShardFile {
+		if _, _, isShardFile := checkpoint.ParseFileName(entry.Name()); !isShardFile {
 			continue
 		}
 		if info, err := entry.Info(); err == nil {

@@ -5,7 +5,7 @@ import (
 	"io/fs"
 	"syscall"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/version"
@@ -27,7 +27,7 @@ const (
 // quarantine would discard all copies of the data, and a reopen would hide the cause.
 func chooseRecovery(failure error) recovery {
 	switch {
-	case errors.Is(failure, version.ErrUnsupported), errors.Is(failure, ledger.ErrInvariant),
+	case errors.Is(failure, version.ErrUnsupported), errors.Is(failure, postings.ErrInvariant),
 		errors.Is(failure, replica.ErrWrongDisk), errors.Is(failure, replica.ErrRemoved):
 		return recoverByExiting
 	case errors.Is(failure, replica.ErrDiskUnusable), errors.Is(failure, storage.ErrCorrupt):

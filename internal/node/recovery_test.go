@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"woodhaven.example/escrowdb/internal/codec"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/version"
@@ -23,7 +23,7 @@ func TestOnlyDiskFailuresAreRecovered(t *testing.T) {
 		recoverByQuarantine: {replica.ErrDiskUnusable, storage.ErrCorrupt},
 		recoverByExiting: {
 			version.ErrUnsupported, errors.Join(storage.ErrCorrupt, version.ErrUnsupported),
-			ledger.ErrInvariant, errors.Join(ledger.ErrInvariant, syscall.EIO), codec.ErrMalformed, errors.New("decode cut"),
+			postings.ErrInvariant, errors.Join(postings.ErrInvariant, syscall.EIO), codec.ErrMalformed, errors.New("decode cut"),
 			replica.ErrWrongDisk, replica.ErrRemoved,
 		},
 	} {

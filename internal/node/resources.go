@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/replica"
 )
 
@@ -51,7 +51,7 @@ func measureResources(dataDirectory string, memorySize uint64) replica.Resources
 	}
 	resources.AvailableDisk = subtractReserve(fileSystem.Bavail, fileSystem.Blocks) * uint64(fileSystem.Bsize)
 	for _, entry := range entries {
-		shard, _, isShardFile := ledger.ParseFileName(entry.Name())
+		shard, _, isShardFile := checkpoint.ParseFileName(entry.Name())
 		if info, err := entry.Info(); isShardFile && err == nil {
 			resources.ShardDiskSizes[shard] += uint64(info.Sys().(*syscall.Stat_t).Blocks) * statBlockSize
 		}

@@ -18,7 +18,7 @@ var ignoreStaleDisk = substitution{
 // scenarioBugs need orders of events that the simulator rarely draws. Scenario files and scripted runs catch them.
 var scenarioBugs = []plantedBug{
 	{"hold_pages_mix_states", "", []substitution{
-		{"ledger/listing.go", "hold.Last.Previous >= newest", "false"},
+		{"ledger/listing/holds.go", "hold.Last.Previous >= newest", "false"},
 	}},
 	{"answer_peer_without_credit_round", "", []substitution{
 		{"shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, ", "l.group.Read("},
@@ -63,7 +63,7 @@ var plantedBugs = []plantedBug{
 		{"archive/upload.go", "err == nil && bytes.Equal(data, o.data)", "true || bytes.Equal(data, o.data)"},
 	}},
 	{"ignore_peer_postings", "archive", []substitution{
-		{"ledger/peer_lookup.go", "lookups.answers[id] = items", "lookups.answers[id] = items[:0]"},
+		{"ledger/lookup/peer_lookup.go", "lookups.answers[id] = items", "lookups.answers[id] = items[:0]"},
 	}},
 	{"propose_without_evidence", "archive", []substitution{
 		{"ledger/command.go", "append(entry, write.evidence...)", "append(entry, write.evidence[:0]...)"},
@@ -78,7 +78,7 @@ var plantedBugs = []plantedBug{
 		{"raftgroup/group.go", "case raftpb.MsgPreVote,", "case raftpb.MsgVote, raftpb.MsgPreVote,"},
 	}},
 	{"discard_disk_for_damaged_block", "bit_flips", []substitution{
-		{"turn/failure.go", "ledger.ParseFileName(damage.Name); isShardFile {", "ledger.ParseFileName(damage.Name); isShardFile && false {"},
+		{"turn/failure.go", "checkpoint.ParseFileName(damage.Name); isShardFile {", "checkpoint.ParseFileName(damage.Name); isShardFile && false {"},
 	}},
 	{"suspend_without_entries", "bit_flips", []substitution{
 		{"raftgroup/suspend.go", "entries: record.Entries, ", ""},
@@ -100,7 +100,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"spend_staged_grant", "", []substitution{
 		{"ledger/write.go", ".AddAmount(-write.Reserve)", ".AddAmount(l.History.SumStagedGrants(key) - write.Reserve)"},
-		{"ledger/receive.go", "// stagedPosting locates", `
+		{"ledger/history/receive.go", "// stagedPosting locates", `
 			func (s *Store) SumStagedGrants(key postings.AccountKey) (sum int64) {
 				for origin := range s.origins {
 					log := &s.origins[origin]
@@ -135,7 +135,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/write.go", "		if found && first.HasSameBody(", "		found = found && !first.IsRefused()\n		if found && first.HasSameBody("},
 	}},
 	{"rights_change_by_arrival", "", []substitution{
-		{"ledger/rights_regions.go", "current := t.rightsRegisters[key];", "current := (rightsRegister{});"},
+		{"ledger/accounts/rights_regions.go", "current := t.rightsRegisters[key];", "current := (rightsRegister{});"},
 	}},
 	{"retry_names_its_own_token", "", []substitution{
 		{"ledger/write.go", "		if found && first.HasSameBody(", "		first.Author = write.Author\n		if found && first.HasSameBody("},
@@ -178,7 +178,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/replay.go", "case isPartial && !isSummarized:", "case isPartial && !isSummarized && write.Kind != postings.KindDebit:"},
 	}},
 	{"replay_of_summary_pays_twice", "restore", []substitution{
-		{"ledger/replay.go", "case l.Restores.findSummarizedPeriod(answer.Timestamp) != nil:", "case false:"},
+		{"ledger/replay.go", "case l.Restores.FindSummarizedPeriod(answer.Timestamp) != nil:", "case false:"},
 	}},
 	{"replay_reopens_expired_hold", "restore", []substitution{
 		{"ledger/replay.go", "case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():", "case false:"},
@@ -190,16 +190,16 @@ var plantedBugs = []plantedBug{
 		{"ledger/replay_hold.go", " || !isVoidedByRestore:", " || !isVoidedByRestore || !isOpen:"},
 	}},
 	{"excess_after_void", "", []substitution{
-		{"ledger/hold.go", "case options&postings.AllowExcess != 0 && !l.Index.isEnded(&hold):", "case options&postings.AllowExcess != 0:"},
+		{"ledger/hold.go", "case options&postings.AllowExcess != 0 && !l.Index.IsEnded(&hold):", "case options&postings.AllowExcess != 0:"},
 	}},
 	{"confirm_hold_after_void", "", []substitution{
 		{"ledger/missing_hold.go", "; found || err != nil {", "; found || err == nil {"},
 	}},
 	{"adjust_ignores_captures", "", []substitution{
-		{"ledger/adjustment.go", "max(0, totals.Amount-captured)", "totals.Amount"},
+		{"ledger/hold.go", "max(0, totals.Amount-captured)", "totals.Amount"},
 	}},
 	{"replay_ignores_extension", "restore", []substitution{
-		{"ledger/adjustment.go", "(!isReplay || confirmedTime > totals.DeadlineTime)", "!isReplay"},
+		{"ledger/hold.go", "(!isReplay || confirmedTime > totals.DeadlineTime)", "!isReplay"},
 	}},
 	{"restore_attaches_split_capture", "restore", []substitution{
 		{"ledger/postings/capture.go", " || p.IsSplitCapture() {", " {"},
@@ -208,24 +208,24 @@ var plantedBugs = []plantedBug{
 		{"ledger/advance.go", "if shortfall <= 0 || ", "if shortfall != 0 || "},
 	}},
 	{"restore_point_hides_tail", "archive,restore", []substitution{
-		{"ledger/rebuild.go", "point.findOwnOffset(r.Floor.Vector[l.options.Region])", "l.History.GetStreamEnd(l.options.Region).Offset, error(nil)"},
+		{"rebuild/rebuild.go", "point.FindOwnOffset(r.Floor.Vector[l.GetRegion()])", "l.History.GetStreamEnd(l.GetRegion()).Offset, error(nil)"},
 	}},
 	{"lose_grant", "", []substitution{
 		{"ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
 	}},
 	{"backfill_changes_shares", "catch_up", []substitution{
-		{"ledger/ledger.go", "record.Ordinal); l.History.isBackfilled(record) {", "record.Ordinal); false {"},
+		{"ledger/ledger.go", "record.Ordinal); l.History.IsBackfilled(record) {", "record.Ordinal); false {"},
 	}},
 	{"read_before_fold", "catch_up", []substitution{
-		{"ledger/ledger.go", "	t.foldAccount(key)\n	stored :=", "	stored :="},
+		{"ledger/accounts/account.go", "	t.foldAccount(key)\n	stored :=", "	stored :="},
 	}},
 	{"image_before_fold", "catch_up,power_loss", []substitution{
-		{"ledger/image.go", "case !f.IsCurrent() || f.accounts.IsFolding() ||", "case !f.IsCurrent() ||"},
-		{"ledger/files.go", "	if f.accounts.IsFolding() {\n", "	if f.accounts.IsFolding() {\n		if f.canContinueImage() { _ = f.continueImage() }\n"},
+		{"ledger/checkpoint/image.go", "case !f.IsCurrent() || f.accounts.IsFolding() ||", "case !f.IsCurrent() ||"},
+		{"ledger/checkpoint/files.go", "	if f.accounts.IsFolding() {\n", "	if f.accounts.IsFolding() {\n		if f.canContinueImage() { _ = f.continueImage() }\n"},
 	}},
 	{"cut_splits_net_change", "catch_up", []substitution{
 		{"cut/planner.go", "adopted[origin] >= net.GetFloor()", "net.GetFloor() >= 0"},
-		{"ledger/net_apply.go", "if limit < floor {", "if false {"},
+		{"ledger/history/net_apply.go", "if limit < floor {", "if false {"},
 	}},
 	{"one_region_sets_time", "clock_partition", []substitution{
 		{"walltime/agreement.go", "len(a.regions)/2+1", "len(known)/2+1"},
@@ -238,10 +238,10 @@ var plantedBugs = []plantedBug{
 		{"walltime/exchange.go", "time.Duration(a.origin+uint64(now)-exchange.EchoTime).Abs()", "time.Duration(0)"},
 	}},
 	{"expire_without_postponement", "clock_partition", []substitution{
-		{"ledger/hold.go", "		l.Holds.expiry.observeHold(open)\n", ""},
+		{"ledger/hold.go", "		l.Holds.Expiry.ObserveHold(open)\n", ""},
 	}},
 	{"order_freezes_by_time", "partition", []substitution{
-		{"ledger/freeze.go", "return freeze == lifted", "return freeze.Timestamp < record.Timestamp"},
+		{"ledger/freezes/resolver.go", "return freeze == lifted", "return freeze.Timestamp < record.Timestamp"},
 	}},
 	{"unfreeze_ignores_freeze_id", "partition", []substitution{
 		{"ledger/freeze.go", "return freeze.Origin != named.Origin || freeze.Name != named.Name", "return named.Name == \"\""},
@@ -250,15 +250,15 @@ var plantedBugs = []plantedBug{
 		{"shard/freeze.go", `if freezeID != "" {`, "if false {"},
 	}},
 	{"image_drops_freezes", "kill,power_loss", []substitution{
-		{"ledger/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, postings.EncodeFreezeList(nil))"},
+		{"ledger/accounts/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, postings.EncodeFreezeList(nil))"},
 	}},
 	{"audit_is_final_early", "partition", []substitution{
 		{"router/snapshot.go", "component < cutOff.Timestamp", "component+1e9 < cutOff.Timestamp"},
 	}},
 	{"time_mark_lags", "partition", []substitution{
-		{"ledger/receive.go", "timeMark{s.GetArrivalCount(), clock}", "timeMark{s.GetArrivalCount(), next.Vector[0]}"},
+		{"ledger/history/receive.go", "timeMark{s.GetArrivalCount(), clock}", "timeMark{s.GetArrivalCount(), next.Vector[0]}"},
 	}},
 	{"keep_net_overlap", "catch_up", []substitution{
-		{"ledger/net_builder.go", "b.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n}\n"},
+		{"ledger/netchange/net_builder.go", "b.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n}\n"},
 	}},
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -101,7 +101,7 @@ func openDisk(options *Options) (*disk, map[uint32][][]byte, error) {
 // requireNoHistory keeps a disk that has lost only its write-ahead log from being overwritten as an empty one.
 func requireNoHistory(fs storage.FS) error {
 	names, err := fs.List()
-	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, ledger.FilePrefix) }); index >= 0 {
+	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, history.FilePrefix) }); index >= 0 {
 		return fmt.Errorf("%w: it has the file %s but no node record", ErrDiskUnusable, names[index])
 	}
 	return err

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -65,7 +65,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 		}
 	}
 	for index, received := range envelope.Calls {
-		if index%ledger.PrefetchBatchSize == 0 {
+		if index%accounts.PrefetchBatchSize == 0 {
 			h.directory.PrefetchPayees(envelope.Calls[index:])
 		}
 		if int(received.Shard) < h.ShardCount && h.shards[received.Shard] != nil {

@@ -8,7 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -174,7 +174,7 @@ func (h *Host) removeShardFiles(isDeleted func(shard int) bool) {
 	h.RecordFailure(err)
 	for _, name := range names {
 		var shard int
-		number, isShardFile := strings.CutPrefix(name, ledger.FilePrefix)
+		number, isShardFile := strings.CutPrefix(name, history.FilePrefix)
 		if _, err := fmt.Sscanf(number, "%d.", &shard); isShardFile && err == nil && isDeleted(shard) {
 			h.membership.deletionCount++
 			discardFile := newDiscardTask(h.options.FS, h.disk.record, shard, name, names)

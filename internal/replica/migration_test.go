@@ -126,7 +126,7 @@ func TestFailedTurnStoresAndSendsNothing(t *testing.T) {
 	host.replicas, cluster.messages = []groupReplica{&failingReplica{groupReplica: host.replicas[0], host: host}}, nil
 	host.disk.storeNodeRecord()
 	host.outbox.GetEnvelope(1, true)
-	require.ErrorIs(t, host.Flush(), ledger.ErrInvariant)
+	require.ErrorIs(t, host.Flush(), postings.ErrInvariant)
 	require.NoError(t, cluster.scheduler.RunAll())
 	require.Empty(t, cluster.messages)
 	require.Equal(t, expected, readAllFiles(t, host.options.FS))
@@ -142,6 +142,6 @@ type failingReplica struct {
 
 func (r *failingReplica) Flush() {
 	if r.flushCount++; r.flushCount == 2 {
-		r.host.RecordFailure(ledger.ErrInvariant)
+		r.host.RecordFailure(postings.ErrInvariant)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/diskrepair"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -43,7 +44,7 @@ type repairState struct {
 // suspendedReplica is a hosted replica of a shard that is not open.
 type suspendedReplica struct {
 	stored      *raftgroup.Stored
-	damaged     ledger.DamagedFiles
+	damaged     checkpoint.DamagedFiles
 	suspendTime time.Duration
 	// isClosed means that its files are closed and stored is durable.
 	isClosed bool
@@ -96,15 +97,15 @@ func (h *Host) logCorrectedBits() {
 
 // repairInPlace handles damage that has interrupted no work of its replica.
 func (h *Host) repairInPlace(damage *storage.DamageError) {
-	switch shard, kind, _ := ledger.ParseFileName(damage.Name); {
+	switch shard, kind, _ := checkpoint.ParseFileName(damage.Name); {
 	case h.disk.wal.SupersedeFile(damage.Name, func() { h.logRepair("wal_repairs", damage) }):
-	case kind == ledger.FileHistory && damage.IsUnlinked():
+	case kind == checkpoint.FileHistory && damage.IsUnlinked():
 		h.shards[shard].History.FindHistoryLog(damage.Name).RestoreFile(func() { h.logRepair("history_repairs", damage) })
-	case kind == ledger.FileHistory:
+	case kind == checkpoint.FileHistory:
 		if !h.repair.fetcher.AddDamage(shard, damage, h.Now) {
 			return
 		}
-	case kind == ledger.FileImage:
+	case kind == checkpoint.FileImage:
 		h.Counters["image_rebuilds"]++
 		h.shards[shard].Files.DiscardImage()
 		h.shards[shard].GetGroup().StartCheckpoint()
@@ -131,7 +132,7 @@ func (h *Host) recoverFromDamage() bool {
 }
 
 func (h *Host) suspendForRepair(damage *storage.DamageError) {
-	shard, kind, _ := ledger.ParseFileName(damage.Name)
+	shard, kind, _ := checkpoint.ParseFileName(damage.Name)
 	if running := h.shards[shard]; running != nil {
 		stored := h.startup.stored[shard] // A merge of the index can fail before the replica starts.
 		if running.GetGroup() != nil {
@@ -146,18 +147,18 @@ func (h *Host) suspendForRepair(damage *storage.DamageError) {
 	h.logDamage(damage)
 	switch suspended := h.repair.suspended[shard]; {
 	case suspended == nil: // The replica has been deleted in this turn.
-	case kind == ledger.FileHistory:
+	case kind == checkpoint.FileHistory:
 		h.repair.fetcher.AddDamage(shard, damage, h.Now)
-	case kind == ledger.FileIndex && !suspended.damaged.Index:
+	case kind == checkpoint.FileIndex && !suspended.damaged.Index:
 		h.Counters["index_rebuilds"]++
 		suspended.damaged.Index = true
-	case kind == ledger.FileImage:
+	case kind == checkpoint.FileImage:
 		h.Counters["image_rebuilds"]++
 		suspended.damaged.Image = true
-	case kind == ledger.FileFilter && !suspended.damaged.Filter:
+	case kind == checkpoint.FileFilter && !suspended.damaged.Filter:
 		h.Counters["index_rebuilds"]++
 		suspended.damaged.Filter = true
-	case kind == ledger.FileArchive:
+	case kind == checkpoint.FileArchive:
 		h.Counters["archive_unhandled_misses"]++
 	}
 }

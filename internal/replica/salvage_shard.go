@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
+	"woodhaven.example/escrowdb/internal/ledger/history"
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/storage"
 )
@@ -32,7 +34,7 @@ func (s SalvagedShard) MayLackHistory() bool {
 	return s.replayed == nil || s.replayed.History.GetArchiveProgress().DeletedCount > 0
 }
 
-// GetLocalStart is ledger.Ledger.GetLocalStart. It returns false without a checkpoint.
+// GetLocalStart is history.Store.GetLocalStart. It returns false without a checkpoint.
 func (s SalvagedShard) GetLocalStart(origin int) (offset uint64, isKnown bool) {
 	if s.replayed == nil {
 		return 0, false
@@ -40,7 +42,7 @@ func (s SalvagedShard) GetLocalStart(origin int) (offset uint64, isKnown bool) {
 	return s.replayed.History.GetLocalStart(origin), true
 }
 
-// ReadStream is ledger.Ledger.ReadStream.
+// ReadStream is history.Store.ReadStream.
 func (s SalvagedShard) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, error) {
 	if s.replayed != nil {
 		if data, err := s.replayed.History.ReadStream(origin, offset, sizeLimit); len(data) > 0 || err != nil {
@@ -61,24 +63,24 @@ func (s *SalvagedShard) applyRecords(options ledger.Options, records [][]byte) e
 		return err
 	}
 	s.Term, s.Index, _ = stored.VisitEntries(func([]byte) error { return nil })
-	var damaged ledger.DamagedFiles
+	var damaged checkpoint.DamagedFiles
 	var loss error
 	// A failure may leave half of an entry applied, so each attempt starts at the checkpoint.
 	for entryLimit := math.MaxInt; ; {
 		replayed, appliedCount, err := replayEntries(options, stored, damaged, entryLimit)
-		kind := ledger.FileHistory
+		kind := checkpoint.FileHistory
 		if damage := storage.FindDamage(err); damage != nil {
-			_, kind, _ = ledger.ParseFileName(damage.Name)
+			_, kind, _ = checkpoint.ParseFileName(damage.Name)
 		}
 		switch {
 		case err == nil:
 			s.replayed = replayed
 			return loss
-		case kind == ledger.FileIndex && !damaged.Index:
+		case kind == checkpoint.FileIndex && !damaged.Index:
 			damaged.Index = true
-		case kind == ledger.FileImage && !damaged.Image:
+		case kind == checkpoint.FileImage && !damaged.Image:
 			damaged.Image = true
-		case kind == ledger.FileFilter && !damaged.Filter:
+		case kind == checkpoint.FileFilter && !damaged.Filter:
 			damaged.Filter = true
 		case appliedCount < entryLimit:
 			entryLimit, loss = appliedCount, fmt.Errorf("its newest writes are lost: %w", err)
@@ -89,7 +91,7 @@ func (s *SalvagedShard) applyRecords(options ledger.Options, records [][]byte) e
 }
 
 // replayEntries applies at most entryLimit entries to the checkpoint, and returns how many succeeded.
-func replayEntries(options ledger.Options, stored *raftgroup.Stored, damaged ledger.DamagedFiles, entryLimit int) (*ledger.Ledger, int, error) {
+func replayEntries(options ledger.Options, stored *raftgroup.Stored, damaged checkpoint.DamagedFiles, entryLimit int) (*ledger.Ledger, int, error) {
 	scheduler, appliedCount := new(storage.InlineScheduler), 0
 	options.Scheduler = scheduler
 	state, files := stored.GetCheckpoint()
@@ -118,7 +120,7 @@ func replayEntries(options ledger.Options, stored *raftgroup.Stored, damaged led
 func (s *SalvagedShard) openStreamFiles(fs storage.SalvageFS, regionCount int) (err error) {
 	s.streamFiles = map[int]*storage.Log{}
 	for origin := range regionCount {
-		if file, openErr := fs.OpenStoredBlocks(ledger.GetStreamFileName(s.Shard, origin)); openErr == nil {
+		if file, openErr := fs.OpenStoredBlocks(history.GetStreamFileName(s.Shard, origin)); openErr == nil {
 			s.streamFiles[origin] = file
 		} else if !errors.Is(openErr, os.ErrNotExist) {
 			err = errors.Join(err, openErr)
@@ -128,6 +130,6 @@ func (s *SalvagedShard) openStreamFiles(fs storage.SalvageFS, regionCount int) (
 }
 
 func isHistoryFile(name string) bool {
-	_, kind, isShardFile := ledger.ParseFileName(name)
-	return isShardFile && kind == ledger.FileHistory
+	_, kind, isShardFile := checkpoint.ParseFileName(name)
+	return isShardFile && kind == checkpoint.FileHistory
 }

@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -139,7 +140,7 @@ func (s *BackfillSender) Tick() {
 	}
 }
 
-func (s *BackfillSender) getSpan(served *subscription) ledger.Span {
+func (s *BackfillSender) getSpan(served *subscription) history.Span {
 	span := s.ledger.History.GetSpan(served.origin, served.sender.GetAcknowledged())
 	span.Truncate(stream.DecodeCursor(served.grant.Status.MissingEnd))
 	return span

@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -165,7 +166,7 @@ func TestDroppedNetChangeIsReportedAsAGap(t *testing.T) {
 }
 
 func TestGapInANetChangeRewindsItsTailOnce(t *testing.T) {
-	outgoing := outgoingStream{net: outgoingNet{encoder: new(ledger.NetEncoder)}}
+	outgoing := outgoingStream{net: outgoingNet{encoder: new(netchange.NetEncoder)}}
 	outgoing.net.encoder.ID = 9
 	for range 2 {
 		outgoing.reportGap(&wire.StreamBatch{NetId: 9, Pass: 1})

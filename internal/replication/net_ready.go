@@ -7,6 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -32,7 +33,7 @@ type ReadySums struct {
 	// netFreeTime is when the ledger was last absorbing no net change.
 	netFreeTime time.Duration
 	// files is indexed like readyNets, and filled on demand.
-	files        [config.MaxRegions][config.MaxRegions]*ledger.SumFile
+	files        [config.MaxRegions][config.MaxRegions]*netchange.SumFile
 	isRebuilding bool
 	// backlogStarts is indexed like readyNets. It saves a read at each tick, which would go to the archive in a long partition.
 	backlogStarts [config.MaxRegions][config.MaxRegions]recordTime
@@ -56,7 +57,7 @@ func (s *ReadySums) IsBusyWithNets() bool {
 
 // summedRange is the sums of a range of one origin's stream.
 type summedRange struct {
-	builder *ledger.NetBuilder
+	builder *netchange.NetBuilder
 	// isAbandoned means that the range holds too many postings that are no sums, as it does during an import. Its net
 	// change would be no smaller than the records, and would have to fit in memory.
 	isAbandoned bool

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
+	"woodhaven.example/escrowdb/internal/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -28,7 +30,7 @@ const (
 type incomingNet struct {
 	id        uint64
 	source    int
-	received  ledger.Net
+	received  netchange.Net
 	startTime time.Duration
 	// batchTime is when source last sent a batch or announced the transfer, or when the link to it was last down.
 	batchTime time.Duration
@@ -37,8 +39,8 @@ type incomingNet struct {
 	tailEnd stream.Cursor
 
 	// builder and encoder are set if the range starts before the end of this shard's stream, to subtract the overlap.
-	builder *ledger.NetBuilder
-	encoder *ledger.NetEncoder
+	builder *netchange.NetBuilder
+	encoder *netchange.NetEncoder
 
 	proposed    stream.Cursor
 	proposeTime time.Duration
@@ -199,7 +201,7 @@ func (r *Replicator) subtractOverlap(origin int, net *incomingNet, offset uint64
 	return err
 }
 
-func (r *Replicator) proposeNetBatch(origin int, net *incomingNet, exact *ledger.Net) (bool, error) {
+func (r *Replicator) proposeNetBatch(origin int, net *incomingNet, exact *netchange.Net) (bool, error) {
 	if net.proposed == exact.GetEnd() {
 		// The ledger ignores the batches that reach it while another net change is staged.
 		if exact.IsComplete && r.turn.Now-net.proposeTime >= restageTimeout {
@@ -236,7 +238,7 @@ func (r *Replicator) followLedger(origin int) {
 // requestsDiscard reports whether a staged net change blocks progress. Either a replacement has arrived, since the
 // source cannot continue its tail, or its source is unreachable and the cuts of another peer may depend on a
 // timestamp inside it.
-func (r *Replicator) requestsDiscard(origin int, staged *ledger.StagedNet) bool {
+func (r *Replicator) requestsDiscard(origin int, staged *history.StagedNet) bool {
 	incoming := &r.incoming[origin]
 	if r.turn.Now-incoming.jumpTime < discardDelay {
 		return false

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/stream"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -21,7 +22,7 @@ const (
 type outgoingNet struct {
 	summedRange
 	// encoder is nil until the range is final. The other fields belong to it.
-	encoder *ledger.NetEncoder
+	encoder *netchange.NetEncoder
 	sender  stream.Sender
 	// tail sends the records that follow the range right behind it, which saves a round trip.
 	tail     stream.Sender
@@ -105,7 +106,7 @@ func (r *Replicator) chooseNetStart(peer, origin int) (uint64, error) {
 }
 
 // cloneReadyNet returns the sums that were kept ready for peer, or nil if there are none that include start.
-func (r *Replicator) cloneReadyNet(peer, origin int, start uint64) *ledger.NetBuilder {
+func (r *Replicator) cloneReadyNet(peer, origin int, start uint64) *netchange.NetBuilder {
 	ready, counter := r.sums.readyNets[peer][origin], "nets_ready"
 	if origin != r.turn.Region {
 		counter = "relayed_nets_ready"

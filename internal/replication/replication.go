@@ -9,6 +9,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/shard/proposal"
 	"woodhaven.example/escrowdb/internal/stream"
@@ -401,7 +402,7 @@ func (r *Replicator) ObserveApplied() {
 	}
 }
 
-func (r *Replicator) logNetPhase(phase string, peer, origin int, net *ledger.Net) {
+func (r *Replicator) logNetPhase(phase string, peer, origin int, net *netchange.Net) {
 	regions := r.turn.Cluster.Regions
 	r.turn.Logger.Info("net change", "phase", phase, "shard", r.shard, "peer", regions[peer].Name, "origin", regions[origin].Name,
 		"bytes", len(net.Records))

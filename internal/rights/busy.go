@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
@@ -129,9 +130,9 @@ func (t *busyTable) remove(busy *busyAccount) {
 	}
 }
 
-// preloadEntries is demandPolicy.preloadSlots for the busy accounts among at most ledger.PrefetchBatchSize activities.
+// preloadEntries is demandPolicy.preloadSlots for the busy accounts among at most accounts.PrefetchBatchSize activities.
 func (t *busyTable) preloadEntries(activities []ledger.Activity) {
-	var heads [ledger.PrefetchBatchSize]*busyAccount
+	var heads [accounts.PrefetchBatchSize]*busyAccount
 	var touched int
 	for index := range activities {
 		heads[index] = t.getChain(activities[index].Account)

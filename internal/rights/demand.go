@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -129,7 +130,7 @@ func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
 }
 
 func (p *demandPolicy) processActivities() {
-	for batch := range slices.Chunk(p.activities, ledger.PrefetchBatchSize) {
+	for batch := range slices.Chunk(p.activities, accounts.PrefetchBatchSize) {
 		p.preloadSlots(batch)
 		p.busy.preloadEntries(batch)
 		for index := range batch {

@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/workload"
@@ -23,7 +24,7 @@ const regionCount = 5
 type model struct {
 	policies   [regionCount]Policy
 	shares     map[postings.AccountKey]*Amounts
-	placements map[postings.AccountKey]ledger.Placement
+	placements map[postings.AccountKey]accounts.Placement
 	now        time.Duration
 
 	paymentCount, borrowCount, grantCount int
@@ -35,7 +36,7 @@ type modelShard struct {
 }
 
 func newModel(name config.RightsPolicy) *model {
-	m := &model{shares: map[postings.AccountKey]*Amounts{}, placements: map[postings.AccountKey]ledger.Placement{}}
+	m := &model{shares: map[postings.AccountKey]*Amounts{}, placements: map[postings.AccountKey]accounts.Placement{}}
 	for region := range m.policies {
 		m.policies[region] = New(name, Options{Shard: modelShard{m, region}, Region: region, RegionCount: regionCount})
 	}
@@ -51,7 +52,7 @@ func (m *model) PreloadViews([]postings.AccountKey)             {}
 func (m *model) GetCurrency(postings.AccountKey) money.Currency { return 0 }
 func (m *model) GetProgress(int) cut.Timestamp                  { return cut.Timestamp(m.now) }
 
-func (m *model) GetPlacement(account postings.AccountKey) ledger.Placement {
+func (m *model) GetPlacement(account postings.AccountKey) accounts.Placement {
 	return m.placements[account]
 }
 
@@ -84,7 +85,7 @@ func (m *model) openAccount(home int, balance int64, rightsRegions ...byte) post
 	account := postings.AccountKey(len(m.shares)*config.MaxRegions + home)
 	m.shares[account] = new(m.policies[home].SplitOpening(0, balance, postings.NewRegionList(rightsRegions)))
 	if len(rightsRegions) > 0 {
-		m.placements[account] = ledger.Placement{Regions: postings.NewRegionList(rightsRegions)}
+		m.placements[account] = accounts.Placement{Regions: postings.NewRegionList(rightsRegions)}
 	}
 	return account
 }

@@ -6,6 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // getClaims returns the part of balance that hints claim for each reachable region, and the sum of those parts.
-func getClaims(hints []ledger.Hint, view *View, balance float64) (claims vector, total float64) {
+func getClaims(hints []accounts.Hint, view *View, balance float64) (claims vector, total float64) {
 	for _, hint := range hints {
 		if view.Reachable[hint.Region] {
 			if claims[hint.Region] = float64(hint.Amount - hint.SpentAmount); hint.Amount == 0 {
@@ -37,7 +38,7 @@ func getClaims(hints []ledger.Hint, view *View, balance float64) (claims vector,
 }
 
 // getHintedAmount returns the whole amount of the hint for region, or 0.
-func getHintedAmount(hints []ledger.Hint, region int) float64 {
+func getHintedAmount(hints []accounts.Hint, region int) float64 {
 	for _, hint := range hints {
 		if hint.Region == region {
 			return float64(hint.Amount)

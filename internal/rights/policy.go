@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -34,8 +35,8 @@ type Shard interface {
 	// PreloadViews overlaps the cache misses of the GetView calls that follow.
 	PreloadViews(accounts []postings.AccountKey)
 	GetCurrency(account postings.AccountKey) money.Currency
-	GetPlacement(account postings.AccountKey) ledger.Placement
-	// ScanPlacements continues a ledger.PlacementScan.
+	GetPlacement(account postings.AccountKey) accounts.Placement
+	// ScanPlacements continues a accounts.PlacementScan.
 	ScanPlacements(rowCount int, visit func(account postings.AccountKey)) (hasMore bool)
 	// GetProgress returns the timestamp up to which the postings of origin have been observed.
 	GetProgress(origin int) cut.Timestamp

@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/workload"
 )
@@ -53,7 +54,7 @@ func TestUnlistedRegionKeepsTheAmountOfASpentHint(t *testing.T) {
 	m := newModel(config.RightsDemand)
 	account := m.openAccount(0, 1000, 0)
 	placement := m.placements[account]
-	placement.Hints = []ledger.Hint{{Region: 2, Amount: 300, SpentAmount: 100}}
+	placement.Hints = []accounts.Hint{{Region: 2, Amount: 300, SpentAmount: 100}}
 	m.placements[account] = placement
 	m.advanceTo(2 * scanInterval)
 	require.Equal(t, Amounts{0: 800, 2: 200}, *m.shares[account])

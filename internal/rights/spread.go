@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 )
 
@@ -85,7 +85,7 @@ func (v *View) getShares() (shares vector) {
 }
 
 // reviewBusy spreads the whole reachable balance of a busy account over its rights regions, in proportion to demand.
-func (p *demandPolicy) reviewBusy(account postings.AccountKey, busy *busyAccount, placement *ledger.Placement) {
+func (p *demandPolicy) reviewBusy(account postings.AccountKey, busy *busyAccount, placement *accounts.Placement) {
 	view := p.Shard.GetView(account)
 	candidates := view.getCandidates(&placement.Regions)
 	shares, now := view.getShares(), p.Shard.GetProgress(p.Region)

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -108,7 +108,7 @@ func getCallSlot(id uint64) int { return int(id & (1<<slotBits - 1)) }
 // ReceiveReplies finishes the calls that replies answer.
 func (r *Router) ReceiveReplies(replies []*wire.Reply) {
 	for index, reply := range replies {
-		if index%ledger.PrefetchBatchSize == 0 {
+		if index%accounts.PrefetchBatchSize == 0 {
 			r.prefetchCalls(replies[index:])
 		}
 		r.receiveReply(reply)
@@ -207,7 +207,7 @@ func (r *Router) resendCalls() (hasMore bool) {
 // prefetchCalls loads the calls that the first replies answer, so that their cache misses overlap.
 func (r *Router) prefetchCalls(replies []*wire.Reply) {
 	var touched uint64
-	for _, reply := range replies[:min(len(replies), ledger.PrefetchBatchSize)] {
+	for _, reply := range replies[:min(len(replies), accounts.PrefetchBatchSize)] {
 		if slot := getCallSlot(reply.Id); slot < len(r.slots) {
 			touched |= r.slots[slot].id | uint64(r.slots[slot].index)
 		}

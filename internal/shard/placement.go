@@ -2,7 +2,7 @@ package shard
 
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/version"
@@ -12,7 +12,7 @@ import (
 // proposeHint proposes a hint for an account that exists here. It has no ID, so the region that receives it posts it.
 func (l *Leader) proposeHint(operation *call.Operation) {
 	if key, _ := l.ledger.Accounts.FindAccount([]byte(operation.Account)); !l.ledger.Accounts.HasRoomForHint(key) {
-		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has hints for %d accounts", l.shard, ledger.MaxHintedAccounts)
+		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has hints for %d accounts", l.shard, accounts.MaxHintedAccounts)
 		return
 	}
 	l.turn.Counters["hints"]++

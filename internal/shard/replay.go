@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ids"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -16,7 +17,7 @@ import (
 
 // serveReplay resolves what a replay of one of this region's IDs names, and proposes it.
 func (l *Leader) serveReplay(operation *call.Operation) {
-	var hold ledger.Hold
+	var hold lookup.Hold
 	switch {
 	case operation.Replay.Reason != pb.Reason_none:
 		l.proposeFirstAttempt(operation)

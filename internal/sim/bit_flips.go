@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
 )
 
 const (
@@ -24,8 +24,8 @@ type flippedBit struct {
 }
 
 func isHistoryFile(name string) bool {
-	_, kind, isShardFile := ledger.ParseFileName(name)
-	return isShardFile && kind == ledger.FileHistory
+	_, kind, isShardFile := checkpoint.ParseFileName(name)
+	return isShardFile && kind == checkpoint.FileHistory
 }
 
 // flipBits damages files of any kind on several nodes of a region at once. None of them may discard its disk for that.

@@ -9,7 +9,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/checker"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/wire"
 	"woodhaven.example/escrowdb/internal/workload"
@@ -319,7 +319,7 @@ func TestRestartedPreferredLeaderLeadsOnceItHasItsSums(t *testing.T) {
 			names, err := preferredLeader.disk.List()
 			require.NoError(t, err)
 			for _, name := range names {
-				if _, kind, _ := ledger.ParseFileName(name); kind == ledger.FileSums && len(preferredLeader.disk.GetContent(name)) > 0 {
+				if _, kind, _ := checkpoint.ParseFileName(name); kind == checkpoint.FileSums && len(preferredLeader.disk.GetContent(name)) > 0 {
 					test.damageFile(preferredLeader.disk, name)
 				}
 			}

@@ -12,7 +12,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/backup"
 	"woodhaven.example/escrowdb/internal/checker"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/rebuild"
 	"woodhaven.example/escrowdb/internal/replica"
 	"woodhaven.example/escrowdb/internal/server"
 	"woodhaven.example/escrowdb/internal/token"
@@ -57,7 +57,7 @@ func (s *simulation) loseAndRestoreRegion() {
 	s.counters["sim_restore_summarized_periods"] += uint64(len(l.report.SummarizedPeriods))
 	for _, repair := range l.report.Repairs {
 		s.counters["sim_restore_repair_"+string(repair.Kind)]++
-		if repair.Kind == ledger.RepairCredit && repair.PaymentID == l.pendingCreditID {
+		if repair.Kind == rebuild.RepairCredit && repair.PaymentID == l.pendingCreditID {
 			s.counters["sim_restore_pending_credits_lost"]++
 		}
 	}

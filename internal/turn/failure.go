@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/archive"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 )
@@ -46,10 +46,10 @@ func (c *Context) RecordFailure(err error) {
 // FindShardDamage returns the damage of a shard's file that err wraps, or nil.
 func FindShardDamage(err error) *storage.DamageError {
 	if miss := archive.FindMiss(err); miss != nil {
-		return ledger.NewArchiveDamage(miss)
+		return checkpoint.NewArchiveDamage(miss)
 	}
 	if damage := storage.FindDamage(err); damage != nil {
-		if _, _, isShardFile := ledger.ParseFileName(damage.Name); isShardFile {
+		if _, _, isShardFile := checkpoint.ParseFileName(damage.Name); isShardFile {
 			return damage
 		}
 	}

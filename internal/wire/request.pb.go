@@ -784,7 +784,7 @@ func (x *Terms) GetRightsRegions() []byte {
 	return nil
 }
 
-// StatementQuery mirrors ledger.StatementQuery. The first page has only start and end, where 0 means now.
+// StatementQuery mirrors listing.StatementQuery. The first page has only start and end, where 0 means now.
 type StatementQuery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Start          uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1005,7 +1005,7 @@ func (x *CutOff) GetRequested() *timestamppb.Timestamp {
 // ListingPosition is where a page of holds or refunds starts.
 type ListingPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For holds: the fields of ledger.HoldScan.
+	// For holds: the fields of listing.HoldScan.
 	ArrivalCount   uint64 `protobuf:"varint,1,opt,name=arrival_count,json=arrivalCount,proto3" json:"arrival_count,omitempty"`
 	Ordinal        uint64 `protobuf:"varint,2,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
 	UnlistedAmount int64  `protobuf:"varint,3,opt,name=unlisted_amount,json=unlistedAmount,proto3" json:"unlisted_amount,omitempty"`

@@ -43,7 +43,7 @@ func (r *Record) GetFreeze() Freeze { return Freeze{r.Origin, r.Timestamp, r.Pay
 //
 // An account is frozen while it has a freeze that nothing has lifted. An unfreeze stores, as a freeze list in
 // Posting.Derived, the freezes that it lifts, which its region had applied. Cuts deliver those first everywhere, so no
-// clock decides the result, and a concurrent freeze stays. The first release stored no list; see freezeRegister.
+// clock decides the result, and a concurrent freeze stays. The first release stored no list; see FreezeRegister.
 type Freeze struct {
 	Origin    int
 	Timestamp cut.Timestamp

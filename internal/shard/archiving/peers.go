@@ -94,7 +94,7 @@ func (p *Peers) ReceiveReply(reply *wire.Reply) {
 	}
 }
 
-// FindPostings implements ledger.PeerFinder.
+// FindPostings implements lookup.PeerFinder.
 func (p *Peers) FindPostings(query *wire.KeyQuery, done func(postings []*wire.FoundPosting, err error)) {
 	p.turn.Counters["archive_peer_lookups"]++
 	p.startCall(&wire.Request{Operation: wire.Operation_FIND_POSTINGS, KeyQuery: query},

@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/history"
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/shard/proposal"
@@ -36,7 +37,7 @@ type Planner struct {
 	peers    *Peers
 
 	// proposed includes the commands that are not applied yet.
-	proposed ledger.ArchiveProgress
+	proposed history.ArchiveProgress
 	// followerIndex selects the uploader from the shard's placement.
 	followerIndex              int
 	requestTime, replyDeadline time.Duration

@@ -8,6 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -41,7 +42,7 @@ type Worker struct {
 }
 
 type runningUpload struct {
-	builder *ledger.SegmentBuilder
+	builder *lookup.SegmentBuilder
 	upload  *archive.SegmentUpload
 	// isReported means that the leader has been told of the verification.
 	isReported bool

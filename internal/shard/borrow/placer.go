@@ -5,6 +5,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/rights"
@@ -20,7 +21,7 @@ type Placer struct {
 	ledger   *ledger.Ledger
 	borrower *Borrower
 	lender   *Lender
-	scan     ledger.PlacementScan
+	scan     accounts.PlacementScan
 }
 
 func newPlacer(borrower *Borrower, lender *Lender) *Placer {
@@ -47,7 +48,7 @@ func (p *Placer) GetCurrency(key postings.AccountKey) money.Currency {
 }
 
 // GetPlacement implements rights.Shard.
-func (p *Placer) GetPlacement(key postings.AccountKey) ledger.Placement {
+func (p *Placer) GetPlacement(key postings.AccountKey) accounts.Placement {
 	return p.ledger.Accounts.GetPlacement(key, p.ledger.GetClock())
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/version"
@@ -96,7 +97,7 @@ func (e *Exchange) Tick() {
 	}
 	e.keepUpWithImport(openedCount * (e.turn.ShardCount - replicaCount) / replicaCount)
 	memorySize := e.turn.Tuning.MemorySize
-	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*ledger.AccountMemorySize))
+	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*accounts.AccountMemorySize))
 	// The last page exceeds sizeLimit by far less than this margin. Only the growth of the node's own accounts does more.
 	if e.GetTable().GetSize() > e.fetcher.sizeLimit+memorySize/16 {
 		e.fetcher.replaceTable()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -33,16 +34,16 @@ func encodeAccounts(state *ledger.Ledger, start postings.AccountKey) (accounts [
 
 // insertAccounts adds the accounts of a page that begins at key start, up to any truncated one. It returns their number, and the
 // key after them.
-func (t *Table) insertAccounts(accounts []byte, start postings.AccountKey) (count int, end postings.AccountKey) {
-	var buffer [ledger.PrefetchBatchSize]entry
+func (t *Table) insertAccounts(accountList []byte, start postings.AccountKey) (count int, end postings.AccountKey) {
+	var buffer [accounts.PrefetchBatchSize]entry
 	entries := buffer[:0]
-	for end = start; len(accounts) >= accountHeaderSize; count, end = count+1, end.GetSuccessor() {
-		size := accountHeaderSize + int(accounts[accountHeaderSize-1])
-		if size > len(accounts) {
+	for end = start; len(accountList) >= accountHeaderSize; count, end = count+1, end.GetSuccessor() {
+		size := accountHeaderSize + int(accountList[accountHeaderSize-1])
+		if size > len(accountList) {
 			break
 		}
-		entries = append(entries, entry{t.hashID(accounts[accountHeaderSize:size]), end, money.Currency(binary.LittleEndian.Uint16(accounts))})
-		if accounts = accounts[size:]; len(entries) == len(buffer) {
+		entries = append(entries, entry{t.hashID(accountList[accountHeaderSize:size]), end, money.Currency(binary.LittleEndian.Uint16(accountList))})
+		if accountList = accountList[size:]; len(entries) == len(buffer) {
 			t.insertEntries(entries)
 			entries = buffer[:0]
 		}

@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/config/configtest"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
@@ -162,7 +163,7 @@ func (r *testRegion) openStaleLedger() *ledger.Ledger {
 	var files []byte
 	state.Files.SyncFiles(func(synced []byte, _ func()) { files = synced })
 	require.NoError(r.T, scheduler.RunAll())
-	stale, err := ledger.OpenWithoutReplay(options, state.EncodeState(), files, ledger.DamagedFiles{})
+	stale, err := ledger.OpenWithoutReplay(options, state.EncodeState(), files, checkpoint.DamagedFiles{})
 	require.NoError(r.T, err)
 	require.False(r.T, stale.Files.IsCurrent())
 	return stale

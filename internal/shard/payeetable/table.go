@@ -12,7 +12,7 @@ import (
 
 	"github.com/dchest/siphash"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -139,12 +139,12 @@ func (t *Table) FindAccount(accountID string) (key postings.AccountKey, currency
 	}
 }
 
-// PrefetchAccounts loads the buckets of the first ledger.PrefetchBatchSize of accountIDs, so that their cache misses overlap.
+// PrefetchAccounts loads the buckets of the first accounts.PrefetchBatchSize of accountIDs, so that their cache misses overlap.
 func (t *Table) PrefetchAccounts(accountIDs []string) {
 	if t.entryCount == 0 {
 		return
 	}
-	var buffer [ledger.PrefetchBatchSize]entry
+	var buffer [accounts.PrefetchBatchSize]entry
 	entries := buffer[:min(len(accountIDs), len(buffer))]
 	for index := range entries {
 		entries[index].fingerprint = t.hashString(accountIDs[index])

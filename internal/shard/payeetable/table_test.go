@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 )
@@ -139,7 +139,7 @@ func measureLookups(b *testing.B, table *Table) {
 			accountIDs[index] = formatID(random.IntN(table.CountEntries()))
 		}
 		startTime := time.Now()
-		for batch := range slices.Chunk(accountIDs, ledger.PrefetchBatchSize) {
+		for batch := range slices.Chunk(accountIDs, accounts.PrefetchBatchSize) {
 			if unit != "ns/lookup" {
 				table.PrefetchAccounts(batch)
 			}

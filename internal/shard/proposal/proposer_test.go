@@ -25,6 +25,6 @@ func TestClusterVersionGatesNewKindsAndCommands(t *testing.T) {
 	open = f.Proposer.OpenCommand()
 	open.Entry = ledger.AppendClock(open.Entry, 0)
 	f.Proposer.Flush(0)
-	require.ErrorIs(t, f.Turn.Err, ledger.ErrInvariant)
+	require.ErrorIs(t, f.Turn.Err, postings.ErrInvariant)
 	require.Empty(t, f.Entries, "the command must not reach another replica")
 }

@@ -6,6 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/archive"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/audit"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -31,13 +32,13 @@ type Auditor struct {
 	rewinding []*call.Operation
 	running   []runningAudit
 	// rewinds outlive their operations. The most recently used is first.
-	rewinds []*ledger.Rewind
+	rewinds []*audit.Rewind
 }
 
 type runningAudit struct {
 	operation *call.Operation
 	startTime time.Duration
-	audit     *ledger.Audit
+	audit     *audit.Audit
 }
 
 // NewAuditor returns an Auditor of state.
@@ -122,7 +123,7 @@ func (a *Auditor) runStep() {
 		a.running = slices.Delete(a.running, 0, 1)
 		return
 	}
-	result, err := running.audit.RunStep(ledger.AuditStepSize)
+	result, err := running.audit.RunStep(audit.AuditStepSize)
 	err = archive.IgnoreMiss(err)
 	if a.turn.RecordFailure(err); result != nil {
 		a.reply(running.operation, &wire.Response{ShardAudit: result})

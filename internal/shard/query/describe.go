@@ -11,7 +11,8 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/annotation"
 	"woodhaven.example/escrowdb/internal/cut"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -68,7 +69,7 @@ func (r *Reader) getPaymentID(record *postings.Record) string {
 	}
 }
 
-func (r *Reader) describeAccount(accountID string, account *ledger.Account) (_ *wire.AccountState, err error) {
+func (r *Reader) describeAccount(accountID string, account *accounts.Account) (_ *wire.AccountState, err error) {
 	// The sums are substrings of one allocation.
 	const typicalSumLength = 8
 	var text strings.Builder
@@ -172,7 +173,7 @@ func omitZero(amount int64) *int64 {
 }
 
 // DescribeHold converts a hold and its progress.
-func (r *Reader) DescribeHold(hold *ledger.Hold) *pb.Hold {
+func (r *Reader) DescribeHold(hold *lookup.Hold) *pb.Hold {
 	payment, progress := r.DescribePayment(&hold.Record), hold.Last.GetProgress()
 	described := &pb.Hold{
 		Id: payment.Id, AccountId: payment.AccountId, To: payment.Payees[0].To, Currency: payment.Currency, State: pb.HoldState_unknown,

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -15,7 +15,7 @@ import (
 
 func TestAccountSumsAreDecimalBeyondInt64(t *testing.T) {
 	reader := Reader{turn: &turn.Context{RegionCount: 3}}
-	account := ledger.Account{Currency: money.PackCurrency("USD"), Held: money.NewSum(100)}
+	account := accounts.Account{Currency: money.PackCurrency("USD"), Held: money.NewSum(100)}
 	account.Shares[0], account.Shares[2] = money.NewSum(math.MaxInt64).AddAmount(1), money.NewSum(2)
 	response, err := reader.NewAccountResponse(&call.Operation{Request: &wire.Request{Account: "us.a"}}, &account)
 	require.NoError(t, err)
@@ -27,7 +27,7 @@ func TestAccountSumsAreDecimalBeyondInt64(t *testing.T) {
 
 func BenchmarkNewAccountResponse(b *testing.B) {
 	reader := Reader{turn: &turn.Context{RegionCount: 5}}
-	account, operation := ledger.Account{}, &call.Operation{Request: &wire.Request{Account: "us.account1"}}
+	account, operation := accounts.Account{}, &call.Operation{Request: &wire.Request{Account: "us.account1"}}
 	for region := range reader.turn.RegionCount {
 		account.Shares[region] = money.NewSum(25000)
 	}

@@ -37,7 +37,7 @@ func newFeedPosition(index uint64, previous *postings.Record) feedPosition {
 func (r *Reader) getFeedPosition(index uint64) (_ feedPosition, err error) {
 	var previous postings.Record
 	if index > 0 {
-		err = r.ledger.History.ReadArrival(index-1, &previous)
+		err = r.ledger.History.ReadPostingAt(index-1, &previous)
 	}
 	return newFeedPosition(index, &previous), err
 }
@@ -97,7 +97,7 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 		if index == stepEnd {
 			return true, nil
 		}
-		if err := r.ledger.History.ReadArrival(index, &record); err != nil {
+		if err := r.ledger.History.ReadPostingAt(index, &record); err != nil {
 			return false, err
 		}
 		if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&

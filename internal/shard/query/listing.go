@@ -1,7 +1,8 @@
 package query
 
 import (
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/listing"
+	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -15,14 +16,14 @@ func (r *Reader) ReplyWithHolds(operation *call.Operation) {
 	key, _ := r.ledger.Accounts.FindAccount([]byte(operation.Account))
 	scan := r.ledger.Listings.StartHoldScan(key)
 	if position := operation.Listing; position != nil {
-		scan = ledger.HoldScan{ArrivalCount: position.ArrivalCount, Ordinal: min(position.Ordinal, scan.Ordinal), UnlistedAmount: position.UnlistedAmount}
+		scan = listing.HoldScan{ArrivalCount: position.ArrivalCount, Ordinal: min(position.Ordinal, scan.Ordinal), UnlistedAmount: position.UnlistedAmount}
 	} else if !scan.IsDone() && !r.RequireHistory(operation) {
 		return
 	}
 	page, firstOrdinal := new(wire.ListingPage), scan.Ordinal
 	hasRoom := func() bool { return len(page.Holds) < int(operation.PageSize) }
 	r.scheduleRead(operation, func() (bool, error) {
-		err := r.ledger.Listings.ContinueHoldScan(key, &scan, func(hold *ledger.Hold) bool {
+		err := r.ledger.Listings.ContinueHoldScan(key, &scan, func(hold *lookup.Hold) bool {
 			page.Holds = append(page.Holds, r.DescribeHold(hold))
 			return hasRoom()
 		})

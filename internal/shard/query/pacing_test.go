@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/audit"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/shard/call"
@@ -25,7 +26,7 @@ func appendOpening(entry []byte, index int) []byte {
 }
 
 func TestAuditsBypassTheBudgetOnlyToMeetTheirDeadlines(t *testing.T) {
-	const accountCount, timeout = 10 * ledger.AuditStepSize, 30 * time.Second
+	const accountCount, timeout = 10 * audit.AuditStepSize, 30 * time.Second
 	f := shardtest.NewFixture(t, 1, 1)
 	var entry []byte
 	for index := range accountCount {

@@ -7,6 +7,9 @@ import (
 
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/ledger/audit"
+	"woodhaven.example/escrowdb/internal/ledger/listing"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/turn"
@@ -22,7 +25,7 @@ type Reader struct {
 
 	auditor   *Auditor
 	reads     []historyRead
-	summaries ledger.SummaryCache
+	summaries listing.SummaryCache
 	// waitingReads wait for the archive.
 	waitingReads []*call.Operation
 	isClosed     bool
@@ -37,7 +40,7 @@ func NewReader(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc
 func (r *Reader) StartAudit(operation *call.Operation) { r.auditor.StartAudit(operation) }
 
 // NewAccountResponse returns the answer to GET_ACCOUNT for account.
-func (r *Reader) NewAccountResponse(operation *call.Operation, account *ledger.Account) (*wire.Response, error) {
+func (r *Reader) NewAccountResponse(operation *call.Operation, account *accounts.Account) (*wire.Response, error) {
 	state, err := r.describeAccount(operation.Account, account)
 	return &wire.Response{Accounts: []*wire.AccountState{state}}, err
 }
@@ -51,8 +54,8 @@ func (r *Reader) ReplyWithPosition(operation *call.Operation) {
 	}})
 }
 
-func getSnapshot(o *call.Operation) ledger.Snapshot {
-	return ledger.Snapshot{Cut: cut.NewVector(o.Position.GetCut()), Floor: o.Position.GetArrivalCount()}
+func getSnapshot(o *call.Operation) audit.Snapshot {
+	return audit.Snapshot{Cut: cut.NewVector(o.Position.GetCut()), Floor: o.Position.GetArrivalCount()}
 }
 
 // ReplyWithSnapshot answers with the accounts at the operation's cut, which must be applied.
@@ -64,7 +67,7 @@ func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
 	snapshot, response, freezeCount := getSnapshot(operation), new(wire.Response), 0
 	for _, accountID := range operation.Accounts {
 		key, exists := r.ledger.Accounts.FindAccount([]byte(accountID))
-		var account ledger.Account
+		var account accounts.Account
 		if exists {
 			var err error
 			if account, exists, err = r.ledger.Audits.GetAccountAt(key, &snapshot); r.HandleError(operation, err, r.ReplyWithSnapshot) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/archive"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/audit"
 	"woodhaven.example/escrowdb/internal/shard/call"
 )
 
@@ -17,7 +17,7 @@ func (a *Auditor) continueRewinds() (hasMore bool) {
 		a.reply(operation, failure)
 		return len(a.rewinding) > 0
 	}
-	audit, err := a.getRewind(operation).RunStep(getSnapshot(operation), ledger.AuditStepSize)
+	audit, err := a.getRewind(operation).RunStep(getSnapshot(operation), audit.AuditStepSize)
 	if a.turn.RecordFailure(archive.IgnoreMiss(err)); audit != nil {
 		a.running = append(a.running, runningAudit{operation, a.turn.Now, audit})
 	} else {
@@ -27,10 +27,10 @@ func (a *Auditor) continueRewinds() (hasMore bool) {
 }
 
 // getRewind returns a cached or new rewind that can serve operation, and makes it the most recently used.
-func (a *Auditor) getRewind(operation *call.Operation) *ledger.Rewind {
+func (a *Auditor) getRewind(operation *call.Operation) *audit.Rewind {
 	cutOff, snapshot := operation.CutOff.Timestamp, getSnapshot(operation)
-	var rewind *ledger.Rewind
-	if index := slices.IndexFunc(a.rewinds, func(cached *ledger.Rewind) bool { return cached.CanServe(cutOff, &snapshot) }); index >= 0 {
+	var rewind *audit.Rewind
+	if index := slices.IndexFunc(a.rewinds, func(cached *audit.Rewind) bool { return cached.CanServe(cutOff, &snapshot) }); index >= 0 {
 		rewind = a.rewinds[index]
 		a.rewinds = slices.Delete(a.rewinds, index, index+1)
 	} else {

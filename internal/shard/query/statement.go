@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/ledger"
+	"woodhaven.example/escrowdb/internal/ledger/listing"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -14,7 +14,7 @@ import (
 const statementStepSize = 4096
 
 type runningStatement struct {
-	*ledger.Statement
+	*listing.Statement
 	operation *call.Operation
 	// query has all its defaults filled in.
 	query *wire.StatementQuery
@@ -35,7 +35,7 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 			requested.FirstTimestamp = requested.End
 		}
 	}
-	query := ledger.StatementQuery{
+	query := listing.StatementQuery{
 		Account: key, PostingCount: requested.PostingCount, Start: requested.Start, End: requested.End, NewestFirst: operation.NewestFirst,
 		First: postings.SortKey{Timestamp: requested.FirstTimestamp, Origin: int(requested.FirstOrigin), Offset: requested.FirstOffset},
 	}

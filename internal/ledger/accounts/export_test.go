@@ -1,0 +1,3 @@
+package accounts
+
+func (t *Table) CountHintEntries() int { return len(t.hints) + t.hintExpiries.Len() }

@@ -1,0 +1,56 @@
+package checkpoint
+
+// countImagedArrivals returns the number of arrivals that an image includes which can be sent to a new replica.
+func (f *Files) countImagedArrivals() uint64 {
+	if f.images.current.GetChecksum() == 0 {
+		return 0
+	}
+	return f.images.current.Start
+}
+
+// ImageBytesPerAccount approximates the size of an image.
+const ImageBytesPerAccount = 32
+
+// isImaged reports whether the image includes the postings and the net changes of the first segmentCount segments.
+func (f *Files) isImaged(segmentCount int) bool {
+	for origin := range f.history.CountOrigins() {
+		var imagedCount uint64
+		if f.countImagedArrivals() > 0 {
+			imagedCount = f.images.current.NetCounts[origin]
+		}
+		if f.history.HasArchivedNet(origin, imagedCount, segmentCount) {
+			return false
+		}
+	}
+	return f.history.CountArchivedArrivals(segmentCount) <= f.countImagedArrivals()
+}
+
+// isImageNeededForDeletion reports whether a new image would free more history than it writes.
+func (f *Files) isImageNeededForDeletion() bool {
+	return f.history.Archive.Horizon > 0 && !f.isImaged(f.history.Archive.Horizon) && f.replayed > f.images.current.GetStart() && (!f.isImaged(f.history.Archive.DeletedCount) ||
+		f.history.GetSizeAfter(f.history.Archive.DeletedCount)-f.history.GetSizeAfter(f.history.Archive.Horizon) >= ImageBytesPerAccount*uint64(f.accounts.CountAccounts()+f.holds.OpenHolds.Len()))
+}
+
+// DeleteSegments deletes the segments below the horizon that the image and the filter cover, and returns their number. The next
+// checkpoint frees their disk space.
+func (f *Files) DeleteSegments() int {
+	count := f.history.Archive.DeletedCount
+	for !f.isBasePinned && count < f.history.Archive.Horizon && f.index.IsFiltered(count+1) && f.isImaged(count+1) && f.history.CountArchivedArrivals(count+1) <= f.replayed {
+		count++
+	}
+	addedCount := count - f.history.Archive.DeletedCount
+	if addedCount > 0 {
+		f.setDeletedCount(count)
+	}
+	return addedCount
+}
+
+func (f *Files) setDeletedCount(count int) {
+	f.history.DeletePrefixes(count)
+	f.index.Keys.DropRunsBelow(f.history.CountArchivedArrivals(count) + 1)
+}
+
+// NeedsCheckpoint reports whether deleted history, or a merged run of the filter, still takes disk space.
+func (f *Files) NeedsCheckpoint() bool {
+	return f.history.Archive.FreedCount < f.history.Archive.DeletedCount || f.index.Filter.Index.HasObsoleteRuns()
+}

@@ -1,0 +1,3 @@
+package checkpoint
+
+func (f *Files) LoadImageBlock(block []byte) error { return f.loadImageBlock(block) }

@@ -1,0 +1,85 @@
+package checkpoint
+
+import "woodhaven.example/escrowdb/internal/storage"
+
+// fileSteps is the state of the work on files that waits for RunFileStep.
+type fileSteps struct {
+	// syncs holds a call for each log that a checkpoint waits for.
+	syncs        []func()
+	imageRemover storage.Remover
+	stepCount    int
+}
+
+type fileTask int
+
+const (
+	taskIndex fileTask = iota
+	taskSync
+	taskImage
+	taskImageRemoval
+	taskFilter
+)
+
+// fileTaskOrder gives the index every other step, since only its backlog slows payments down.
+var fileTaskOrder = [...]fileTask{taskIndex, taskSync, taskIndex, taskImage, taskIndex, taskImageRemoval, taskIndex, taskFilter}
+
+// findFileTask returns the next task that can run a step, and the number of tasks before it that cannot.
+func (f *Files) findFileTask() (task fileTask, skippedCount int, found bool) {
+	isReady := [...]bool{
+		taskIndex: f.index.Keys.HasPendingStep(), taskFilter: f.index.Filter.Index.HasPendingStep(), taskSync: len(f.steps.syncs) > 0,
+		taskImage: f.canContinueImage(), taskImageRemoval: f.steps.imageRemover.HasPendingStep(),
+	}
+	for skippedCount := range fileTaskOrder {
+		if task := fileTaskOrder[(f.steps.stepCount+skippedCount)%len(fileTaskOrder)]; isReady[task] {
+			return task, skippedCount, true
+		}
+	}
+	return 0, 0, false
+}
+
+// HasFileStep reports whether RunFileStep has work.
+func (f *Files) HasFileStep() bool {
+	_, _, found := f.findFileTask()
+	return found
+}
+
+// RunFileStep does or schedules one short step of the index, a checkpoint or an account image. See Options.IsPaced.
+func (f *Files) RunFileStep() error {
+	task, skippedCount, found := f.findFileTask()
+	if !found {
+		return nil
+	}
+	switch f.steps.stepCount += skippedCount + 1; task {
+	case taskIndex:
+		f.index.Keys.StartStep()
+	case taskFilter:
+		f.index.Filter.Index.StartStep()
+	case taskSync:
+		f.steps.syncs[0]()
+		f.steps.syncs[0], f.steps.syncs = nil, f.steps.syncs[1:]
+	case taskImage:
+		return f.continueImage()
+	case taskImageRemoval:
+		f.steps.imageRemover.StartStep(f.options.FS, f.options.Scheduler, storage.LaneHistory)
+	}
+	return nil
+}
+
+// syncLog is log.Sync, but leaves any I/O of a paced ledger to RunFileStep.
+func (f *Files) syncLog(log *storage.Log, done func(storage.LogState)) {
+	if !f.options.IsPaced || !log.NeedsSync() {
+		log.Sync(done)
+		return
+	}
+	state := log.GetState() // A later sync covers it too.
+	f.steps.syncs = append(f.steps.syncs, func() { log.Sync(func(storage.LogState) { done(state) }) })
+}
+
+func (f *Files) removeImage(image *storage.Log) {
+	if !f.options.IsPaced {
+		image.Remove()
+		return
+	}
+	image.Close()
+	f.steps.imageRemover.AddFiles(image.GetName())
+}

@@ -1,0 +1,3 @@
+package listing
+
+const BlockSize = blockSize
