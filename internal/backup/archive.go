@@ -40,7 +40,7 @@ type Archive struct {
 	// key is nil unless the archive is encrypted.
 	key []byte
 	// restorePoints is indexed by shard and region. It is nil except in the archive of a Gatherer.
-	restorePoints [][]*restorepoint.RestorePoint
+	restorePoints [][]*restorepoint.Point
 }
 
 // Manifest describes an Archive.

@@ -114,7 +114,7 @@ func (g *Gatherer) GetResumeTimestamp(fence *config.Cluster, region int) cut.Tim
 func (g *Gatherer) gatherShard(shard int) error {
 	gathered := &g.shards[shard]
 	gathered.obstacle, gathered.warnings = "", nil
-	// A filler needs the openings of the peers, so their streams come first.
+	// A replacement needs the openings of the peers, so their streams come first.
 	for _, isPeer := range []bool{true, false} {
 		for origin := range gathered.fetched {
 			if slices.Contains(g.PeerRegions, origin) != isPeer {
@@ -197,11 +197,11 @@ func (g *Gatherer) mergeSources(shard, origin int) error {
 	return err
 }
 
-// fillGap extends a stream with a filler, up to the nearest end of a net change of the copies, if they have any.
+// fillGap extends a stream with a replacement, up to the nearest end of a net change of the copies, if they have any.
 func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	nearest := copies[0]
 	streams := g.Archive.Shards[nearest.Shard].Streams
-	var net *netchange.Net
+	var net *netchange.NetChange
 	for _, from := range copies {
 		candidate, err := g.fetchNet(from, streams[from.Origin].End.Offset)
 		if err != nil {
@@ -218,25 +218,25 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	if err != nil {
 		return err
 	}
-	filler, err := g.Archive.buildFiller(nearest.Shard, nearest.Origin, net, &nextCut)
+	replacement, err := g.Archive.buildReplacement(nearest.Shard, nearest.Origin, net, &nextCut)
 	if err != nil {
 		return err
 	}
 	return g.Archive.Extend(nearest.Shard, nearest.Origin, func(uint64) (data []byte, _ error) {
-		data, filler = filler, nil
+		data, replacement = replacement, nil
 		return data, nil
 	})
 }
 
 // fetchNet returns the net change that stands for the missing history at offset. It is incomplete if there is none.
-func (g *Gatherer) fetchNet(from StreamCopy, offset uint64) (*netchange.Net, error) {
+func (g *Gatherer) fetchNet(from StreamCopy, offset uint64) (*netchange.NetChange, error) {
 	var records []byte
 	for {
 		request := from.NewRequest(offset)
 		request.NetChangePosition = new(uint64(len(records)))
 		data, err := g.Peers.ReadChunk(from.Region, request)
 		if records = append(records, data...); len(data) == 0 {
-			net := new(netchange.Net)
+			net := new(netchange.NetChange)
 			return net, cmp.Or(err, net.Extend(records))
 		}
 	}
@@ -258,7 +258,7 @@ func (g *Gatherer) fetchMarker(from StreamCopy, offset uint64) (cut.Cut, error) 
 }
 
 // buildFiller returns the records from the end of a stream to that of net, which starts within the stream.
-func (a *Archive) buildFiller(shard, origin int, net *netchange.Net, nextCut *cut.Cut) ([]byte, error) {
+func (a *Archive) buildReplacement(shard, origin int, net *netchange.NetChange, nextCut *cut.Cut) ([]byte, error) {
 	regionCount, openings := len(a.Shards[shard].Streams), rebuild.OpeningTable{}
 	gap, err := rebuild.NewGap(origin, regionCount, net)
 	for other := 0; err == nil && other < regionCount; other++ {
@@ -274,7 +274,7 @@ func (a *Archive) buildFiller(shard, origin int, net *netchange.Net, nextCut *cu
 	if err != nil {
 		return nil, err
 	}
-	return gap.BuildFiller(openings, &a.Shards[shard].Streams[origin].Marker, nextCut)
+	return gap.BuildReplacement(openings, &a.Shards[shard].Streams[origin].Marker, nextCut)
 }
 
 // maxMarkerAge bounds the time from the last marker of a healthy region to its fetch.

@@ -67,8 +67,8 @@ func newLedgerOptions(cluster *config.Cluster, region, shard int) ledger.Options
 }
 
 // findRestorePoint returns the newest intact restore point of a shard that satisfies isUsable, or nil.
-func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard int, isUsable func(point *restorepoint.RestorePoint) bool,
-) (*restorepoint.RestorePoint, error) {
+func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard int, isUsable func(point *restorepoint.Point) bool,
+) (*restorepoint.Point, error) {
 	// The loss of a region may have interrupted an upload.
 	dropIncomplete := func(err error) error {
 		if err == nil || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, os.ErrNotExist) {
@@ -78,16 +78,16 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 	}
 	options := newLedgerOptions(cluster, region, shard)
 	options.Archive = r.NewCache(region)
-	var points []*restorepoint.RestorePoint
+	var points []*restorepoint.Point
 	for position := range config.ReplicaCount {
-		point, err := restorepoint.OpenRestorePoint(options, position, cluster.Regions[region].Restore.GetID())
+		point, err := restorepoint.Open(options, position, cluster.Regions[region].Restore.GetID())
 		if err == nil && point != nil && isUsable(point) {
 			points = append(points, point)
 		} else if err := dropIncomplete(err); err != nil {
 			return nil, err
 		}
 	}
-	slices.SortFunc(points, func(a, b *restorepoint.RestorePoint) int {
+	slices.SortFunc(points, func(a, b *restorepoint.Point) int {
 		return cmp.Compare(b.GetArrivalCount(), a.GetArrivalCount())
 	})
 	for _, point := range points {
@@ -104,10 +104,10 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 // number of these. cluster must not record the restore yet.
 func (g *Gatherer) LoadRestorePoints(cluster *config.Cluster, regions []int, read ObjectReader) (count int, err error) {
 	a := g.Archive
-	a.restorePoints = make([][]*restorepoint.RestorePoint, len(a.Shards))
+	a.restorePoints = make([][]*restorepoint.Point, len(a.Shards))
 	err = a.forEachShard(func(shard int) (err error) {
-		a.restorePoints[shard] = make([]*restorepoint.RestorePoint, len(cluster.Regions))
-		isUsable := func(point *restorepoint.RestorePoint) bool {
+		a.restorePoints[shard] = make([]*restorepoint.Point, len(cluster.Regions))
+		isUsable := func(point *restorepoint.Point) bool {
 			return !g.isTrimming() || g.Sources[0].coversRestorePoint(shard, point)
 		}
 		for _, region := range regions {
@@ -129,7 +129,7 @@ func (g *Gatherer) LoadRestorePoints(cluster *config.Cluster, regions []int, rea
 }
 
 // coversRestorePoint reports whether TrimFrom keeps every record that point has.
-func (a *Archive) coversRestorePoint(shard int, point *restorepoint.RestorePoint) bool {
+func (a *Archive) coversRestorePoint(shard int, point *restorepoint.Point) bool {
 	for origin, copied := range a.Shards[shard].Streams {
 		summary := point.GetStreamSummary(origin)
 		if summary.End.Offset > copied.End.Offset || summary.Latest > a.Cut.Vector[origin] || !a.Cut.Vector.Covers(&summary.Marker.Vector) {
@@ -140,7 +140,7 @@ func (a *Archive) coversRestorePoint(shard int, point *restorepoint.RestorePoint
 }
 
 // getRestorePoint returns nil if the shard of region has to be rebuilt from the whole history.
-func (a *Archive) getRestorePoint(shard, region int) *restorepoint.RestorePoint {
+func (a *Archive) getRestorePoint(shard, region int) *restorepoint.Point {
 	if a.restorePoints == nil {
 		return nil
 	}
@@ -148,7 +148,7 @@ func (a *Archive) getRestorePoint(shard, region int) *restorepoint.RestorePoint 
 }
 
 // findPrefix returns the restore point with the longest prefix of a stream, which the archive's own file then lacks.
-func (a *Archive) findPrefix(shard, origin int) (longest *restorepoint.RestorePoint, prefix history.StreamSummary) {
+func (a *Archive) findPrefix(shard, origin int) (longest *restorepoint.Point, prefix history.StreamSummary) {
 	for region := range a.Shards[shard].Streams {
 		if point := a.getRestorePoint(shard, region); point != nil && point.GetStreamSummary(origin).End.Offset > prefix.End.Offset {
 			longest, prefix = point, point.GetStreamSummary(origin)

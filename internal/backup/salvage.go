@@ -30,9 +30,9 @@ func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster, read ObjectR
 	}
 	err := replica.SalvageShards(disk, cluster, read.NewCache, func(shard replica.SalvagedShard) (err error) {
 		a.Shards[shard.Shard].Term, a.Shards[shard.Shard].Index = shard.Term, shard.Index
-		var point *restorepoint.RestorePoint
+		var point *restorepoint.Point
 		if read != nil && !copiesAll && shard.MayLackHistory() {
-			point, err = read.findRestorePoint(cluster, shard.Region, shard.Shard, func(*restorepoint.RestorePoint) bool { return true })
+			point, err = read.findRestorePoint(cluster, shard.Region, shard.Shard, func(*restorepoint.Point) bool { return true })
 		}
 		for origin, region := range cluster.Regions {
 			var start uint64

@@ -205,7 +205,7 @@ func TestSummaryMayHideAnyPartOfAnAdjustedHold(t *testing.T) {
 				c.ApplyCut(US)
 				ends := c.GetStreamLengths()
 				answered = append(answered, c.ExecuteWrites(writes[end:]...)...)
-				c.RestoreFromNets(c.SendAsNetsUntil(ends), 0)
+				c.RestoreFromNetChanges(c.SendAsNetChangesUntil(ends), 0)
 				require.Zero(t, c.GetReplica(US, Payer).Holds.CountOpenHolds())
 				c.RequireBalance(US, Payer, 980, 0)
 
@@ -232,10 +232,10 @@ func TestReplayedCaptureDoesNotExposeAFollowUpBehindASummary(t *testing.T) {
 	c.ApplyCut(US)
 	ends := c.GetStreamLengths()
 	c.RequireConfirmed(US, NewCapture(Payer, "surviving", "hold", 10, true))
-	nets := c.SendAsNetsUntil(ends)
+	netChanges := c.SendAsNetChangesUntil(ends)
 	lost := NewCapture(Payer, "lost", "hold", 20, true)
 	lost.Answer = &ledger.Answer{Timestamp: c.Now + 1}
-	c.RestoreFromNets(nets, 0)
+	c.RestoreFromNetChanges(netChanges, 0)
 	c.RequireReplay(pb.ReplayOutcome_recorded, summarized...)
 	c.RequireReplay(pb.ReplayOutcome_applied, lost)
 	c.RequireOutcome(US, NewCapture(Payer, "next", "hold", 1, false), pb.Reason_hold_closed)

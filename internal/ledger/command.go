@@ -27,7 +27,7 @@ const (
 	commandReplicate   = 6
 	commandCut         = 7
 	commandExpire      = 8
-	commandNet         = 9
+	commandNetChange   = 9
 	commandBackfill    = 10
 	commandPeerOffset  = 11
 	commandAgreedTime  = 12
@@ -203,9 +203,9 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
 	case commandAgreedTime:
-		l.Holds.Expiry.ApplyAgreedTime(reader.ReadUint64())
+		l.Holds.Clock.ApplyAgreedTime(reader.ReadUint64())
 	case commandElapsedTime, commandLaggingTime:
-		l.Holds.Expiry.ApplyElapsedTime(reader.ReadUint64(), command == commandLaggingTime, l.clock)
+		l.Holds.Clock.ApplyElapsedTime(reader.ReadUint64(), command == commandLaggingTime, l.clock)
 	case commandVersion:
 		l.version = max(l.version, version.Number(reader.ReadUvarint(math.MaxUint32)))
 	case commandWrite:
@@ -222,19 +222,19 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 			return l.applyGrant(account, list, reserve)
 		}
 	case commandCredits:
-		if shard, batch := l.unpacker.ReadPackedBatch(reader, l.options.ShardCount); reader.Err() == nil {
+		if shard, batch := l.unpacker.ReadBatch(reader, l.options.ShardCount); reader.Err() == nil {
 			return l.receiveCredits(shard, batch)
 		}
 	case commandTrimCredits:
 		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
 	case commandReplicate:
-		if origin, batch := l.unpacker.ReadPackedBatch(reader, l.options.RegionCount); reader.Err() == nil {
+		if origin, batch := l.unpacker.ReadBatch(reader, l.options.RegionCount); reader.Err() == nil {
 			return l.History.ReceivePostings(origin, batch)
 		}
-	case commandNet:
+	case commandNetChange:
 		source := int(reader.ReadUvarint(uint64(l.options.RegionCount - 1)))
 		if origin, batch := readBatch(reader, l.options.RegionCount); reader.Err() == nil {
-			return l.History.ReceiveNet(origin, source, batch)
+			return l.History.ReceiveNetChange(origin, source, batch)
 		}
 	case commandBackfill:
 		if origin, batch := readBatch(reader, l.options.RegionCount); reader.Err() == nil {
@@ -284,8 +284,8 @@ const (
 	ShardFull
 	// Summarized means that nothing was recorded, because a summary may include the write; see MayBeSummarized.
 	Summarized
-	// RestRefused means that a restore has kept a part of the write, and that the rest cannot be executed now.
-	RestRefused
+	// RemainderRefused means that a restore has kept a part of the write, and that the rest cannot be executed now.
+	RemainderRefused
 	// NotReplayed means that a replay recorded nothing; see Result.Replay.
 	NotReplayed
 )
@@ -303,7 +303,7 @@ type Result struct {
 	Outcome Outcome
 	// Replay is set for a replay that is not deferred, and no Conflict.
 	Replay pb.ReplayOutcome
-	// Refusal and Timestamp are set for Decided, and Refusal for RestRefused and NotReplayed.
+	// Refusal and Timestamp are set for Decided, and Refusal for RemainderRefused and NotReplayed.
 	Refusal   pb.Reason
 	Timestamp cut.Timestamp
 	// HoldDeadline is the GetAgreedDeadline of a decided write.
@@ -334,9 +334,9 @@ type GrantResult struct {
 // GetResults returns the results of the last entry's commands, in order. They are valid until the next Apply.
 func (l *Ledger) GetResults() ([]Result, []GrantResult) { return l.results, l.grants }
 
-// AppendNet appends the command to stage a batch of a net change of origin, which the region source sent.
-func AppendNet(entry []byte, origin, source int, batch stream.Batch) []byte {
-	return appendBatch(binary.AppendUvarint(append(entry, commandNet), uint64(source)), origin, batch)
+// AppendNetChange appends the command to stage a batch of a net change of origin, which the region source sent.
+func AppendNetChange(entry []byte, origin, source int, batch stream.Batch) []byte {
+	return appendBatch(binary.AppendUvarint(append(entry, commandNetChange), uint64(source)), origin, batch)
 }
 
 // AppendBackfill appends the command to receive a batch of the missing history of origin.

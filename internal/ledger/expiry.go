@@ -22,7 +22,7 @@ func AppendTime(entry []byte, reading walltime.Reading) []byte {
 
 // PredictExpiryTime returns the time by which an entry with reading would expire holds.
 func (l *Ledger) PredictExpiryTime(reading walltime.Reading) cut.Timestamp {
-	return cmp.Or(reading.Agreed, l.Holds.Expiry.GetTime(l.clock)+uint64(reading.Elapsed))
+	return cmp.Or(reading.Agreed, l.Holds.Clock.GetTime(l.clock)+uint64(reading.Elapsed))
 }
 
 // AppendDueExpiries appends the commands to expire the holds of this region that are due at the expiry time now, at

@@ -15,7 +15,7 @@ func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 	if result.IsConfirmed() {
 		open := l.newOpenHold(write)
 		l.setProgress(&write.Posting, &postings.Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
-		l.Holds.Expiry.ObserveHold(open)
+		l.Holds.Clock.ObserveHold(open)
 	}
 	return result
 }
@@ -68,7 +68,7 @@ func (l *Ledger) applyExpire(offset uint64) error {
 // expireIfDue releases a hold of this region that is open at or after its deadline, and reports whether it did.
 func (l *Ledger) expireIfDue(hold *lookup.Hold) (bool, error) {
 	progress := hold.Last.GetProgress()
-	if progress.Remaining == 0 || l.Holds.Expiry.GetTime(l.clock) < l.Holds.Expiry.GetDeadline(progress.Hold) {
+	if progress.Remaining == 0 || l.Holds.Clock.GetTime(l.clock) < l.Holds.Clock.GetDeadline(progress.Hold) {
 		return false, nil
 	}
 	return true, l.expireHold(hold)
@@ -88,7 +88,8 @@ func (l *Ledger) expireHold(hold *lookup.Hold) error {
 
 // setProgress stores progress in posting, where it is valid until the next call.
 func (l *Ledger) setProgress(posting *postings.Posting, progress *postings.Progress) {
-	progress.HasAgreedDate = (posting.Kind == postings.KindHold || posting.Kind == postings.KindAdjustment) && l.version >= version.V4 && !l.Holds.Expiry.MayLag
+	progress.HasAgreedDate = (posting.Kind == postings.KindHold || posting.Kind == postings.KindAdjustment) && l.version >= version.V4 &&
+		!l.Holds.Clock.MayLag
 	l.derivedBuffer = progress.AppendTo(l.derivedBuffer[:0])
 	posting.Derived = l.derivedBuffer
 }
@@ -127,9 +128,9 @@ func (l *Ledger) prepareAdjustment(write *Write, hold *lookup.Hold) Result {
 		if next.Replaced, next.Hold = last.Hold, l.newOpenHold(write); setsDeadline {
 			totals.DeadlineTime = confirmedTime
 		} else {
-			next.Hold.Deadline = max(l.clock+1, l.Holds.Expiry.GetDeadline(last.Hold))
+			next.Hold.Deadline = max(l.clock+1, l.Holds.Clock.GetDeadline(last.Hold))
 		}
-		l.Holds.Expiry.ObserveHold(next.Hold)
+		l.Holds.Clock.ObserveHold(next.Hold)
 	}
 	l.setProgress(&write.Posting, &next)
 	return result

@@ -151,7 +151,8 @@ func (l *Ledger) ApplyRecord(record *postings.Record) error {
 	if l.observer != nil && !isBackfilled {
 		l.notifyObserver(record)
 	}
-	if err = l.deriveState(record, account); err == nil && account != nil && record.Ordinal%history.SubtotalInterval == 0 && l.History.Archive.CountSegments() > 0 {
+	err = l.deriveState(record, account)
+	if err == nil && account != nil && record.Ordinal%history.SubtotalInterval == 0 && l.History.Archive.CountSegments() > 0 {
 		l.History.AppendSubtotal(record, account, l.clock, isBackfilled)
 	}
 	return err

@@ -14,27 +14,28 @@ func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 	if l.Restores.IsEnabled() && partial.Timestamp <= l.History.GetSummaryTimestamp(l.options.Region) {
 		return l.addResult(Result{Outcome: Summarized})
 	}
-	rest, result := write, Result{Timestamp: partial.Timestamp, Author: write.Author}
-	rest.Role, rest.Account, rest.WholeAmount, rest.Amount = postings.RoleCompletion, partial.Account, write.Amount, write.Amount-partial.Amount
+	remainder, result := write, Result{Timestamp: partial.Timestamp, Author: write.Author}
+	remainder.Role, remainder.Account, remainder.WholeAmount, remainder.Amount = postings.RoleCompletion, partial.Account, write.Amount,
+		write.Amount-partial.Amount
 	var err error
 	var check Result
-	hasRest, isDetached := true, partial.IsDetachedCapture()
+	hasRemainder, isDetached := true, partial.IsDetachedCapture()
 	switch {
 	case write.Kind == postings.KindOpening:
-		rest.Kind, rest.Detail, rest.Derived = postings.KindDeposit, nil, write.Detail
+		remainder.Kind, remainder.Detail, remainder.Derived = postings.KindDeposit, nil, write.Detail
 	case write.Kind == postings.KindHold:
-		err = l.prepareHoldCompletion(&rest)
+		err = l.prepareHoldCompletion(&remainder)
 	case isDetached:
-		check, err = l.prepareDetachedCompletion(&rest, &partial.Posting)
+		check, err = l.prepareDetachedCompletion(&remainder, &partial.Posting)
 	case write.Kind == postings.KindCapture:
 		result.PayeeID = partial.GetProgress().PayeeID
-		hasRest, err = l.prepareCaptureCompletion(&rest, result.PayeeID)
+		hasRemainder, err = l.prepareCaptureCompletion(&remainder, result.PayeeID)
 	default:
-		hasRest = rest.Amount > 0
-		rest.Derived = write.Detail
-		rest.Detail, rest.Payees = selectUnpaidPayees(&partial.Posting, write.GetPayees(), write.Payees)
+		hasRemainder = remainder.Amount > 0
+		remainder.Derived = write.Detail
+		remainder.Detail, remainder.Payees = selectUnpaidPayees(&partial.Posting, write.GetPayees(), write.Payees)
 	}
-	if err == nil && !hasRest && l.Restores.IsEnabled() {
+	if err == nil && !hasRemainder && l.Restores.IsEnabled() {
 		// Until its whole body is stored, the ID would also confirm any other write of which partial is a part.
 		write.Role, write.Account, write.Derived = postings.RoleCompletion, partial.Account, nil
 		if write.Kind == postings.KindCapture {
@@ -42,24 +43,24 @@ func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 		}
 		return l.recordWrite(&write.Posting, result)
 	}
-	if err != nil || !hasRest {
+	if err != nil || !hasRemainder {
 		return cmp.Or(err, l.addResult(result))
 	}
-	if rest.Amount > 0 && !isDetached {
-		check = l.checkWrite(&rest, rest.Account, true)
+	if remainder.Amount > 0 && !isDetached {
+		check = l.checkWrite(&remainder, remainder.Account, true)
 		check.PaidAmount = partial.Amount
 	}
 	if check.Outcome != Decided {
 		check.IDHash = HashWriteID(string(write.AccountID), write.PaymentName.String())
 		return l.addResult(check)
 	} else if check.Refusal != pb.Reason_none {
-		return l.addResult(Result{Outcome: RestRefused, Refusal: check.Refusal, PaidAmount: partial.Amount})
+		return l.addResult(Result{Outcome: RemainderRefused, Refusal: check.Refusal, PaidAmount: partial.Amount})
 	}
 	l.clock++
-	posting := rest.Posting
+	posting := remainder.Posting
 	posting.Timestamp, posting.Refusal, posting.AccountID, result.Timestamp = l.clock, pb.Reason_none, nil, l.clock
-	if err = l.AppendPosting(&posting); err == nil && (posting.Kind == postings.KindDebit || rest.IsSplitCapture()) {
-		err = l.issueCredits(&rest)
+	if err = l.AppendPosting(&posting); err == nil && (posting.Kind == postings.KindDebit || remainder.IsSplitCapture()) {
+		err = l.issueCredits(&remainder)
 	} else if err == nil && posting.OpensFrozen {
 		err = l.appendOpeningFreeze(&posting)
 	}
@@ -81,46 +82,46 @@ func selectUnpaidPayees(p *postings.Posting, named []*pb.Payee, resolved []Payee
 }
 
 // prepareHoldCompletion reserves what the captures have left of a hold, unless a final capture has been repeated already.
-func (l *Ledger) prepareHoldCompletion(rest *Write) error {
+func (l *Ledger) prepareHoldCompletion(remainder *Write) error {
 	var hold lookup.Hold
-	if _, err := l.Index.FindHold(rest.AccountID, l.options.Region, []byte(rest.PaymentName.String()), &hold); err != nil {
+	if _, err := l.Index.FindHold(remainder.AccountID, l.options.Region, []byte(remainder.PaymentName.String()), &hold); err != nil {
 		return err
 	}
 	last := hold.Last.GetProgress()
-	progress := postings.Progress{Sequence: last.Sequence, Remaining: rest.Amount, PayeeKey: last.PayeeKey, Hold: l.newOpenHold(rest)}
+	progress := postings.Progress{Sequence: last.Sequence, Remaining: remainder.Amount, PayeeKey: last.PayeeKey, Hold: l.newOpenHold(remainder)}
 	if !hold.Last.KeepsHoldOpen() {
-		rest.Amount, progress.Remaining, progress.Released = 0, 0, rest.Amount
+		remainder.Amount, progress.Remaining, progress.Released = 0, 0, remainder.Amount
 	} else if l.Restores.IsEnabled() {
-		l.Holds.Expiry.ObserveHold(progress.Hold)
+		l.Holds.Clock.ObserveHold(progress.Hold)
 	}
-	l.setProgress(&rest.Posting, &progress)
+	l.setProgress(&remainder.Posting, &progress)
 	return nil
 }
 
-// prepareCaptureCompletion reports whether rest is a final capture that has yet to close its hold, and sets its Progress.
-func (l *Ledger) prepareCaptureCompletion(rest *Write, payeeID []byte) (bool, error) {
+// prepareCaptureCompletion reports whether remainder is a final capture that has yet to close its hold, and sets its Progress.
+func (l *Ledger) prepareCaptureCompletion(remainder *Write, payeeID []byte) (bool, error) {
 	var hold lookup.Hold
-	found, err := l.Index.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
+	found, err := l.Index.FindHold(remainder.AccountID, l.options.Region, remainder.GetRelatedName(), &hold)
 	last := hold.Last.GetProgress()
-	if !found || rest.KeepsHoldOpen() || (last.Remaining == 0 && !hold.Last.KeepsHoldOpen()) {
+	if !found || remainder.KeepsHoldOpen() || (last.Remaining == 0 && !hold.Last.KeepsHoldOpen()) {
 		return false, err
 	}
 	next := last.GetNext(0, false)
 	next.PayeeID = payeeID
-	l.setProgress(&rest.Posting, &next)
+	l.setProgress(&remainder.Posting, &next)
 	return true, err
 }
 
-// prepareDetachedCompletion is checkWrite for rest, the completion of the detached capture partial. It also sets the Progress, and
-// reduces rest.Payees to the unpaid ones.
-func (l *Ledger) prepareDetachedCompletion(rest *Write, partial *postings.Posting) (Result, error) {
+// prepareDetachedCompletion is checkWrite for remainder, the completion of the detached capture partial. It also sets the Progress, and
+// reduces remainder.Payees to the unpaid ones.
+func (l *Ledger) prepareDetachedCompletion(remainder *Write, partial *postings.Posting) (Result, error) {
 	var hold lookup.Hold
-	found, err := l.Index.FindHold(rest.AccountID, l.options.Region, rest.GetRelatedName(), &hold)
+	found, err := l.Index.FindHold(remainder.AccountID, l.options.Region, remainder.GetRelatedName(), &hold)
 	if err != nil || !found || hold.IsPartial() {
 		return Result{Refusal: pb.Reason_hold_not_found}, err
 	}
-	whole, last := rest.Posting, hold.Last.GetProgress()
-	whole.Amount = rest.WholeAmount
+	whole, last := remainder.Posting, hold.Last.GetProgress()
+	whole.Amount = remainder.WholeAmount
 	if last.Remaining > 0 && last.Remaining < whole.Amount && !whole.HasHoldOption(postings.AllowExcess) {
 		return Result{Refusal: pb.Reason_amount_exceeds_hold}, nil
 	}
@@ -132,11 +133,12 @@ func (l *Ledger) prepareDetachedCompletion(rest *Write, partial *postings.Postin
 	next.Drawn -= partial.Amount
 	if !whole.IsSplitCapture() {
 		next.PayeeID = hold.GetPayeeID()
-	} else if next.UnpaidPayees, rest.Payees = selectUnpaidPayees(partial, whole.GetPayees(), rest.Payees); rest.Amount > 0 && len(rest.Payees) == 0 {
+	} else if next.UnpaidPayees, remainder.Payees = selectUnpaidPayees(partial, whole.GetPayees(), remainder.Payees); remainder.Amount > 0 &&
+		len(remainder.Payees) == 0 {
 		return Result{Refusal: pb.Reason_account_not_found}, err
 	}
-	l.setProgress(&rest.Posting, &next)
-	result := l.checkDrawnAmount(rest, next.Drawn)
+	l.setProgress(&remainder.Posting, &next)
+	result := l.checkDrawnAmount(remainder, next.Drawn)
 	result.PaidAmount += partial.Amount
 	return result, err
 }

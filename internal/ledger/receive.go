@@ -52,18 +52,18 @@ func (l *Ledger) ApplyCut(next *cut.Cut) error {
 // ApplyRemotePostings applies the postings and net changes of other origins that next covers and the applied cut does not.
 func (l *Ledger) ApplyRemotePostings(next *cut.Cut) error {
 	l.clock = max(l.clock, slices.Max(next.Vector[:l.options.RegionCount]))
-	nets, err := l.History.CollectCut(next)
+	netChanges, err := l.History.CollectCut(next)
 	if err != nil {
 		return err
 	}
 	observer := l.observer
-	if len(nets) > 0 {
+	if len(netChanges) > 0 {
 		// The shares lack the net changes until those are folded, so they would mislead an observer.
 		l.observer = nil
 	}
 	err = l.History.ApplyCovered(l.ApplyRecord)
-	for l.observer = observer; err == nil && len(nets) > 0; nets = nets[1:] {
-		err = l.Audits.AddNetTotals(nets[0])
+	for l.observer = observer; err == nil && len(netChanges) > 0; netChanges = netChanges[1:] {
+		err = l.Audits.AddNetChangeTotals(netChanges[0])
 	}
 	return err
 }

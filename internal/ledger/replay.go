@@ -80,7 +80,7 @@ func (l *Ledger) applyReplay(reader *codec.Reader) error {
 		return err
 	}
 	switch result := &l.results[len(l.results)-1]; result.Outcome {
-	case RestRefused:
+	case RemainderRefused:
 		result.Replay = pb.ReplayOutcome_unfunded
 	case Summarized:
 		result.Replay = pb.ReplayOutcome_ambiguous

@@ -52,23 +52,23 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 		// An unreplayed payment may be a capture of the hold.
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	}
-	rest := *write
-	rest.Role, rest.WholeAmount, rest.Amount = postings.RoleCompletion, write.Amount, min(answer.HoldAmount, answer.HoldRemaining)
-	result := l.checkWrite(&rest, rest.Account, true)
+	remainder := *write
+	remainder.Role, remainder.WholeAmount, remainder.Amount = postings.RoleCompletion, write.Amount, min(answer.HoldAmount, answer.HoldRemaining)
+	result := l.checkWrite(&remainder, remainder.Account, true)
 	if result.Refusal != pb.Reason_none {
 		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: result.Refusal})
 	}
 	if result.Outcome != Decided {
-		result.PaidAmount = write.Amount - rest.Amount
-		return 0, l.postWrite(&rest, result)
+		result.PaidAmount = write.Amount - remainder.Amount
+		return 0, l.postWrite(&remainder, result)
 	}
 	// A summary leaves gaps in the sequence numbers of the earlier follow-ups. The stream offset is above all of those.
 	open := l.newOpenHold(write)
-	progress := postings.Progress{Sequence: open.Offset, Remaining: rest.Amount, Hold: open, PayeeKey: write.Payees[0].Key}
+	progress := postings.Progress{Sequence: open.Offset, Remaining: remainder.Amount, Hold: open, PayeeKey: write.Payees[0].Key}
 	if answer.HoldAmount != write.Amount {
 		progress.Totals.Amount = answer.HoldAmount
 	}
-	l.setProgress(&rest.Posting, &progress)
-	l.Holds.Expiry.ObserveHold(open)
-	return pb.ReplayOutcome_applied, l.postWrite(&rest, result)
+	l.setProgress(&remainder.Posting, &progress)
+	l.Holds.Clock.ObserveHold(open)
+	return pb.ReplayOutcome_applied, l.postWrite(&remainder, result)
 }

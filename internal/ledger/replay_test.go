@@ -108,9 +108,9 @@ func TestSummarizedRefundsCountTowardTheLimit(t *testing.T) {
 	c.RequireConfirmed(US, newSaleRefund("r1", 10), newSaleRefund("r2", 10))
 	c.Replicate()
 	answered := c.ExecuteWrites(newSaleRefund("summarized-refund-3", 30))
-	nets := c.SendAsNets()
+	netChanges := c.SendAsNetChanges()
 	c.RequireConfirmed(US, newSaleRefund("r4", 20))
-	c.RestoreFromNets(nets, 0)
+	c.RestoreFromNetChanges(netChanges, 0)
 	c.RequireReplay(pb.ReplayOutcome_recorded, answered...)
 	c.RestartReplica(US, 0)
 	c.RequireOutcome(US, newSaleRefund("r5", 31), pb.Reason_amount_exceeds_payment)
@@ -187,7 +187,7 @@ func TestReplayThatASummaryMayIncludeIsAmbiguous(t *testing.T) {
 	c.Replicate()
 	c.RequireReplay(pb.ReplayOutcome_applied, lost[0])
 	answered := c.ExecuteWrites(NewTransfer(Payer, "summarized", FarPayee, 100))
-	c.RestoreFromNets(c.SendAsNets(), 0)
+	c.RestoreFromNetChanges(c.SendAsNetChanges(), 0)
 	lost[0].Answer.Bound, answered[0].Answer.Bound, answered[0].Answer.Timestamp = ledger.BoundLower, ledger.BoundUpper, c.Now+1
 	c.RequireReplay(pb.ReplayOutcome_ambiguous, lost[0], answered[0])
 	c.RequireBalance(US, Payer, 870, 0)
@@ -219,7 +219,8 @@ func TestConfirmedRepeatFixesTheBody(t *testing.T) {
 	original := NewTransfer(Payer, "a", FarPayee, 30)
 	c := LoseShardDuring(t, original)
 	c.RequireConfirmed(US, original)
-	other := NewWrite(postings.KindDebit, Payer, "a", 530, postings.AppendPayeeList(nil, []*pb.Payee{{To: FarPayee, Amount: 30}, {To: NearPayee, Amount: 500}}))
+	other := NewWrite(postings.KindDebit, Payer, "a", 530,
+		postings.AppendPayeeList(nil, []*pb.Payee{{To: FarPayee, Amount: 30}, {To: NearPayee, Amount: 500}}))
 	require.Equal(t, ledger.Conflict, c.ApplyWrites(US, other)[0].Outcome)
 	c.RequireConfirmed(US, original)
 }

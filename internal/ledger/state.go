@@ -17,8 +17,8 @@ func (l *Ledger) EncodeState() []byte {
 }
 
 func (l *Ledger) buildState() *wire.LedgerState {
-	state := l.History.EncodeHistory()
-	state.Clock, state.Version, state.ExpiryClock = l.clock, l.version, l.Holds.Expiry.EncodeState()
+	state := l.History.EncodeState()
+	state.Clock, state.Version, state.ExpiryClock = l.clock, l.version, l.Holds.Clock.EncodeState()
 	l.Restores.EncodeState(state)
 	l.Audits.Totals.EncodeState(state)
 	for shard, credits := range l.credits {
@@ -43,10 +43,10 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 }
 
 func (l *Ledger) restoreState(state *wire.LedgerState, lengths []uint64) error {
-	if err := l.History.RestoreHistory(state, lengths); err != nil {
+	if err := l.History.RestoreState(state, lengths); err != nil {
 		return err
 	}
-	l.clock, l.Holds.Expiry = state.Clock, holds.DecodeExpiryClock(state.ExpiryClock)
+	l.clock, l.Holds.Clock = state.Clock, holds.DecodeClock(state.ExpiryClock)
 	l.Restores.RestoreState(state)
 	l.version = state.Version
 	clear(l.credits)

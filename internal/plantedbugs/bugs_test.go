@@ -225,7 +225,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"cut_splits_net_change", "catch_up", []substitution{
 		{"cut/planner.go", "adopted[origin] >= net.GetFloor()", "net.GetFloor() >= 0"},
-		{"ledger/history/net_apply.go", "if limit < floor {", "if false {"},
+		{"ledger/history/net_change.go", "if limit < floor {", "if false {"},
 	}},
 	{"one_region_sets_time", "clock_partition", []substitution{
 		{"walltime/agreement.go", "len(a.regions)/2+1", "len(known)/2+1"},
@@ -238,7 +238,7 @@ var plantedBugs = []plantedBug{
 		{"walltime/exchange.go", "time.Duration(a.origin+uint64(now)-exchange.EchoTime).Abs()", "time.Duration(0)"},
 	}},
 	{"expire_without_postponement", "clock_partition", []substitution{
-		{"ledger/hold.go", "		l.Holds.Expiry.ObserveHold(open)\n", ""},
+		{"ledger/hold.go", "		l.Holds.Clock.ObserveHold(open)\n", ""},
 	}},
 	{"order_freezes_by_time", "partition", []substitution{
 		{"ledger/freezes/resolver.go", "return freeze == lifted", "return freeze.Timestamp < record.Timestamp"},
@@ -259,6 +259,6 @@ var plantedBugs = []plantedBug{
 		{"ledger/history/receive.go", "timeMark{s.GetArrivalCount(), clock}", "timeMark{s.GetArrivalCount(), next.Vector[0]}"},
 	}},
 	{"keep_net_overlap", "catch_up", []substitution{
-		{"ledger/netchange/net_builder.go", "b.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n}\n"},
+		{"ledger/netchange/builder.go", "b.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n}\n"},
 	}},
 }

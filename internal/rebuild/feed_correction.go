@@ -15,7 +15,7 @@ import (
 
 // postFeedCorrections makes the payees and corrections in the region's streams add up to their credits.
 func (r *Rebuilder) postFeedCorrections() error {
-	if len(r.fillers) == 0 {
+	if len(r.replacements) == 0 {
 		return nil
 	}
 	unlisted := map[string]money.Sum{}
@@ -32,7 +32,8 @@ func (r *Rebuilder) postFeedCorrections() error {
 		}
 		for _, amount := range postings.SplitSum(unlisted[accountID]) {
 			l.RaiseClock(l.GetClock() + 1)
-			if err := l.AppendPosting(&postings.Posting{Kind: postings.KindGrant, Timestamp: l.GetClock(), Account: key, Derived: binary.AppendVarint(nil, amount)}); err != nil {
+			if err := l.AppendPosting(&postings.Posting{Kind: postings.KindGrant, Timestamp: l.GetClock(), Account: key,
+				Derived: binary.AppendVarint(nil, amount)}); err != nil {
 				return err
 			}
 		}

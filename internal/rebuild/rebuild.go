@@ -23,7 +23,7 @@ import (
 // halves. Above it, Repair appends the missing ones. Nothing that survives is dropped or rewritten, since a peer may
 // hold it, and since its money may have left the ledger.
 type Rebuilder struct {
-	// Shards holds a ledger for each shard of the region, which is empty or has the state of a RestorePoint.
+	// Shards holds a ledger for each shard of the region, which is empty or has the state of a Point.
 	Shards []*ledger.Ledger
 	// Floor is the oldest of the last markers of the region's own streams.
 	Floor cut.Cut
@@ -38,8 +38,8 @@ type Rebuilder struct {
 	// credits and holds are the region's postings above Floor. expectedCredits are those that its debits there imply.
 	credits, expectedCredits, holds []tailPosting
 	repairs                         []Repair
-	// fillers has the shards whose own stream has a filler.
-	fillers map[int]*fillerReplay
+	// replacements has the shards whose own stream has a replacement.
+	replacements map[int]*replacementReplay
 	// nameCount is the number of repair names that are used or skipped.
 	nameCount int
 }
@@ -55,7 +55,7 @@ func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
 	l := r.Shards[shard]
 	start := l.History.GetReceiveCursor(origin)
 	if r.isDeferring(shard) {
-		start = r.fillers[shard].deferred.GetEnd()
+		start = r.replacements[shard].deferred.GetEnd()
 	}
 	var err error
 	if origin != l.GetRegion() {
@@ -89,7 +89,7 @@ func (r *Rebuilder) replayOwnRecord(l *ledger.Ledger, encoded []byte) error {
 			return err
 		}
 		r.addCut(marker)
-		// The numbers skip after a filler, and in a stream from a StreamTrimmer.
+		// The numbers skip after a replacement, and in a stream from a StreamTrimmer.
 		l.History.OverrideCut(marker.Number-1, &l.History.GetCut().Vector)
 		return l.ApplyCut(&marker)
 	}
@@ -148,7 +148,7 @@ func (r *Rebuilder) addTailPosting(l *ledger.Ledger, payload []byte) error {
 }
 
 // Resume replaces the ReplayRecords of all that point has, after a shard has replayed its CopyTo. That may include records above the floor.
-func (r *Rebuilder) Resume(shard int, point *restorepoint.RestorePoint) error {
+func (r *Rebuilder) Resume(shard int, point *restorepoint.Point) error {
 	l := r.Shards[shard]
 	// Applying a cut raises the clock to its components.
 	offset, err := point.FindOwnOffset(r.Floor.Vector[l.GetRegion()])
@@ -180,10 +180,10 @@ func (r *Rebuilder) Merge(other *Rebuilder) {
 	}
 	r.credits, r.expectedCredits = append(r.credits, other.credits...), append(r.expectedCredits, other.expectedCredits...)
 	r.holds, r.SummarizedPeriods = append(r.holds, other.holds...), append(r.SummarizedPeriods, other.SummarizedPeriods...)
-	if r.fillers == nil {
-		r.fillers = map[int]*fillerReplay{}
+	if r.replacements == nil {
+		r.replacements = map[int]*replacementReplay{}
 	}
-	maps.Copy(r.fillers, other.fillers)
+	maps.Copy(r.replacements, other.replacements)
 }
 
 // RaiseClocks makes every shard date its next posting after timestamp.

@@ -329,7 +329,8 @@ func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
 
 func (r *Rebuilder) postVoid(kind RepairKind, l *ledger.Ledger, key postings.AccountKey, holdName postings.Name, progress *postings.Progress) error {
 	return r.postRepair(kind, holdName, string(l.Accounts.GetAccountID(key)), postings.Posting{
-		Kind: postings.KindVoid, Timestamp: l.GetClock() + 1, Account: key, Detail: postings.AppendVoidDetail(nil, holdName.String(), 0), Derived: progress.AppendTo(nil),
+		Kind: postings.KindVoid, Timestamp: l.GetClock() + 1, Account: key, Detail: postings.AppendVoidDetail(nil, holdName.String(), 0),
+		Derived: progress.AppendTo(nil),
 	})
 }
 
@@ -345,6 +346,6 @@ func restartLaggingHolds(l *ledger.Ledger) (err error) {
 		}
 		return err == nil
 	})
-	l.Holds.Expiry.Restart(oldest, lagging)
+	l.Holds.Clock.Restart(oldest, lagging)
 	return err
 }

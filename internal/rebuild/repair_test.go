@@ -48,7 +48,8 @@ func openRepairShards(t *testing.T) (shards []*ledger.Ledger) {
 // execute confirms a write on the account of shard, and delivers its credit.
 func (r *repairRegion) execute(shard int, kind postings.Kind, name string, amount int64) {
 	usd, other := money.PackCurrency("USD"), 1-shard
-	write := ledger.Write{Posting: postings.Posting{Kind: kind, AccountID: []byte(repairAccountIDs[shard]), PaymentName: postings.NewName([]byte(name)), Amount: amount}}
+	write := ledger.Write{Posting: postings.Posting{Kind: kind, AccountID: []byte(repairAccountIDs[shard]),
+		PaymentName: postings.NewName([]byte(name)), Amount: amount}}
 	payees := []*pb.Payee{{To: repairAccountIDs[other], Amount: amount}}
 	if kind.NamesPayees() {
 		key, _ := r.shards[other].Accounts.FindAccount([]byte(repairAccountIDs[other]))
@@ -172,10 +173,10 @@ func requireConservationAt(t *testing.T, shards []*ledger.Ledger, timestamp uint
 		audit, err := shard.Audits.StartAudit(snapshot).RunStep(1 << 20)
 		require.NoError(t, err)
 		for _, total := range audit.Totals {
-			var balanceSum, netInflow int64
-			_, err := fmt.Sscan(total.BalanceSum+" "+total.NetInflow, &balanceSum, &netInflow)
+			var balanceSum, netChangeInflow int64
+			_, err := fmt.Sscan(total.BalanceSum+" "+total.NetInflow, &balanceSum, &netChangeInflow)
 			require.NoError(t, err)
-			difference += balanceSum - netInflow
+			difference += balanceSum - netChangeInflow
 		}
 	}
 	require.Zero(t, difference, "at timestamp %d", timestamp)

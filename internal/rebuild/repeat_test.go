@@ -82,7 +82,7 @@ func TestHoldRepeatedAfterItsFinalCaptureStaysClosed(t *testing.T) {
 	require.Zero(t, c.GetReplica(US, Payer).Holds.CountOpenHolds())
 }
 
-func TestLostRefundLeavesTheRestRefundable(t *testing.T) {
+func TestLostRefundLeavesTheRemainderRefundable(t *testing.T) {
 	c := LoseShardDuring(t, ListRepeatedWrites()["refund"]...)
 	c.RequireOutcome(US, NewRefund(Payer, "r2", FarPayee, "sale", 40, 26), pb.Reason_amount_exceeds_payment)
 	c.RequireConfirmed(US, NewRefund(Payer, "r3", FarPayee, "sale", 40, 25))

@@ -166,7 +166,7 @@ func TestDroppedNetChangeIsReportedAsAGap(t *testing.T) {
 }
 
 func TestGapInANetChangeRewindsItsTailOnce(t *testing.T) {
-	outgoing := outgoingStream{net: outgoingNet{encoder: new(netchange.NetEncoder)}}
+	outgoing := outgoingStream{net: outgoingNet{encoder: new(netchange.Encoder)}}
 	outgoing.net.encoder.ID = 9
 	for range 2 {
 		outgoing.reportGap(&wire.StreamBatch{NetId: 9, Pass: 1})
@@ -179,7 +179,7 @@ func TestBacklogOfOnlyMarkersIsSentPlain(t *testing.T) {
 	const peer, origin = 1, 0
 	r := newTestLeader(t)
 	r.turn.Tuning.NetThreshold, r.turn.Tuning.NetAge = 64, 0
-	for number := uint64(1); r.ledger.History.GetNetLimit(origin) < r.turn.Tuning.NetThreshold; number++ {
+	for number := uint64(1); r.ledger.History.GetNetChangeLimit(origin) < r.turn.Tuning.NetThreshold; number++ {
 		require.NoError(t, r.ledger.Apply(ledger.AppendCut(nil, &cut.Cut{Number: number, Vector: cut.Vector{origin: number}}, 2)))
 	}
 	require.False(t, r.needsNet(peer, origin))

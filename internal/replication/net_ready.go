@@ -57,7 +57,7 @@ func (s *ReadySums) IsBusyWithNets() bool {
 
 // summedRange is the sums of a range of one origin's stream.
 type summedRange struct {
-	builder *netchange.NetBuilder
+	builder *netchange.Builder
 	// isAbandoned means that the range holds too many postings that are no sums, as it does during an import. Its net
 	// change would be no smaller than the records, and would have to fit in memory.
 	isAbandoned bool
@@ -85,7 +85,7 @@ func (r *summedRange) isReusable(start, limit uint64) bool {
 //
 // One step per tick keeps up with the payments and merges the runs. A backlog gets further steps from the recovery budget.
 func (s *ReadySums) Tick() {
-	if !s.ledger.History.IsAbsorbingNets() {
+	if !s.ledger.History.IsAbsorbingNetChanges() {
 		s.netFreeTime = s.turn.Now
 	}
 	if s.runStep() {
@@ -137,7 +137,7 @@ func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
 	}
 	file := s.files[peer][origin]
 	switch {
-	case s.ledger.History.GetNetLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetThreshold || !s.isOld(peer, origin, start):
+	case s.ledger.History.GetNetChangeLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetThreshold || !s.isOld(peer, origin, start):
 		*ready = summedRange{}
 		file.Remove()
 	case origin != s.turn.Region && start == 0:
@@ -146,7 +146,7 @@ func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
 		// At a heal, every peer seems to lack the net changes that have just arrived. Summing those would delay the others.
 	case !ready.isAbandoned:
 		stored := summedRange{builder: file.TakeBuilder(s.getNetBufferLength())}
-		if !ready.hasCaughtUp && stored.isReusable(start, s.ledger.History.GetNetLimit(origin)) {
+		if !ready.hasCaughtUp && stored.isReusable(start, s.ledger.History.GetNetChangeLimit(origin)) {
 			s.turn.Counters["sums_loaded"]++
 			*ready = stored
 		}
@@ -202,9 +202,9 @@ func (s *ReadySums) getNetBufferLength() int { return s.turn.Tuning.NetBatchSize
 
 // moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
 func (s *ReadySums) moveRange(net *summedRange, origin int, start uint64, budget *int) error {
-	limit := s.ledger.History.GetNetLimit(origin)
+	limit := s.ledger.History.GetNetChangeLimit(origin)
 	if !net.isReusable(start, limit) {
-		builder, err := s.ledger.NetChanges.NewNetBuilder(origin, start, s.getNetBufferLength())
+		builder, err := s.ledger.NetChanges.NewBuilder(origin, start, s.getNetBufferLength())
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ const (
 type incomingNet struct {
 	id        uint64
 	source    int
-	received  netchange.Net
+	received  netchange.NetChange
 	startTime time.Duration
 	// batchTime is when source last sent a batch or announced the transfer, or when the link to it was last down.
 	batchTime time.Duration
@@ -39,8 +39,8 @@ type incomingNet struct {
 	tailEnd stream.Cursor
 
 	// builder and encoder are set if the range starts before the end of this shard's stream, to subtract the overlap.
-	builder *netchange.NetBuilder
-	encoder *netchange.NetEncoder
+	builder *netchange.Builder
+	encoder *netchange.Encoder
 
 	proposed    stream.Cursor
 	proposeTime time.Duration
@@ -51,7 +51,7 @@ func (n *incomingNet) hasRecords() bool { return n != nil && len(n.received.Reco
 
 // resumeNet returns the transfer of origin that an earlier leader has committed in part, or nil.
 func (r *Replicator) resumeNet(origin int) *incomingNet {
-	records, source := r.ledger.History.GetPartialNet(origin)
+	records, source := r.ledger.History.GetPartialNetChange(origin)
 	net := &incomingNet{source: source, startTime: r.turn.Now, batchTime: r.turn.Now}
 	// The ID is 0 if that leader had subtracted an overlap, so that the records are not the sender's.
 	if net.received.Extend(records) != nil || net.received.ID == 0 {
@@ -115,7 +115,7 @@ func (n *incomingNet) holdTail(batch stream.Batch) bool {
 // hasGapBeforeHeldTail reports whether another net change than the incoming one is staged, and its tail ends before the
 // batches that holdTail keeps.
 func (r *Replicator) hasGapBeforeHeldTail(origin int) bool {
-	_, isStaged := r.ledger.History.GetStagedNet(origin)
+	_, isStaged := r.ledger.History.GetStagedNetChange(origin)
 	return isStaged && r.incoming[origin].proposed.Offset < r.incoming[origin].net.received.RangeEnd.Offset
 }
 
@@ -157,13 +157,13 @@ func (r *Replicator) stageNet(origin int) (bool, error) {
 		incoming.net = nil
 		return false, nil
 	}
-	if _, isStaged := r.ledger.History.GetStagedNet(origin); isStaged {
+	if _, isStaged := r.ledger.History.GetStagedNetChange(origin); isStaged {
 		net.proposed = stream.Cursor{}
 		return false, nil
 	}
 	end, exact := r.ledger.History.GetStreamEnd(origin), &net.received
 	if net.encoder != nil {
-		exact = &net.encoder.Net
+		exact = &net.encoder.NetChange
 	}
 	switch {
 	case exact.RangeStart == end && net.encoder != nil && !exact.IsComplete:
@@ -184,7 +184,7 @@ func (r *Replicator) stageNet(origin int) (bool, error) {
 func (r *Replicator) subtractOverlap(origin int, net *incomingNet, offset uint64) error {
 	net.encoder, net.proposed = nil, stream.Cursor{}
 	if net.builder == nil {
-		builder, err := r.ledger.NetChanges.NewNetBuilderFrom(origin, &net.received, r.sums.getNetBufferLength())
+		builder, err := r.ledger.NetChanges.NewBuilderFrom(origin, &net.received, r.sums.getNetBufferLength())
 		if err != nil {
 			return err
 		}
@@ -201,7 +201,7 @@ func (r *Replicator) subtractOverlap(origin int, net *incomingNet, offset uint64
 	return err
 }
 
-func (r *Replicator) proposeNetBatch(origin int, net *incomingNet, exact *netchange.Net) (bool, error) {
+func (r *Replicator) proposeNetBatch(origin int, net *incomingNet, exact *netchange.NetChange) (bool, error) {
 	if net.proposed == exact.GetEnd() {
 		// The ledger ignores the batches that reach it while another net change is staged.
 		if exact.IsComplete && r.turn.Now-net.proposeTime >= restageTimeout {
@@ -214,7 +214,7 @@ func (r *Replicator) proposeNetBatch(origin int, net *incomingNet, exact *netcha
 		return false, err
 	}
 	open := r.proposer.OpenCommand()
-	open.Entry = ledger.AppendNet(open.Entry, origin, net.source, stream.Batch{Start: net.proposed, Records: records})
+	open.Entry = ledger.AppendNetChange(open.Entry, origin, net.source, stream.Batch{Start: net.proposed, Records: records})
 	net.proposed, net.proposeTime = net.proposed.Advance(records), r.turn.Now
 	r.turn.Recovery.ChargeDeferredWork(time.Duration(len(records)) * netBatchCost / time.Duration(r.turn.Tuning.NetBatchSize))
 	return true, nil
@@ -226,7 +226,7 @@ func (r *Replicator) followLedger(origin int) {
 	if cursor.Offset > incoming.proposed.Offset || cursor.Offset < incoming.committed {
 		if cursor.Offset < incoming.committed {
 			r.turn.Counters["nets_discarded"]++
-		} else if _, isStaged := r.ledger.History.GetStagedNet(origin); isStaged {
+		} else if _, isStaged := r.ledger.History.GetStagedNetChange(origin); isStaged {
 			r.turn.Counters["nets_staged"]++
 		}
 		incoming.proposed, incoming.jumpTime = cursor, r.turn.Now
@@ -238,7 +238,7 @@ func (r *Replicator) followLedger(origin int) {
 // requestsDiscard reports whether a staged net change blocks progress. Either a replacement has arrived, since the
 // source cannot continue its tail, or its source is unreachable and the cuts of another peer may depend on a
 // timestamp inside it.
-func (r *Replicator) requestsDiscard(origin int, staged *history.StagedNet) bool {
+func (r *Replicator) requestsDiscard(origin int, staged *history.StagedNetChange) bool {
 	incoming := &r.incoming[origin]
 	if r.turn.Now-incoming.jumpTime < discardDelay {
 		return false
@@ -269,7 +269,7 @@ func (r *Replicator) FillReport(report *wire.ShardReport) {
 	report.NetEpoch = r.ledger.History.GetCut().NetEpoch
 	report.Latest[r.turn.Region] = max(report.Latest[r.turn.Region], r.markerTimestamp)
 	for origin := range r.incoming {
-		if staged, found := r.ledger.History.GetStagedNet(origin); found {
+		if staged, found := r.ledger.History.GetStagedNetChange(origin); found {
 			report.Latest[origin] = staged.Latest
 			report.RequestsDiscard = report.RequestsDiscard || r.requestsDiscard(origin, &staged)
 			report.StagedNets = append(report.StagedNets, &wire.StagedNetReport{
@@ -282,7 +282,7 @@ func (r *Replicator) FillReport(report *wire.ShardReport) {
 // IsCatchingUp reports whether a net change is on its way from a reachable peer.
 func (r *Replicator) IsCatchingUp() bool {
 	for origin := range r.incoming {
-		staged, isStaged := r.ledger.History.GetStagedNet(origin)
+		staged, isStaged := r.ledger.History.GetStagedNetChange(origin)
 		if net := r.incoming[origin].net; (net.hasRecords() && r.links.IsDirect(net.source)) ||
 			(isStaged && r.links.IsDirect(staged.Source)) {
 			return true

@@ -60,7 +60,7 @@ func TestTransferThatItsSourceAbandonedExpires(t *testing.T) {
 	l := newTestLeader(t)
 	receiveRecord(t, l, 1)
 	net := newNetHeader(l.ledger.History.GetStreamEnd(1))
-	require.NoError(t, l.ledger.Apply(ledger.AppendNet(nil, 1, 1, net.Batch)))
+	require.NoError(t, l.ledger.Apply(ledger.AppendNetChange(nil, 1, 1, net.Batch)))
 	l = New(l.sums, l.backfill, l.group, l.links, l.proposer)
 	for number := range byte(100) {
 		receiveRecord(t, l, number+2)
@@ -68,7 +68,7 @@ func TestTransferThatItsSourceAbandonedExpires(t *testing.T) {
 		l.links = link.NewTable(l.turn, nil, 0, 1)
 		l.stageNets()
 	}
-	require.False(t, l.ledger.History.IsAbsorbingNets())
+	require.False(t, l.ledger.History.IsAbsorbingNetChanges())
 	require.False(t, l.IsCatchingUp(), "IsCatchingUp after 100 minutes of plain records")
 }
 
@@ -109,7 +109,7 @@ func TestGapInTheTailOfAStagedNetIsReportedDespiteASecondNet(t *testing.T) {
 	var first stream.Backlog
 	first.Append([]byte{1, 0, 0, 50, 0, 7, 50})
 	first.Append(trailer)
-	require.NoError(t, r.ledger.Apply(ledger.AppendNet(nil, origin, origin, first.Batch)))
+	require.NoError(t, r.ledger.Apply(ledger.AppendNetChange(nil, origin, origin, first.Batch)))
 	r.followLedger(origin)
 	second := newNetHeader(stream.Cursor{})
 	second.Append(trailer)

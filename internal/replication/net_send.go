@@ -22,7 +22,7 @@ const (
 type outgoingNet struct {
 	summedRange
 	// encoder is nil until the range is final. The other fields belong to it.
-	encoder *netchange.NetEncoder
+	encoder *netchange.Encoder
 	sender  stream.Sender
 	// tail sends the records that follow the range right behind it, which saves a round trip.
 	tail     stream.Sender
@@ -33,7 +33,7 @@ type outgoingNet struct {
 // flow stays plain however far it lags, unless this shard lacks the records.
 func (r *Replicator) needsNet(peer, origin int) bool {
 	outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin)
-	limit, span := r.ledger.History.GetNetLimit(origin), r.ledger.History.GetSpan(origin, cursor.Offset)
+	limit, span := r.ledger.History.GetNetChangeLimit(origin), r.ledger.History.GetSpan(origin, cursor.Offset)
 	if encoder := outgoing.net.encoder; encoder != nil && cursor.Offset >= encoder.RangeEnd.Offset {
 		outgoing.live, outgoing.net, outgoing.isFlowing = outgoing.net.tail, outgoingNet{}, true
 	}
@@ -88,7 +88,7 @@ func (r *Replicator) continueNets() (isSending, hasMore bool) {
 // isWorthResuming is false once the tail of this region's interrupted net change would take longer than a new one.
 func (r *Replicator) isWorthResuming(net *outgoingNet) bool {
 	return net.encoder != nil &&
-		r.ledger.History.GetNetLimit(r.turn.Region)-net.encoder.RangeEnd.Offset < max(r.turn.Tuning.NetThreshold, net.encoder.EstimatedSize)
+		r.ledger.History.GetNetChangeLimit(r.turn.Region)-net.encoder.RangeEnd.Offset < max(r.turn.Tuning.NetThreshold, net.encoder.EstimatedSize)
 }
 
 // chooseNetStart returns the end of the peer's stream, if this shard can sum from there. Otherwise it returns an offset
@@ -106,12 +106,12 @@ func (r *Replicator) chooseNetStart(peer, origin int) (uint64, error) {
 }
 
 // cloneReadyNet returns the sums that were kept ready for peer, or nil if there are none that include start.
-func (r *Replicator) cloneReadyNet(peer, origin int, start uint64) *netchange.NetBuilder {
+func (r *Replicator) cloneReadyNet(peer, origin int, start uint64) *netchange.Builder {
 	ready, counter := r.sums.readyNets[peer][origin], "nets_ready"
 	if origin != r.turn.Region {
 		counter = "relayed_nets_ready"
 	}
-	if !ready.isReusable(start, r.ledger.History.GetNetLimit(origin)) {
+	if !ready.isReusable(start, r.ledger.History.GetNetChangeLimit(origin)) {
 		return nil
 	}
 	r.turn.Counters[counter]++
@@ -135,7 +135,7 @@ func (r *Replicator) continueNet(peer, origin int, budget *int) error {
 			return err
 		}
 		net.encoder = net.builder.NewEncoder(r.turn.Random.Uint64() | 1)
-		r.logNetPhase("sending", peer, origin, &net.encoder.Net)
+		r.logNetPhase("sending", peer, origin, &net.encoder.NetChange)
 		if r.turn.Counters["nets_sent"]++; origin != r.turn.Region {
 			r.turn.Counters["nets_relayed"]++
 		} else {
@@ -144,7 +144,7 @@ func (r *Replicator) continueNet(peer, origin int, budget *int) error {
 	}
 	if !net.encoder.IsComplete {
 		if net.encoder.RunStep(budget); net.encoder.IsComplete {
-			r.logNetPhase("encoded", peer, origin, &net.encoder.Net)
+			r.logNetPhase("encoded", peer, origin, &net.encoder.NetChange)
 		}
 	}
 
@@ -154,8 +154,8 @@ func (r *Replicator) continueNet(peer, origin int, budget *int) error {
 	}
 	limits := replicationLimits
 	limits.BatchSize, limits.WindowSize = r.turn.Tuning.NetBatchSize, max(minNetWindowSize, int(net.encoder.EstimatedSize/netRoundTripCount))
-	err := r.sendRecords(peer, &net.sender, &net.encoder.Net, cursor, limits, template)
-	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.Net) || r.turn.Now < net.tailTime {
+	err := r.sendRecords(peer, &net.sender, &net.encoder.NetChange, cursor, limits, template)
+	if err != nil || !net.encoder.IsComplete || !net.sender.HasSentAll(&net.encoder.NetChange) || r.turn.Now < net.tailTime {
 		return err
 	}
 	span := r.ledger.History.GetSpan(origin, net.encoder.RangeEnd.Offset)

@@ -100,7 +100,7 @@ func New(sums *ReadySums, backfill *BackfillSender, group FollowerLister, links 
 	r := &Replicator{
 		turn: sums.turn, shard: sums.ledger.GetShard(), ledger: sums.ledger, sums: sums, links: links, proposer: proposer,
 		backfill: backfill, group: group, incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
-		flows: make([]linkFlow, regionCount), appliedNetCount: sums.ledger.History.CountAppliedNets(),
+		flows: make([]linkFlow, regionCount), appliedNetCount: sums.ledger.History.CountAppliedNetChanges(),
 	}
 	for region := range regionCount {
 		cursor := sums.ledger.History.GetReceiveCursor(region)
@@ -201,7 +201,7 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 // getCatchUpStatus returns nil unless the shard is catching up with origin.
 func (r *Replicator) getCatchUpStatus(peer, origin int) *wire.CatchUpStatus {
 	incoming, missing := &r.incoming[origin], r.ledger.History.GetMissingHistory(origin)
-	_, isStaged := r.ledger.History.GetStagedNet(origin)
+	_, isStaged := r.ledger.History.GetStagedNetChange(origin)
 	if !isStaged && missing.Size == 0 && incoming.net == nil {
 		return nil
 	}
@@ -395,14 +395,14 @@ func (r *Replicator) ObserveApplied() {
 		}
 		r.sendBatchesTo(origin, true)
 	}
-	if count := r.ledger.History.CountAppliedNets(); count != r.appliedNetCount {
+	if count := r.ledger.History.CountAppliedNetChanges(); count != r.appliedNetCount {
 		r.turn.Counters["nets_applied"] += uint64(count - r.appliedNetCount)
 		r.turn.Logger.Info("net changes applied", "shard", r.shard, "count", count-r.appliedNetCount)
 		r.appliedNetCount = count
 	}
 }
 
-func (r *Replicator) logNetPhase(phase string, peer, origin int, net *netchange.Net) {
+func (r *Replicator) logNetPhase(phase string, peer, origin int, net *netchange.NetChange) {
 	regions := r.turn.Cluster.Regions
 	r.turn.Logger.Info("net change", "phase", phase, "shard", r.shard, "peer", regions[peer].Name, "origin", regions[origin].Name,
 		"bytes", len(net.Records))

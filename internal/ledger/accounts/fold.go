@@ -14,22 +14,22 @@ import (
 // blocks before it is read. Additions commute, so the order differs between replicas without effect. Until all are
 // folded, a stored share may be negative, and no image is written.
 type fold struct {
-	net      *netchange.Net
-	isFolded []bool
+	netChange *netchange.NetChange
+	isFolded  []bool
 	// nextBlock is the first block that the background has not visited.
 	nextBlock int
 }
 
 const blocksPerStep = 128
 
-// AddFold queues net for folding. If net is still being loaded, ResizeFold must follow.
-func (t *Table) AddFold(net *netchange.Net) {
-	t.folds = append(t.folds, fold{net: net, isFolded: make([]bool, net.CountBlocks())})
+// AddFold queues net for folding. If netChange is still being loaded, ResizeFold must follow.
+func (t *Table) AddFold(netChange *netchange.NetChange) {
+	t.folds = append(t.folds, fold{netChange: netChange, isFolded: make([]bool, netChange.CountBlocks())})
 }
 
-// ResizeFold is called once the queued net has all its blocks.
-func (t *Table) ResizeFold(net *netchange.Net) {
-	t.folds[slices.IndexFunc(t.folds, func(queued fold) bool { return queued.net == net })].isFolded = make([]bool, net.CountBlocks())
+// ResizeFold is called once the queued netChange has all its blocks.
+func (t *Table) ResizeFold(netChange *netchange.NetChange) {
+	t.folds[slices.IndexFunc(t.folds, func(queued fold) bool { return queued.netChange == netChange })].isFolded = make([]bool, netChange.CountBlocks())
 }
 
 // IsFolding reports whether the account table still lacks a part of an applied net change.
@@ -39,7 +39,7 @@ func (t *Table) IsFolding() bool { return len(t.folds) > 0 }
 func (t *Table) foldAccount(key postings.AccountKey) {
 	for index := range t.folds {
 		pending := &t.folds[index]
-		pending.net.VisitAccountBlocks(key, t.countColumns(), pending.nextBlock, func(block int) { t.foldBlock(pending, block) })
+		pending.netChange.VisitAccountBlocks(key, t.countColumns(), pending.nextBlock, func(block int) { t.foldBlock(pending, block) })
 	}
 }
 
@@ -61,7 +61,7 @@ func (t *Table) foldBlock(pending *fold, block int) {
 	}
 	pending.isFolded[block] = true
 	table, regionCount := t, t.regionCount
-	reader := pending.net.ReadBlocks(block, block+1)
+	reader := pending.netChange.ReadBlocks(block, block+1)
 	keys, additions := make([]postings.AccountKey, 0, netchange.AdditionsPerBlock), make([]netchange.CellAddition, 0, netchange.AdditionsPerBlock)
 	for reader.ReadAddition() {
 		if key, column := netchange.SplitCell(reader.Target, t.countColumns()); table.HasAccount(key) {

@@ -42,7 +42,8 @@ func formatPlacement(placement accounts.Placement) string {
 func requirePlacement(c *Cluster, expected string) {
 	c.T.Helper()
 	VisitRecoveredStates(c, func(region int) {
-		require.Equal(c.T, expected, formatPlacement(c.GetReplica(region, Alice).Accounts.GetPlacement(c.GetKey(region, Alice), c.GetReplica(region, Alice).GetClock())))
+		require.Equal(c.T, expected, formatPlacement(c.GetReplica(region, Alice).Accounts.GetPlacement(c.GetKey(region, Alice),
+			c.GetReplica(region, Alice).GetClock())))
 	})
 }
 
@@ -92,11 +93,11 @@ func TestNetChangeCarriesPlacementsAndAuthors(t *testing.T) {
 	}
 	origin.ApplyNextCut(origin.GetClock(), 0)
 	origin.ApplyNextCut(origin.GetClock(), 0)
-	receiver.StageNet(origin.BuildNet(0), 100)
+	receiver.StageNetChange(origin.BuildNetChange(0), 100)
 	origin.ApplyNextCut(origin.GetClock(), 0)
 	receiver.ReceiveRecords(origin)
 	receiver.ApplyNextCut(origin.History.GetCut().Vector[0], 0)
-	require.Equal(t, 1, receiver.History.CountAppliedNets())
+	require.Equal(t, 1, receiver.History.CountAppliedNetChanges())
 	require.Equal(t, "[1] [<nil> 10]", formatPlacement(receiver.Accounts.GetPlacement(0, receiver.GetClock())))
 	var record postings.Record
 	_, err := receiver.Index.FindPayment([]byte(Alice), US, []byte("a"), &record)
@@ -123,7 +124,8 @@ func TestScanFindsSharesOutsideRightsRegions(t *testing.T) {
 	c.Replicate()
 	for region, expectedCount := range []int{US: 1, EU: 0} {
 		count := 0
-		require.False(t, c.Replicas[region][ids.GetShard(Alice, ShardCount)].Accounts.ScanPlacements(new(accounts.PlacementScan), 2, func(postings.AccountKey) { count++ }))
+		require.False(t, c.Replicas[region][ids.GetShard(Alice, ShardCount)].Accounts.ScanPlacements(new(accounts.PlacementScan), 2,
+			func(postings.AccountKey) { count++ }))
 		require.Equal(t, expectedCount, count)
 	}
 }

@@ -69,9 +69,10 @@ func (t *totals) RestoreState(state *wire.LedgerState) {
 	}
 }
 
-func (a *Auditor) AddNetTotals(net *netchange.Net) error {
-	a.Totals.paymentCount += uint64(net.Totals.PaymentCount)
-	for key, inflow := range net.Totals.Inflows {
+// AddNetChangeTotals adds the payment count and the inflows of an applied net change.
+func (a *Auditor) AddNetChangeTotals(netChange *netchange.NetChange) error {
+	a.Totals.paymentCount += uint64(netChange.Totals.PaymentCount)
+	for key, inflow := range netChange.Totals.Inflows {
 		currency := money.Currency(key)
 		if key >= netchange.AccountInflow {
 			if !a.accounts.HasAccount(postings.AccountKey(key)) {

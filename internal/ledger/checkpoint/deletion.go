@@ -18,7 +18,7 @@ func (f *Files) isImaged(segmentCount int) bool {
 		if f.countImagedArrivals() > 0 {
 			imagedCount = f.images.current.NetCounts[origin]
 		}
-		if f.history.HasArchivedNet(origin, imagedCount, segmentCount) {
+		if f.history.HasArchivedNetChange(origin, imagedCount, segmentCount) {
 			return false
 		}
 	}
@@ -27,15 +27,17 @@ func (f *Files) isImaged(segmentCount int) bool {
 
 // isImageNeededForDeletion reports whether a new image would free more history than it writes.
 func (f *Files) isImageNeededForDeletion() bool {
-	return f.history.Archive.Horizon > 0 && !f.isImaged(f.history.Archive.Horizon) && f.replayed > f.images.current.GetStart() && (!f.isImaged(f.history.Archive.DeletedCount) ||
-		f.history.GetSizeAfter(f.history.Archive.DeletedCount)-f.history.GetSizeAfter(f.history.Archive.Horizon) >= ImageBytesPerAccount*uint64(f.accounts.CountAccounts()+f.holds.OpenHolds.Len()))
+	return f.history.Archive.Horizon > 0 && !f.isImaged(f.history.Archive.Horizon) && f.replayed > f.images.current.GetStart() &&
+		(!f.isImaged(f.history.Archive.DeletedCount) ||
+			f.history.GetSizeAfter(f.history.Archive.DeletedCount)-f.history.GetSizeAfter(f.history.Archive.Horizon) >= ImageBytesPerAccount*uint64(f.accounts.CountAccounts()+f.holds.OpenHolds.Len()))
 }
 
 // DeleteSegments deletes the segments below the horizon that the image and the filter cover, and returns their number. The next
 // checkpoint frees their disk space.
 func (f *Files) DeleteSegments() int {
 	count := f.history.Archive.DeletedCount
-	for !f.isBasePinned && count < f.history.Archive.Horizon && f.index.IsFiltered(count+1) && f.isImaged(count+1) && f.history.CountArchivedArrivals(count+1) <= f.replayed {
+	for !f.isBasePinned && count < f.history.Archive.Horizon && f.index.IsFiltered(count+1) && f.isImaged(count+1) &&
+		f.history.CountArchivedArrivals(count+1) <= f.replayed {
 		count++
 	}
 	addedCount := count - f.history.Archive.DeletedCount

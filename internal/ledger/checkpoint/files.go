@@ -61,7 +61,8 @@ func (f *Files) openFiles(stored *wire.LedgerFiles, damaged DamagedFiles) (err e
 	if err != nil {
 		return err
 	}
-	if f.index.Keys, err = f.openIndex("index", stored.Index, storage.IndexOptions{RunLimits: stored.IndexRunLimits, DiscardRuns: damaged.Index}); err != nil {
+	if f.index.Keys, err = f.openIndex("index", stored.Index,
+		storage.IndexOptions{RunLimits: stored.IndexRunLimits, DiscardRuns: damaged.Index}); err != nil {
 		return err
 	}
 	if f.index.Filter.Index, err = f.openIndex("filter", stored.Filter, storage.IndexOptions{IsCompact: true, DiscardRuns: damaged.Filter}); err != nil {
@@ -158,7 +159,7 @@ const maxUnwrittenBytes = 64 << 20
 
 // IsCurrent reports whether the accounts and the index include all applied postings. Only then may they be read.
 func (f *Files) IsCurrent() bool {
-	return f.replayed == f.history.GetArrivalCount() && !f.images.isLoading && len(f.history.ArchivedNets) == 0
+	return f.replayed == f.history.GetArrivalCount() && !f.images.isLoading && len(f.history.ArchivedNetChanges) == 0
 }
 
 // IsBacklogged reports whether the disk is too far behind for more history to be added.
@@ -201,8 +202,8 @@ func (f *Files) RunBackgroundWork() error {
 
 // replayArrivals derives the state of at most limit more postings. It counts the imaged postings down to find their ordinals.
 func (f *Files) replayArrivals(limit int) error {
-	if len(f.history.ArchivedNets) > 0 {
-		return f.history.LoadArchivedNet()
+	if len(f.history.ArchivedNetChanges) > 0 {
+		return f.history.LoadArchivedNetChange()
 	}
 	if err := f.countImagedPostings(limit); err != nil || f.images.imaged.next < f.images.imaged.end {
 		return err

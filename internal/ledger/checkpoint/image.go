@@ -41,9 +41,9 @@ type imageState struct {
 	file   *storage.Log
 	start  uint64
 	digest xxhash.Digest
-	// netCounts is, by origin, the number of net changes that it includes.
-	netCounts []uint64
-	iterator  accounts.Iterator
+	// netChangeCounts is, by origin, the number of net changes that it includes.
+	netChangeCounts []uint64
+	iterator        accounts.Iterator
 	// nextHold is the first open hold to copy once all accounts are copied.
 	nextHold    postings.OpenHold
 	syncing     bool
@@ -87,7 +87,7 @@ func (f *Files) continueImage() error {
 		}
 		images.file, images.start, images.iterator, images.nextHold = file, f.replayed, accounts.Iterator{}, postings.OpenHold{}
 		images.digest.Reset()
-		images.netCounts = f.history.ListFoldCounts()
+		images.netChangeCounts = f.history.ListFoldCounts()
 	}
 
 	block := images.blockBuffer[:0]
@@ -125,7 +125,7 @@ func (s *imageState) finishImage(state storage.LogState) {
 	if s.start < s.current.GetStart() { // A snapshot has brought a newer one meanwhile.
 		s.obsolete = append(s.obsolete, s.file)
 	} else {
-		s.replaceImage(&wire.AccountImage{Start: s.start, File: encodeLogFile(state), NetCounts: s.netCounts, Checksum: s.digest.Sum64() | 1}, s.file)
+		s.replaceImage(&wire.AccountImage{Start: s.start, File: encodeLogFile(state), NetCounts: s.netChangeCounts, Checksum: s.digest.Sum64() | 1}, s.file)
 	}
 	s.file, s.syncing = nil, false
 }

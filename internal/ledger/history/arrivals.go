@@ -70,8 +70,8 @@ func (s *Store) LoadPosting(record *postings.Record) error {
 
 // readStreamRecords returns the stream record of first, and those after it that fit in sizeLimit bytes.
 func (s *Store) readStreamRecords(first postings.Arrival, sizeLimit int) ([]byte, error) {
-	log, offset := &s.origins[first.Origin], first.Offset&^netLogFlag
-	var source stream.Source = &log.nets
+	log, offset := &s.origins[first.Origin], first.Offset&^netChangeLogFlag
+	var source stream.Source = &log.netChanges
 	if offset == first.Offset {
 		s.span = log.getSpan(offset)
 		source = &s.span

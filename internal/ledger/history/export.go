@@ -20,19 +20,19 @@ func (s *Store) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, er
 	return span.Read(offset, int(min(span.GetEnd().Offset-offset, uint64(sizeLimit))))
 }
 
-// ReadNet returns at most sizeLimit bytes, from position, of the net change that stands for the missing history of origin at
+// ReadNetChange returns at most sizeLimit bytes, from position, of the net change that stands for the missing history of origin at
 // offset. It returns false if that history is not missing.
-func (s *Store) ReadNet(origin int, offset, position uint64, sizeLimit int) ([]byte, bool, error) {
+func (s *Store) ReadNetChange(origin int, offset, position uint64, sizeLimit int) ([]byte, bool, error) {
 	log := &s.origins[origin]
 	index, isNetted := log.findRange(offset)
 	if missing, _ := log.getMissing(); !isNetted || offset < missing.Offset {
 		return nil, false, nil
 	}
 	netted := &log.ranges[index]
-	if position >= netted.netSize || sizeLimit == 0 {
+	if position >= netted.netChangeSize || sizeLimit == 0 {
 		return nil, true, nil
 	}
-	data, err := log.nets.Read(netted.netOffset+position, int(min(netted.netSize-position, uint64(sizeLimit))))
+	data, err := log.netChanges.Read(netted.netChangeOffset+position, int(min(netted.netChangeSize-position, uint64(sizeLimit))))
 	return data, true, err
 }
 

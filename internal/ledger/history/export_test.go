@@ -4,6 +4,8 @@ func (s *Store) SetOffsetBound(peer, origin int, offset uint64) {
 	s.origins[peer].offsetBounds[origin].offset = offset
 }
 
-func (s *Store) GetNetLogStart(origin int) uint64 { return s.origins[origin].nets.File.GetStart() }
+func (s *Store) GetNetChangeLogStart(origin int) uint64 {
+	return s.origins[origin].netChanges.File.GetStart()
+}
 
 func (s *Store) CountOlderRecords() int { return len(s.Archive.older) }

@@ -36,11 +36,11 @@ func (h *Log) Read(offset uint64, length int) ([]byte, error) {
 	if err != nil || len(part) == length {
 		return part, err
 	}
-	rest, err := h.Read(offset+uint64(len(part)), length-len(part))
+	remainder, err := h.Read(offset+uint64(len(part)), length-len(part))
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(part, rest), nil
+	return slices.Concat(part, remainder), nil
 }
 
 func (h *Log) append(data []byte) {
@@ -55,7 +55,7 @@ func (s *Store) CountLogs() int { return countLogs(len(s.origins)) }
 
 func countLogs(regionCount int) int { return 3*regionCount + 3 }
 
-// GetLog returns a history log. The order is one stream log per origin, the arrival log, a backfill log and a net log
+// GetLog returns a history log. The order is one stream log per origin, the arrival log, a backfill log and a net change log
 // per origin, the catalog and the subtotals.
 func (s *Store) GetLog(index int) *Log {
 	switch extra := index - len(s.origins) - 1; {
@@ -70,7 +70,7 @@ func (s *Store) GetLog(index int) *Log {
 	case extra%2 == 0:
 		return &s.origins[extra/2].backfill
 	default:
-		return &s.origins[extra/2].nets.Log
+		return &s.origins[extra/2].netChanges.Log
 	}
 }
 

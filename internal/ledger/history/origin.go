@@ -32,9 +32,9 @@ type OriginLog struct {
 	// historyTimestamp is that of the last marker before the first missing record.
 	historyTimestamp cut.Timestamp
 
-	// nets holds every net change that was staged, each followed by its tail.
-	nets   netLog
-	staged *stagedNet
+	// netChanges holds every net change that was staged, each followed by its tail.
+	netChanges netChangeLog
+	staged     *stagedNetChange
 	// queuedCount is the number of ranges whose net change the account table includes, or will by folding.
 	queuedCount int
 
@@ -44,11 +44,11 @@ type OriginLog struct {
 	offsetBounds [config.MaxRegions]offsetBound
 }
 
-// netLog is a stream.Source by file offset. Its cursors have no hash, since it holds many streams.
-type netLog struct{ Log }
+// netChangeLog is a stream.Source by file offset. Its cursors have no hash, since it holds many streams.
+type netChangeLog struct{ Log }
 
-func (n *netLog) GetStart() stream.Cursor { return stream.Cursor{} }
-func (n *netLog) GetEnd() stream.Cursor   { return stream.Cursor{Offset: n.Length} }
+func (n *netChangeLog) GetStart() stream.Cursor { return stream.Cursor{} }
+func (n *netChangeLog) GetEnd() stream.Cursor   { return stream.Cursor{Offset: n.Length} }
 
 // streamEnd describes the records of a stream up to some point.
 type streamEnd struct {
@@ -66,8 +66,8 @@ type NettedRange struct {
 	floor cut.Timestamp
 	// backfillOffset is the total size of the earlier ranges.
 	backfillOffset uint64
-	// netOffset and netSize locate the net change in the net log.
-	netOffset, netSize uint64
+	// netChangeOffset and netChangeSize locate the net change in the net change log.
+	netChangeOffset, netChangeSize uint64
 }
 
 func (r *NettedRange) getBackfillEnd() uint64 {
@@ -190,11 +190,11 @@ func (s *Span) Read(offset uint64, length int) ([]byte, error) {
 	if err != nil || len(part) == length {
 		return part, err
 	}
-	rest, err := s.Read(partEnd, length-len(part))
+	remainder, err := s.Read(partEnd, length-len(part))
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(part, rest), nil
+	return slices.Concat(part, remainder), nil
 }
 
 // GetStreamEnd returns the end of the stream of origin, without any staged net change.

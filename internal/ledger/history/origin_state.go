@@ -11,7 +11,7 @@ func (o *OriginLog) encodeState(regionCount int) *wire.OriginState {
 	state := &wire.OriginState{
 		End: o.end.Encode(), StagedOffset: o.stagedOffset, Latest: o.latest, Marker: o.marker.Encode(regionCount),
 		BackfillLength: o.backfill.Length, BackfillHash: o.backfillHash, HistoryTimestamp: o.historyTimestamp,
-		NetLogLength: o.nets.Length, PeerOffset: o.peerOffset, SummaryTimestamp: o.summaryTimestamp,
+		NetLogLength: o.netChanges.Length, PeerOffset: o.peerOffset, SummaryTimestamp: o.summaryTimestamp,
 	}
 	for _, bound := range o.offsetBounds[:regionCount] {
 		state.OffsetBounds = append(state.OffsetBounds, &wire.OffsetBound{
@@ -20,12 +20,12 @@ func (o *OriginLog) encodeState(regionCount int) *wire.OriginState {
 	}
 	for _, netted := range o.ranges {
 		state.NettedRanges = append(state.NettedRanges, &wire.NettedRange{
-			Start: netted.Start.Encode(), End: netted.End.Encode(), Floor: netted.floor, NetOffset: netted.netOffset, NetSize: netted.netSize,
+			Start: netted.Start.Encode(), End: netted.End.Encode(), Floor: netted.floor, NetOffset: netted.netChangeOffset, NetSize: netted.netChangeSize,
 		})
 	}
 	if staged := o.staged; staged != nil {
 		state.StagedNet = &wire.StagedNet{
-			Source: uint32(staged.source), NetOffset: staged.netOffset, NetSize: staged.GetEnd().Offset,
+			Source: uint32(staged.source), NetOffset: staged.netChangeOffset, NetSize: staged.GetEnd().Offset,
 			TailEnd: staged.tail.end.Encode(), Latest: staged.tail.latest, Marker: staged.tail.marker.Encode(regionCount),
 		}
 	}
@@ -55,62 +55,62 @@ func (s *Store) restoreOrigin(log *OriginLog, state *wire.OriginState) error {
 	for index, stored := range state.NettedRanges {
 		log.AddRange(NettedRange{
 			Start: stream.DecodeCursor(stored.Start), End: stream.DecodeCursor(stored.End), floor: stored.Floor,
-			netOffset: stored.NetOffset, netSize: stored.NetSize,
+			netChangeOffset: stored.NetOffset, netChangeSize: stored.NetSize,
 		})
 		if log.ranges[index].getBackfillEnd() <= log.backfill.Length {
 			log.filledCount++
 		}
-		if index >= log.queuedCount && stored.NetOffset < log.nets.File.GetStart() {
-			s.ArchivedNets = append(s.ArchivedNets, archivedNet{new(netchange.Net), &log.nets, stored.NetOffset, stored.NetSize})
-			s.queueFold(log, s.ArchivedNets[len(s.ArchivedNets)-1].net)
+		if index >= log.queuedCount && stored.NetOffset < log.netChanges.File.GetStart() {
+			s.ArchivedNetChanges = append(s.ArchivedNetChanges, archivedNetChange{new(netchange.NetChange), &log.netChanges, stored.NetOffset, stored.NetSize})
+			s.queueFold(log, s.ArchivedNetChanges[len(s.ArchivedNetChanges)-1].netChange)
 		} else if index >= log.queuedCount {
-			net := new(netchange.Net)
-			if err := log.loadNet(net, stored.NetOffset, stored.NetSize); err != nil {
+			netChange := new(netchange.NetChange)
+			if err := log.loadNetChange(netChange, stored.NetOffset, stored.NetSize); err != nil {
 				return err
 			}
-			s.queueFold(log, net)
+			s.queueFold(log, netChange)
 		}
 	}
 	stored := state.StagedNet
 	if stored == nil {
 		return nil
 	}
-	log.staged = &stagedNet{
-		source: int(stored.Source), netOffset: stored.NetOffset,
+	log.staged = &stagedNetChange{
+		source: int(stored.Source), netChangeOffset: stored.NetOffset,
 		tail: streamEnd{end: stream.DecodeCursor(stored.TailEnd), latest: stored.Latest, marker: cut.Decode(stored.Marker)},
 	}
-	return log.loadNet(&log.staged.Net, stored.NetOffset, stored.NetSize)
+	return log.loadNetChange(&log.staged.NetChange, stored.NetOffset, stored.NetSize)
 }
 
-func (o *OriginLog) loadNet(net *netchange.Net, offset, size uint64) error {
-	records, err := o.nets.Read(offset, int(size))
+func (o *OriginLog) loadNetChange(netChange *netchange.NetChange, offset, size uint64) error {
+	records, err := o.netChanges.Read(offset, int(size))
 	if err != nil {
 		return err
 	}
-	return net.Extend(records)
+	return netChange.Extend(records)
 }
 
-// archivedNet is a queued net change that is still being read from the archive. Only a replica without an image has one.
-type archivedNet struct {
-	net          *netchange.Net
-	log          *netLog
+// archivedNetChange is a queued net change that is still being read from the archive. Only a replica without an image has one.
+type archivedNetChange struct {
+	netChange    *netchange.NetChange
+	log          *netChangeLog
 	offset, size uint64
 }
 
-// netBytesPerLoadStep takes a few milliseconds, on a replica that cannot serve yet.
-const netBytesPerLoadStep = 512 << 10
+// netChangeBytesPerLoadStep takes a few milliseconds, on a replica that cannot serve yet.
+const netChangeBytesPerLoadStep = 512 << 10
 
-// LoadArchivedNet does one step of reading the first archivedNet. The error may be an archive.Miss.
-func (s *Store) LoadArchivedNet() error {
-	next := s.ArchivedNets[0]
-	loadedSize := uint64(len(next.net.Records))
-	records, err := stream.ReadRecords(next.log, next.offset+loadedSize, int(min(netBytesPerLoadStep, next.size-loadedSize)))
+// LoadArchivedNetChange does one step of reading the first archivedNetChange. The error may be an archive.Miss.
+func (s *Store) LoadArchivedNetChange() error {
+	next := s.ArchivedNetChanges[0]
+	loadedSize := uint64(len(next.netChange.Records))
+	records, err := stream.ReadRecords(next.log, next.offset+loadedSize, int(min(netChangeBytesPerLoadStep, next.size-loadedSize)))
 	if err == nil {
-		err = next.net.Extend(records)
+		err = next.netChange.Extend(records)
 	}
-	if err == nil && uint64(len(next.net.Records)) >= next.size {
-		s.accounts.ResizeFold(next.net)
-		s.ArchivedNets = s.ArchivedNets[1:]
+	if err == nil && uint64(len(next.netChange.Records)) >= next.size {
+		s.accounts.ResizeFold(next.netChange)
+		s.ArchivedNetChanges = s.ArchivedNetChanges[1:]
 	}
 	return err
 }

@@ -29,7 +29,7 @@ func (s *Store) advanceOffsetBounds() {
 				continue
 			}
 			if bound := &log.offsetBounds[origin]; log.marker.Vector[origin] > bound.nextTimestamp {
-				*bound = offsetBound{bound.nextOffset, s.GetNetLimit(origin), s.origins[origin].marker.Vector[origin]}
+				*bound = offsetBound{bound.nextOffset, s.GetNetChangeLimit(origin), s.origins[origin].marker.Vector[origin]}
 			}
 		}
 	}

@@ -21,8 +21,8 @@ func (s *Store) ReceivePostings(origin int, batch stream.Batch) error {
 		return nil
 	}
 	file, tail := &log.Log, &log.streamEnd
-	if log.hasCompleteNet() {
-		file, tail = &log.nets.Log, &log.staged.tail
+	if log.hasCompleteNetChange() {
+		file, tail = &log.netChanges.Log, &log.staged.tail
 	} else {
 		log.staged = nil
 	}
@@ -56,28 +56,28 @@ func (s *Store) RecordCut(next *cut.Cut, clock cut.Timestamp) {
 }
 
 // CollectCut selects for ApplyCovered the remote postings that next newly covers. It returns the net changes that it adopts.
-func (s *Store) CollectCut(next *cut.Cut) (nets []*netchange.Net, _ error) {
+func (s *Store) CollectCut(next *cut.Cut) (netChanges []*netchange.NetChange, _ error) {
 	s.covered = s.covered[:0]
 	for origin := range s.origins {
 		log, limit := &s.origins[origin], next.Vector[origin]
 		if origin != s.region && limit > s.cut.Vector[origin] {
-			net, err := s.adoptNet(origin, limit)
+			netChange, err := s.adoptNetChange(origin, limit)
 			if err == nil {
-				err = s.collectCovered(origin, limit, net)
+				err = s.collectCovered(origin, limit, netChange)
 			}
 			if err != nil {
 				return nil, err
 			}
-			if net != nil {
-				nets = append(nets, &net.Net)
+			if netChange != nil {
+				netChanges = append(netChanges, &netChange.NetChange)
 			}
 		}
-		if log.hasCompleteNet() && next.NetEpoch != s.cut.NetEpoch {
+		if log.hasCompleteNetChange() && next.NetEpoch != s.cut.NetEpoch {
 			log.staged = nil
 		}
 		s.coveredEnds[origin] = len(s.covered)
 	}
-	return nets, nil
+	return netChanges, nil
 }
 
 // ApplyCovered calls apply with each posting that CollectCut has selected.
@@ -114,15 +114,15 @@ func (s *Store) ApplyCovered(apply func(record *postings.Record) error) error {
 	return nil
 }
 
-// collectCovered adds to l.covered the postings of origin that are above the applied cut and at or below limit. They
+// collectCovered adds to s.covered the postings of origin that are above the applied cut and at or below limit. They
 // all precede the origin's first marker at or past limit, but may be mixed with later postings. net is the net
 // change that this cut adopts, or nil.
-func (s *Store) collectCovered(origin int, limit cut.Timestamp, net *stagedNet) error {
+func (s *Store) collectCovered(origin int, limit cut.Timestamp, netChange *stagedNetChange) error {
 	log := &s.origins[origin]
 	for offset := log.stagedOffset; offset < log.end.Offset; {
-		if net != nil && offset == net.RangeStart.Offset {
-			s.collectNetPostings(net)
-			offset, log.stagedOffset = net.RangeEnd.Offset, net.RangeEnd.Offset
+		if netChange != nil && offset == netChange.RangeStart.Offset {
+			s.collectNetChangePostings(netChange)
+			offset, log.stagedOffset = netChange.RangeEnd.Offset, netChange.RangeEnd.Offset
 		}
 		s.span = log.getSpan(offset)
 		chunk, err := stream.ReadChunk(&s.span, offset, stagedChunkSize)

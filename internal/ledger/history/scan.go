@@ -45,7 +45,7 @@ func (w *streamWindow) hasRecord(offset uint64) bool {
 }
 
 // ScanArrivals calls visit with count postings in order of arrival, from the index first. Their accounts' rows are
-// prefetched. It overwrites l.recordBatch.
+// prefetched.
 func (s *Store) ScanArrivals(first, count uint64, visit func(record *postings.Record) error) error {
 	var windows [config.MaxRegions]streamWindow
 	for end := first + count; first < end; first += ApplyBatchSize {

@@ -43,9 +43,9 @@ func (s *Store) getSealableEnd(index int) uint64 {
 	case extra < 0 || extra%2 == 0 || log == &s.Archive.Subtotals:
 		return log.Length
 	case s.origins[extra/2].filledCount < len(s.origins[extra/2].ranges):
-		return s.origins[extra/2].ranges[s.origins[extra/2].filledCount].netOffset
+		return s.origins[extra/2].ranges[s.origins[extra/2].filledCount].netChangeOffset
 	case s.origins[extra/2].staged != nil:
-		return s.origins[extra/2].staged.netOffset
+		return s.origins[extra/2].staged.netChangeOffset
 	default:
 		return log.Length
 	}
@@ -136,10 +136,10 @@ func (a *archiveState) restoreState(state *wire.ArchiveState) error {
 	return a.loadRecentRecords()
 }
 
-// HasArchivedNet reports whether the net change of origin with the given index starts in the first segmentCount segments.
-func (s *Store) HasArchivedNet(origin int, index uint64, segmentCount int) bool {
+// HasArchivedNetChange reports whether the net change of origin with the given index starts in the first segmentCount segments.
+func (s *Store) HasArchivedNetChange(origin int, index uint64, segmentCount int) bool {
 	ranges := s.origins[origin].ranges
-	return index < uint64(len(ranges)) && ranges[index].netOffset < GetLogEnd(s.Archive.GetEnd(segmentCount), len(s.origins)+2+2*origin)
+	return index < uint64(len(ranges)) && ranges[index].netChangeOffset < GetLogEnd(s.Archive.GetEnd(segmentCount), len(s.origins)+2+2*origin)
 }
 
 // RaiseHorizon makes the state machine stop reading the first segmentCount segments, which must be uploaded.

@@ -15,19 +15,19 @@ import (
 
 // Store holds the history of a shard: the stream of each origin, the order in which their postings arrived, and the archive's catalog.
 //
-// After a long partition a range of a stream arrives as a net change first, and as history later. See OriginLog and stagedNet.
+// After a long partition a range of a stream arrives as a net change first, and as history later. See OriginLog and stagedNetChange.
 type Store struct {
 	region, shard int
 	accounts      *accounts.Table
 	// onFold is called when a net change is queued in accounts.
 	onFold func()
 
-	cut          cut.Cut
-	origins      []OriginLog
-	arrivals     Log
-	Archive      archiveState
-	timeMarks    timeMarks
-	ArchivedNets []archivedNet
+	cut                cut.Cut
+	origins            []OriginLog
+	arrivals           Log
+	Archive            archiveState
+	timeMarks          timeMarks
+	ArchivedNetChanges []archivedNetChange
 
 	// covered is the result of CollectCut, in which the postings of an origin end at coveredEnds[origin].
 	covered      []stagedPosting
@@ -114,8 +114,8 @@ func DecodeState(encoded []byte, shard, regionCount int) (*wire.LedgerState, []u
 	return state, lengths, nil
 }
 
-// EncodeHistory returns a state in which only the fields of the history are set.
-func (s *Store) EncodeHistory() *wire.LedgerState {
+// EncodeState returns a state in which only the fields of the history are set.
+func (s *Store) EncodeState() *wire.LedgerState {
 	regionCount := len(s.origins)
 	state := &wire.LedgerState{
 		Cut: s.cut.Encode(regionCount), ArrivalCount: s.GetArrivalCount(), Archive: s.Archive.encodeState(), TimeMarks: s.timeMarks.encodeState(),
@@ -126,8 +126,8 @@ func (s *Store) EncodeHistory() *wire.LedgerState {
 	return state
 }
 
-// RestoreHistory advances to the results of DecodeState. The log files must already hold that history.
-func (s *Store) RestoreHistory(state *wire.LedgerState, lengths []uint64) error {
+// RestoreState advances to the results of DecodeState. The log files must already hold that history.
+func (s *Store) RestoreState(state *wire.LedgerState, lengths []uint64) error {
 	for index, length := range lengths {
 		log := s.GetLog(index)
 		if length < log.Length || length > log.File.GetLength() {

@@ -11,8 +11,8 @@ import (
 
 // VisitDueHolds calls visit with the offsets of the holds that are due, until it has accepted limit of them.
 func (s *Schedule) VisitDueHolds(now, clock cut.Timestamp, limit int, visit func(offset uint64) (isAccepted bool)) {
-	for number := 0; number <= len(s.Expiry.postponements) && limit > 0; number++ {
-		start, delay, hasVisited, skippedCount := &s.Expiry.searchStarts[number], s.Expiry.getDelay(number), false, 0
+	for number := 0; number <= len(s.Clock.postponements) && limit > 0; number++ {
+		start, delay, hasVisited, skippedCount := &s.Clock.searchStarts[number], s.Clock.getDelay(number), false, 0
 		s.OpenHolds.AscendGreaterOrEqual(*start, func(hold postings.OpenHold) bool {
 			if hold.Deadline+delay > now {
 				return false
@@ -21,7 +21,7 @@ func (s *Schedule) VisitDueHolds(now, clock cut.Timestamp, limit int, visit func
 			if !hasVisited && hold.Deadline <= clock {
 				*start = hold
 			}
-			if s.Expiry.findPostponement(hold) != number {
+			if s.Clock.findPostponement(hold) != number {
 				skippedCount++
 			} else if hasVisited = true; visit(hold.Offset) {
 				limit--
@@ -159,7 +159,8 @@ func (c *Clock) Restart(oldest cut.Timestamp, lagging []postings.OpenHold) {
 	}
 }
 
-func DecodeExpiryClock(state *wire.ExpiryClock) Clock {
+// DecodeClock is the inverse of Clock.EncodeState.
+func DecodeClock(state *wire.ExpiryClock) Clock {
 	decoded := Clock{time: state.GetTime(), pending: state.GetPending()}
 	for _, postponement := range state.GetPostponements() {
 		decoded.addPostponement(postponement)

@@ -67,7 +67,7 @@ func TestHoldsNeverExpireEarlyWhenTheExpiryClockJumps(t *testing.T) {
 				delete(deadlines, name)
 			} else {
 				require.Less(t, trueTime, deadline+2*uint64(HoldTimeout), "hold %s", name)
-				hasDueHold = hasDueHold || target.PredictExpiryTime(walltime.Reading{}) >= target.Holds.Expiry.GetDeadline(hold.GetProgress().Hold)
+				hasDueHold = hasDueHold || target.PredictExpiryTime(walltime.Reading{}) >= target.Holds.Clock.GetDeadline(hold.GetProgress().Hold)
 			}
 		}
 		require.Equal(t, hasDueHold, target.HasDueHold(target.PredictExpiryTime(walltime.Reading{})), "step %d", step)

@@ -1,6 +1,6 @@
 package holds
 
-func (s *Schedule) CountPostponements() int { return len(s.Expiry.postponements) }
+func (s *Schedule) CountPostponements() int { return len(s.Clock.postponements) }
 
 const (
 	MaxPostponements = maxPostponements

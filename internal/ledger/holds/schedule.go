@@ -12,7 +12,7 @@ type Schedule struct {
 	region int
 	// OpenHolds is a function of the history, like the account table.
 	OpenHolds *btree.BTreeG[postings.OpenHold]
-	Expiry    Clock
+	Clock     Clock
 }
 
 // NewSchedule returns the empty schedule of a replica in region.

@@ -24,15 +24,15 @@ import (
 )
 
 // RequireExactRestore loses all records since the last replicate, and restores us. It then loses all but backfilledCount records
-// of the filler, and restores us again.
+// of the replacement, and restores us again.
 func (c *Cluster) RequireExactRestore(accountIDs []string, backfilledCount int) {
 	expected := map[string]money.Sum{}
 	for _, accountID := range accountIDs {
 		expected[accountID] = new(c.GetAccount(US, accountID)).GetBalance()
 	}
-	nets := c.SendAsNetsUntil(c.GetStreamLengths())
-	c.rebuildFromNets(nets, 0)
-	c.RestoreFromNets(nets, backfilledCount)
+	netChanges := c.SendAsNetChangesUntil(c.GetStreamLengths())
+	c.rebuildFromNetChanges(netChanges, 0)
+	c.RestoreFromNetChanges(netChanges, backfilledCount)
 	require.Empty(c.T, c.RestoreRegion(StreamLengths{WholeStream, WholeStream}), "repairs of a restore without loss")
 	c.DescribeAccounts()
 	for accountID, balance := range expected {
@@ -49,28 +49,28 @@ func (c *Cluster) MintName() string {
 	return name
 }
 
-// SendAsNets makes eu apply all that it lacks of us as net changes, and returns them by shard.
-func (c *Cluster) SendAsNets() [ShardCount]*netchange.Net {
+// SendAsNetChanges makes eu apply all that it lacks of us as net changes, and returns them by shard.
+func (c *Cluster) SendAsNetChanges() [ShardCount]*netchange.NetChange {
 	c.ApplyCut(US)
-	return c.SendAsNetsUntil(c.GetStreamLengths())
+	return c.SendAsNetChangesUntil(c.GetStreamLengths())
 }
 
-// SendAsNetsUntil sends the records from ends on as they are. A shard without earlier ones to send has no net change.
-func (c *Cluster) SendAsNetsUntil(ends StreamLengths) (nets [ShardCount]*netchange.Net) {
+// SendAsNetChangesUntil sends the records from ends on as they are. A shard without earlier ones to send has no net change.
+func (c *Cluster) SendAsNetChangesUntil(ends StreamLengths) (netChanges [ShardCount]*netchange.NetChange) {
 	for shard, source := range c.Replicas[US] {
 		target, budget := c.Replicas[EU][shard], math.MaxInt
 		if ends[shard] == target.History.GetStreamEnd(US).Offset {
 			continue
 		}
-		builder, err := source.NetChanges.NewNetBuilder(US, target.History.GetStreamEnd(US).Offset, 16)
+		builder, err := source.NetChanges.NewBuilder(US, target.History.GetStreamEnd(US).Offset, 16)
 		require.NoError(c.T, err)
 		require.NoError(c.T, builder.MoveEnd(ends[shard]))
 		require.NoError(c.T, builder.RunStep(&budget))
 		encoder := builder.NewEncoder(1)
 		encoder.RunStep(&budget)
-		c.ApplyEntry(target, ledger.AppendNet(nil, US, US, encoder.Batch))
-		nets[shard] = new(netchange.Net)
-		require.NoError(c.T, nets[shard].Extend(encoder.Records))
+		c.ApplyEntry(target, ledger.AppendNetChange(nil, US, US, encoder.Batch))
+		netChanges[shard] = new(netchange.NetChange)
+		require.NoError(c.T, netChanges[shard].Extend(encoder.Records))
 	}
 	c.ApplyCut(US)
 	for shard, target := range c.Replicas[EU] {
@@ -80,44 +80,44 @@ func (c *Cluster) SendAsNetsUntil(ends StreamLengths) (nets [ShardCount]*netchan
 		next.Number, next.Vector[US] = next.Number+1, c.Replicas[US][shard].History.GetCut().Vector[US]
 		c.ApplyEntry(target, ledger.AppendCut(nil, &next, RegionCount))
 	}
-	return nets
+	return netChanges
 }
 
-// rebuildFromNets restores us without the records that nets stand for, except for at most backfilledCount at their start.
-func (c *Cluster) rebuildFromNets(nets [ShardCount]*netchange.Net, backfilledCount int) []rebuild.Repair {
+// rebuildFromNetChanges restores us without the records that netChanges stand for, except for at most backfilledCount at their start.
+func (c *Cluster) rebuildFromNetChanges(netChanges [ShardCount]*netchange.NetChange, backfilledCount int) []rebuild.Repair {
 	var streams [ShardCount][]byte
-	for shard, net := range nets {
-		if streams[shard] = c.ReadStream(US, shard); net == nil {
+	for shard, netChange := range netChanges {
+		if streams[shard] = c.ReadStream(US, shard); netChange == nil {
 			continue
 		}
-		records, start, openings := c.ReadStream(US, shard), net.RangeStart.Offset, rebuild.OpeningTable{}
-		for count := 0; count < backfilledCount && start+uint64(stream.GetRecordSize(records[start:])) < net.RangeEnd.Offset; count++ {
+		records, start, openings := c.ReadStream(US, shard), netChange.RangeStart.Offset, rebuild.OpeningTable{}
+		for count := 0; count < backfilledCount && start+uint64(stream.GetRecordSize(records[start:])) < netChange.RangeEnd.Offset; count++ {
 			start += uint64(stream.GetRecordSize(records[start:]))
 		}
-		gap, err := rebuild.NewGap(US, RegionCount, net)
+		gap, err := rebuild.NewGap(US, RegionCount, netChange)
 		require.NoError(c.T, err)
-		require.NoError(c.T, gap.RemoveRecords(records[net.RangeStart.Offset:start]))
+		require.NoError(c.T, gap.RemoveRecords(records[netChange.RangeStart.Offset:start]))
 		require.NoError(c.T, openings.AddRecords(slices.Concat(records[:start], c.ReadStream(EU, shard))))
-		nextCut, _, err := postings.FindFirstMarker(records[net.RangeEnd.Offset:], RegionCount)
+		nextCut, _, err := postings.FindFirstMarker(records[netChange.RangeEnd.Offset:], RegionCount)
 		require.NoError(c.T, err)
 		var surviving history.StreamSummary
 		_, err = surviving.Extend(records[:start], RegionCount)
 		require.NoError(c.T, err)
-		filler, err := gap.BuildFiller(openings, &surviving.Marker, &nextCut)
+		replacement, err := gap.BuildReplacement(openings, &surviving.Marker, &nextCut)
 		require.NoError(c.T, err)
-		streams[shard] = slices.Concat(records[:start], filler, records[net.RangeEnd.Offset:])
+		streams[shard] = slices.Concat(records[:start], replacement, records[netChange.RangeEnd.Offset:])
 	}
 	return c.rebuildRegion(streams)
 }
 
-// RestoreFromNets is rebuildFromNets, and then backfills eu.
-func (c *Cluster) RestoreFromNets(nets [ShardCount]*netchange.Net, backfilledCount int) []rebuild.Repair {
-	repairs := c.rebuildFromNets(nets, backfilledCount)
-	for shard, net := range nets {
-		if net == nil {
+// RestoreFromNetChanges is rebuildFromNetChanges, and then backfills eu.
+func (c *Cluster) RestoreFromNetChanges(netChanges [ShardCount]*netchange.NetChange, backfilledCount int) []rebuild.Repair {
+	repairs := c.rebuildFromNetChanges(netChanges, backfilledCount)
+	for shard, netChange := range netChanges {
+		if netChange == nil {
 			continue
 		}
-		batch := stream.Batch{Start: net.RangeStart, Records: c.ReadStream(US, shard)[net.RangeStart.Offset:net.RangeEnd.Offset]}
+		batch := stream.Batch{Start: netChange.RangeStart, Records: c.ReadStream(US, shard)[netChange.RangeStart.Offset:netChange.RangeEnd.Offset]}
 		require.NoError(c.T, postings.ValidateRecords(batch.Records, RegionCount))
 		c.ApplyEntry(c.Replicas[EU][shard], ledger.AppendBackfill(nil, US, batch))
 		require.Zero(c.T, c.Replicas[EU][shard].History.GetMissingHistory(US).Size)
@@ -220,17 +220,18 @@ func ListRepeatedWrites() map[string][]ledger.Write {
 	localTransfer.LocalOnly = true
 	hold := NewHold(Payer, "hold", FarPayee, 50)
 	return map[string][]ledger.Write{
-		"transfer":        {NewTransfer(Payer, "a", FarPayee, 30)},
-		"local_only":      {localTransfer},
-		"funding":         {NewWrite(postings.KindDeposit, Payer, "deposit", 5000, nil), NewTransfer(Payer, "b", FarPayee, 4000)},
-		"several payees":  {NewSplitTransfer(7, 11)},
-		"far payee first": {NewWrite(postings.KindDebit, Payer, "reversed", 18, postings.AppendPayeeList(nil, []*pb.Payee{{To: FarPayee, Amount: 11}, {To: NearPayee}}))},
-		"whole capture":   {NewHold(Payer, "h1", FarPayee, 50), NewCapture(Payer, "c1", "h1", 50, false)},
-		"final capture":   {NewHold(Payer, "h2", FarPayee, 50), NewCapture(Payer, "c2", "h2", 5, true), NewCapture(Payer, "c3", "h2", 20, false)},
-		"open capture":    {NewHold(Payer, "h3", FarPayee, 50), NewCapture(Payer, "c4", "h3", 20, true)},
-		"void":            {NewHold(Payer, "h4", FarPayee, 50), NewCapture(Payer, "c5", "h4", 20, true), NewVoid(Payer, "v", "h4")},
-		"raised hold":     {hold, NewAdjustment("raise", 80, HoldTimeout), NewCapture(Payer, "c6", "hold", 70, true), NewAdjustment("lower", 75, 0)},
-		"excess":          {hold, NewCapture(Payer, "c7", "hold", 20, true), NewExcessCapture("c8", 300, 0)},
+		"transfer":       {NewTransfer(Payer, "a", FarPayee, 30)},
+		"local_only":     {localTransfer},
+		"funding":        {NewWrite(postings.KindDeposit, Payer, "deposit", 5000, nil), NewTransfer(Payer, "b", FarPayee, 4000)},
+		"several payees": {NewSplitTransfer(7, 11)},
+		"far payee first": {NewWrite(postings.KindDebit, Payer, "reversed", 18,
+			postings.AppendPayeeList(nil, []*pb.Payee{{To: FarPayee, Amount: 11}, {To: NearPayee}}))},
+		"whole capture": {NewHold(Payer, "h1", FarPayee, 50), NewCapture(Payer, "c1", "h1", 50, false)},
+		"final capture": {NewHold(Payer, "h2", FarPayee, 50), NewCapture(Payer, "c2", "h2", 5, true), NewCapture(Payer, "c3", "h2", 20, false)},
+		"open capture":  {NewHold(Payer, "h3", FarPayee, 50), NewCapture(Payer, "c4", "h3", 20, true)},
+		"void":          {NewHold(Payer, "h4", FarPayee, 50), NewCapture(Payer, "c5", "h4", 20, true), NewVoid(Payer, "v", "h4")},
+		"raised hold":   {hold, NewAdjustment("raise", 80, HoldTimeout), NewCapture(Payer, "c6", "hold", 70, true), NewAdjustment("lower", 75, 0)},
+		"excess":        {hold, NewCapture(Payer, "c7", "hold", 20, true), NewExcessCapture("c8", 300, 0)},
 		"fee": {
 			hold, NewSplitCapture("c9", FarPayee, NearPayee, 10, postings.KeepOpen), NewCapture(Payer, "c10", "hold", 5, true),
 			NewSplitCapture("c11", FarPayee, NearPayee, 20, 0),
@@ -271,7 +272,8 @@ func (c *Cluster) ExecuteWrites(writes ...ledger.Write) (answered []ledger.Write
 func (c *Cluster) ReplayWrite(write ledger.Write) pb.ReplayOutcome {
 	source := c.GetReplica(US, string(write.AccountID))
 	var hold lookup.Hold
-	if found, _ := source.Index.FindHold(write.AccountID, US, write.GetRelatedName(), &hold); found && write.Kind == postings.KindCapture && !write.IsSplitCapture() {
+	if found, _ := source.Index.FindHold(write.AccountID, US, write.GetRelatedName(), &hold); found && write.Kind == postings.KindCapture &&
+		!write.IsSplitCapture() {
 		target := c.GetReplica(US, hold.GetPayees()[0].To)
 		key := c.GetKey(US, hold.GetPayees()[0].To)
 		write.Payees = []ledger.Payee{{Shard: target.Options.Shard, Key: key, Currency: target.Accounts.GetCurrency(key)}}
@@ -308,7 +310,7 @@ func (c *Cluster) SummarizeWrites(writes ...ledger.Write) []ledger.Write {
 	c.Replicate()
 	answered := c.ExecuteWrites(writes...)
 	c.GrantRights(US, Payer, 1)
-	c.RestoreFromNets(c.SendAsNets(), 0)
+	c.RestoreFromNetChanges(c.SendAsNetChanges(), 0)
 	return answered
 }
 
@@ -322,6 +324,6 @@ func NewOpenedCluster(t *testing.T) *Cluster {
 func (c *Cluster) SummarizeReplays(writes ...ledger.Write) []ledger.Write {
 	c.Replicate()
 	c.RequireReplay(pb.ReplayOutcome_applied, writes...)
-	c.RestoreFromNets(c.SendAsNets(), 0)
+	c.RestoreFromNetChanges(c.SendAsNetChanges(), 0)
 	return writes
 }

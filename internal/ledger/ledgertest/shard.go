@@ -88,8 +88,9 @@ func (s *Shard) InstallSnapshot(leader *Shard) {
 }
 
 // ApplyNextCut applies a cut whose component for origin 0 is timestamp.
-func (s *Shard) ApplyNextCut(timestamp cut.Timestamp, netEpoch uint64) {
-	s.MustApply(ledger.AppendCut(nil, &cut.Cut{Number: s.History.GetCut().Number + 1, Vector: cut.Vector{timestamp}, NetEpoch: netEpoch}, ShardRegionCount))
+func (s *Shard) ApplyNextCut(timestamp cut.Timestamp, netChangeEpoch uint64) {
+	s.MustApply(ledger.AppendCut(nil, &cut.Cut{Number: s.History.GetCut().Number + 1, Vector: cut.Vector{timestamp}, NetEpoch: netChangeEpoch},
+		ShardRegionCount))
 }
 
 // ReadBatch returns the records of origin 0 from start, at most sizeLimit bytes and not past end.
@@ -112,7 +113,8 @@ func (s *Shard) ReceiveBackfillBatch(source *Shard, sizeLimit int) {
 	s.MustApply(ledger.AppendBackfill(nil, 0, source.ReadBatch(missing.Start, missing.End, sizeLimit)))
 }
 
-func EncodeNet(t testing.TB, builder *netchange.NetBuilder) *netchange.Net {
+// EncodeNetChange finishes builder, and returns its net change.
+func EncodeNetChange(t testing.TB, builder *netchange.Builder) *netchange.NetChange {
 	for !builder.IsIdle() {
 		require.NoError(t, builder.RunStep(new(1000)))
 	}
@@ -120,22 +122,23 @@ func EncodeNet(t testing.TB, builder *netchange.NetBuilder) *netchange.Net {
 	for !encoder.IsComplete {
 		encoder.RunStep(new(1000))
 	}
-	return &encoder.Net
+	return &encoder.NetChange
 }
 
-// BuildNet returns the net change of origin 0 from offset start to the shard's limit.
-func (s *Shard) BuildNet(start uint64) *netchange.Net {
-	builder, err := s.NetChanges.NewNetBuilder(0, start, BufferLength)
+// BuildNetChange returns the net change of origin 0 from offset start to the shard's limit.
+func (s *Shard) BuildNetChange(start uint64) *netchange.NetChange {
+	builder, err := s.NetChanges.NewBuilder(0, start, BufferLength)
 	require.NoError(s.T, err)
-	require.NoError(s.T, builder.MoveEnd(s.History.GetNetLimit(0)))
-	return EncodeNet(s.T, builder)
+	require.NoError(s.T, builder.MoveEnd(s.History.GetNetChangeLimit(0)))
+	return EncodeNetChange(s.T, builder)
 }
 
-func (s *Shard) StageNet(net *netchange.Net, batchSize int) {
-	for cursor := (stream.Cursor{}); cursor != net.GetEnd(); {
-		records, err := stream.ReadRecords(net, cursor.Offset, batchSize)
+// StageNetChange commits a net change of origin 0 in batches of batchSize bytes.
+func (s *Shard) StageNetChange(netChange *netchange.NetChange, batchSize int) {
+	for cursor := (stream.Cursor{}); cursor != netChange.GetEnd(); {
+		records, err := stream.ReadRecords(netChange, cursor.Offset, batchSize)
 		require.NoError(s.T, err)
-		s.MustApply(ledger.AppendNet(nil, 0, 0, stream.Batch{Start: cursor, Records: records}))
+		s.MustApply(ledger.AppendNetChange(nil, 0, 0, stream.Batch{Start: cursor, Records: records}))
 		cursor = cursor.Advance(records)
 	}
 }
@@ -225,7 +228,8 @@ func (o *Origin) PostRandomly(count int) cut.Timestamp {
 				postings.KeepOpen*postings.HoldOptions(1-o.Random.IntN(2)), nil)
 			o.MustApply(ledger.AppendWrite(nil, &capture))
 		default:
-			o.MustApply(ledger.AppendWrite(nil, new(o.NewWrite([]postings.Kind{postings.KindDeposit, postings.KindWithdrawal, postings.KindDebit}[draw%3], 1+o.Random.Int64N(600)))))
+			o.MustApply(ledger.AppendWrite(nil, new(o.NewWrite([]postings.Kind{postings.KindDeposit, postings.KindWithdrawal,
+				postings.KindDebit}[draw%3], 1+o.Random.Int64N(600)))))
 		}
 	}
 	o.ApplyNextCut(o.GetClock(), 0)

@@ -39,7 +39,8 @@ func (i *evidenceItem) appendTo(buffer []byte) []byte {
 func readEvidenceItem(reader *codec.Reader) evidenceItem {
 	return evidenceItem{
 		segmentEntry{reader.ReadUint64(), reader.ReadUvarint(math.MaxUint64)},
-		postings.Arrival{Previous: postings.Link(reader.ReadUvarint(storage.MaxIndexValue)), Origin: int(reader.ReadUint8()), Offset: reader.ReadUvarint(math.MaxUint64)},
+		postings.Arrival{Previous: postings.Link(reader.ReadUvarint(storage.MaxIndexValue)), Origin: int(reader.ReadUint8()),
+			Offset: reader.ReadUvarint(math.MaxUint64)},
 		reader.ReadBytes(),
 	}
 }
@@ -58,7 +59,7 @@ func decodeItem(r *postings.Record, item *evidenceItem) error {
 	return r.DecodeStreamRecord(item.record)
 }
 
-// readCandidate reads one of l.candidates.
+// readCandidate reads one of x.candidates.
 func (x *Index) readCandidate(candidate uint64, record *postings.Record) error {
 	items := x.archivedItems
 	if x.evidence.isApplying {

@@ -1,9 +1,9 @@
 package netchange
 
-func (b *NetBuilder) GetBuffer() []CellAddition { return b.sums.buffer }
+func (b *Builder) GetBuffer() []CellAddition { return b.sums.buffer }
 
-func (b *NetBuilder) IsMerging() bool { return b.sums.merge != nil }
+func (b *Builder) IsMerging() bool { return b.sums.merge != nil }
 
-func (b *NetBuilder) CountRuns() int { return len(b.sums.runs) }
+func (b *Builder) CountRuns() int { return len(b.sums.runs) }
 
 const MergeCost = mergeCost

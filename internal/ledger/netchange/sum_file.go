@@ -17,7 +17,7 @@ const (
 	sumFileRatio = 4
 )
 
-// SumFile stores the sums that a replica keeps for one lagging peer, as an encoded Net, so that a restart need not sum the
+// SumFile stores the sums that a replica keeps for one lagging peer, as an encoded NetChange, so that a restart need not sum the
 // backlog again. It is only a cache. No checkpoint names it, so a file that is missing, damaged or of another history is
 // ignored, and so is every I/O error.
 type SumFile struct {
@@ -25,10 +25,10 @@ type SumFile struct {
 	name   string
 	origin int
 	// loaded waits until the ledger has reached its end.
-	loaded               *Net
+	loaded               *NetChange
 	isLoadDue, isRemoved bool
 	// encoder is the content that is being written, or nil. isBusy means that a part of it is on the lane.
-	encoder     *NetEncoder
+	encoder     *Encoder
 	writtenSize int
 	isBusy      bool
 	// rewriteOffset is the end of a range that is worth storing.
@@ -53,33 +53,33 @@ func (f *SumFile) schedule(work func(fs storage.FS) error, done func(err error))
 }
 
 // TakeBuilder starts to load the file at its first call. One later call returns the stored sums, if they are valid.
-func (f *SumFile) TakeBuilder(bufferLength int) *NetBuilder {
+func (f *SumFile) TakeBuilder(bufferLength int) *Builder {
 	if f.isLoadDue {
 		f.isLoadDue = false
-		net := new(Net)
-		f.schedule(func(fs storage.FS) error { return readNetFile(fs, f.name, net) }, func(err error) {
-			if err == nil && net.IsComplete && !f.isRemoved {
-				f.loaded = net
+		netChange := new(NetChange)
+		f.schedule(func(fs storage.FS) error { return readSumFile(fs, f.name, netChange) }, func(err error) {
+			if err == nil && netChange.IsComplete && !f.isRemoved {
+				f.loaded = netChange
 			}
 		})
 	}
-	net := f.loaded
-	if net == nil || net.RangeEnd.Offset > f.source.streams.GetNetLimit(f.origin) {
+	netChange := f.loaded
+	if netChange == nil || netChange.RangeEnd.Offset > f.source.streams.GetNetChangeLimit(f.origin) {
 		return nil
 	}
 	f.loaded = nil
-	if !f.source.streams.HasCursor(f.origin, net.RangeStart) || !f.source.streams.HasCursor(f.origin, net.RangeEnd) {
+	if !f.source.streams.HasCursor(f.origin, netChange.RangeStart) || !f.source.streams.HasCursor(f.origin, netChange.RangeEnd) {
 		return nil
 	}
-	builder, err := f.source.NewNetBuilderFrom(f.origin, net, bufferLength)
+	builder, err := f.source.NewBuilderFrom(f.origin, netChange, bufferLength)
 	if err != nil {
 		return nil
 	}
-	f.rewriteOffset = net.RangeEnd.Offset + sumFileRatio*net.EstimatedSize
+	f.rewriteOffset = netChange.RangeEnd.Offset + sumFileRatio*netChange.EstimatedSize
 	return builder
 }
 
-func readNetFile(fs storage.FS, name string, net *Net) error {
+func readSumFile(fs storage.FS, name string, netChange *NetChange) error {
 	records, err := storage.ReadContent(fs, name)
 	if err != nil {
 		return err
@@ -90,18 +90,18 @@ func readNetFile(fs storage.FS, name string, net *Net) error {
 	if stored := (stream.Cursor{}).Advance(records); (stream.Cursor{}).FillHashes(records) != stored {
 		return storage.ErrCorrupt
 	}
-	return net.Extend(records)
+	return netChange.Extend(records)
 }
 
 // HasStep reports whether RunStep has work for the sums of builder. They are not stored for a range below minSize.
-func (f *SumFile) HasStep(builder *NetBuilder, minSize uint64) bool {
+func (f *SumFile) HasStep(builder *Builder, minSize uint64) bool {
 	start, end := builder.GetRange()
 	return !f.isBusy && (f.encoder != nil || builder.IsIdle() && end >= max(f.rewriteOffset, start+minSize))
 }
 
 // RunStep writes and syncs one part of the file, so that no sync delays the write-ahead log for long. The last part replaces the
 // previous file.
-func (f *SumFile) RunStep(builder *NetBuilder) {
+func (f *SumFile) RunStep(builder *Builder) {
 	if f.encoder == nil {
 		f.encoder, f.writtenSize, f.isRemoved = builder.NewEncoder(0), 0, false
 		f.rewriteOffset = f.encoder.RangeEnd.Offset + sumFileRatio*f.encoder.EstimatedSize

@@ -71,9 +71,9 @@ func getMatchLength(a, b []byte) (length int) {
 // BatchUnpacker decodes packed batches into a buffer that it reuses.
 type BatchUnpacker struct{ buffer []byte }
 
-// ReadPackedBatch decodes what AppendPackedBatch wrote. The records are valid until the next call. If their running
+// ReadBatch decodes what AppendPackedBatch wrote. The records are valid until the next call. If their running
 // hashes were wrong, it returns none.
-func (u *BatchUnpacker) ReadPackedBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.Batch) {
+func (u *BatchUnpacker) ReadBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.Batch) {
 	sender, batch.Start = int(reader.ReadUvarint(uint64(senderCount-1))), ReadCursor(reader)
 	records := u.buffer[:0]
 	var timestamp uint64
@@ -113,7 +113,7 @@ func (u *BatchUnpacker) ReadPackedBatch(reader *codec.Reader, senderCount int) (
 	return sender, batch
 }
 
-// unpackShortRecords is the loop of ReadPackedBatch for as long as each part of a record fits a copy of constant size, which needs no
+// unpackShortRecords is the loop of ReadBatch for as long as each part of a record fits a copy of constant size, which needs no
 // call and no branch. The next part overwrites the excess. The running hashes are left undefined.
 func unpackShortRecords(reader *codec.Reader, records []byte, timestamp uint64, previousName []byte) ([]byte, uint64, []byte) {
 	const windowSize, partSize, matchSize = 96, 32, maxMatchLength + 1

@@ -19,7 +19,7 @@ func unpackRecords(packed []byte) (string, error) {
 	reader := codec.NewReader(packed)
 	// The buffer has stale content, and a long batch outgrows it.
 	state := &BatchUnpacker{buffer: bytes.Repeat([]byte{0xa5}, 1<<10)}
-	_, batch := state.ReadPackedBatch(&reader, 1)
+	_, batch := state.ReadBatch(&reader, 1)
 	return string(batch.Records), reader.Err()
 }
 

@@ -53,7 +53,7 @@ const (
 	KindMask          = 0x0f
 	hasFlagsBit       = 0x10
 	NameEncodingShift = 5
-	// DeclaredHashBit marks a record of a dense filler whose running hash is given, not computed.
+	// DeclaredHashBit marks a record of a dense replacement whose running hash is given, not computed.
 	DeclaredHashBit = 0x80
 )
 

@@ -10,7 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/money"
 )
 
-// SummaryDetail is the Detail of a summary: a posting that stands for the lost postings of one account; see BuildFiller.
+// SummaryDetail is the Detail of a summary: a posting that stands for the lost postings of one account; see BuildReplacement.
 type SummaryDetail struct {
 	// Held moves from the origin's share to its held amount.
 	Held int64

@@ -18,7 +18,7 @@ const intervalsPerLocalHistory = 4
 // restorePointRetryDelay is the wait after an upload has failed. A replica writes no image during an upload.
 const restorePointRetryDelay = 30 * time.Second
 
-// restorePointWriter uploads a replica's restorepoint.RestorePoint.
+// restorePointWriter uploads a replica's restorepoint.Point.
 //
 // The replicas take turns by the size of the shard's history, and the leader skips its turn. So they need no messages, and an interrupted
 // upload leaves the restore point of another replica.
@@ -30,7 +30,7 @@ type restorePointWriter struct {
 	retryTime time.Duration
 
 	// builder is nil unless upload is that of the body.
-	builder *restorepoint.RestorePointBuilder
+	builder *restorepoint.Builder
 	// upload is nil between two restore points.
 	upload         *archive.Upload
 	header         []byte
@@ -41,7 +41,7 @@ type restorePointWriter struct {
 func (w *restorePointWriter) needsBase() bool { return w.builder != nil && !w.builder.IsFinished() }
 
 func (w *restorePointWriter) getEpoch() uint64 {
-	return restorepoint.GetRestorePointEpoch(w.ledger, w.turn.Tuning.LocalHistory/uint64(max(w.turn.HostedShardCount, 1))/intervalsPerLocalHistory)
+	return restorepoint.GetEpoch(w.ledger, w.turn.Tuning.LocalHistory/uint64(max(w.turn.HostedShardCount, 1))/intervalsPerLocalHistory)
 }
 
 // handleTick starts no upload unless isEligible is set.
@@ -73,11 +73,11 @@ func (w *restorePointWriter) startDueUpload() {
 	if !isDue || position < 0 || w.turn.Now < w.retryTime {
 		return
 	}
-	if w.builder = restorepoint.NewRestorePointBuilder(w.ledger); w.builder == nil {
+	if w.builder = restorepoint.NewBuilder(w.ledger); w.builder == nil {
 		return
 	}
 	uploadID := w.turn.Random.Uint64()
-	headerLocation, bodyLocation := restorepoint.GetRestorePointLocations(shard, position, uploadID)
+	headerLocation, bodyLocation := restorepoint.GetLocations(shard, position, uploadID)
 	w.header, w.headerLocation = w.builder.EncodeHeader(w.turn.Cluster.Regions[w.turn.Region].Restore.GetID(), uploadID), headerLocation
 	w.upload = archive.NewUpload(w.ledger.History.GetArchive().GetStore(), bodyLocation)
 }

@@ -167,7 +167,7 @@ func (b *Barrier) CheckAccount(key postings.AccountKey, deadline time.Duration, 
 
 // countChanges returns a number that rises with every change of an account. A net change adds no posting.
 func (b *Barrier) countChanges(key postings.AccountKey) uint64 {
-	return b.ledger.Accounts.GetPostingCount(key) + uint64(b.ledger.History.CountAppliedNets())
+	return b.ledger.Accounts.GetPostingCount(key) + uint64(b.ledger.History.CountAppliedNetChanges())
 }
 
 func (b *Barrier) readWatched(key postings.AccountKey, deadline time.Duration, respond func()) {

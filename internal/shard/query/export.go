@@ -13,9 +13,9 @@ const exportChunkSize = 128 << 10
 func readExportChunk(shard *ledger.Ledger, request *pb.ReadStreamRequest) (data []byte, isNetted bool, err error) {
 	origin := int(request.GetOrigin())
 	if request != nil && request.NetChangePosition != nil {
-		return shard.History.ReadNet(origin, request.GetOffset(), request.GetNetChangePosition(), exportChunkSize)
+		return shard.History.ReadNetChange(origin, request.GetOffset(), request.GetNetChangePosition(), exportChunkSize)
 	}
-	if _, isNetted, err = shard.History.ReadNet(origin, request.GetOffset(), 0, 0); !isNetted {
+	if _, isNetted, err = shard.History.ReadNetChange(origin, request.GetOffset(), 0, 0); !isNetted {
 		data, err = shard.History.ReadStream(origin, request.GetOffset(), exportChunkSize)
 	}
 	return data, isNetted, err
@@ -26,7 +26,7 @@ func readExportChunk(shard *ledger.Ledger, request *pb.ReadStreamRequest) (data 
 func (r *Reader) ReplyWithStream(operation *call.Operation, endOffset uint64) error {
 	origin := int(operation.Stream.GetOrigin())
 	data, isNetted, err := readExportChunk(r.ledger, operation.Stream)
-	_, isStaged := r.ledger.History.GetStagedNet(origin)
+	_, isStaged := r.ledger.History.GetStagedNetChange(origin)
 	if err == nil {
 		r.reply(operation, &wire.Response{Stream: &pb.ReadStreamResponse{
 			Data: data, EndOffset: endOffset, IsNetted: isNetted, HasStagedNetChange: isStaged,

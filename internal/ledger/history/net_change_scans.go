@@ -11,9 +11,9 @@ func (s *Store) ReadCursor(origin int, offset uint64) (stream.Cursor, error) {
 	return stream.ReadCursor(&span, offset)
 }
 
-// GetNetLimit returns the offset up to which a net change of origin may reach. For another origin that excludes the
+// GetNetChangeLimit returns the offset up to which a net change of origin may reach. For another origin that excludes the
 // staged postings, because the receiver must be able to stop at the timestamp that this region's cuts depend on.
-func (s *Store) GetNetLimit(origin int) uint64 {
+func (s *Store) GetNetChangeLimit(origin int) uint64 {
 	if origin == s.region {
 		return s.origins[origin].end.Offset
 	}
@@ -36,7 +36,7 @@ func (s *Store) AppendScans(scans []netchange.Scan, origin int, start, end uint6
 			next = netchange.Scan{Source: &span, Offset: netted.Start.Offset, End: start, Sign: -sign}
 		}
 		scans = append(scans, next, netchange.Scan{
-			Source: &log.nets, Offset: netted.netOffset, End: netted.netOffset + netted.netSize, IsNet: true,
+			Source: &log.netChanges, Offset: netted.netChangeOffset, End: netted.netChangeOffset + netted.netChangeSize, IsNetChange: true,
 			Sign: sign, Extends: sign > 0, ExtendsFrom: start,
 		})
 		start = netted.End.Offset

@@ -23,12 +23,12 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// RestorePoint is a snapshot of a shard in its region's object store. A restore adopts it as a new replica adopts a Raft
+// Point is a snapshot of a shard in its region's object store. A restore adopts it as a new replica adopts a Raft
 // snapshot, and replays only the later history.
 //
 // Its body has the metadata, the part of each history log that no uploaded segment has, and an account image. Each replica of the
 // shard replaces one body. A header, which it replaces afterwards, has the upload ID.
-type RestorePoint struct {
+type Point struct {
 	cache    *archive.Cache
 	location archive.Location
 	state    *wire.LedgerState
@@ -49,22 +49,22 @@ type restorePointHeader struct {
 	RestoreID, UploadID, MetadataSize uint64
 }
 
-// restorePointReadSize makes a read fetch several objects at once, and fits in the cache.
-const restorePointReadSize = 4 << 20
+// readSize makes a read fetch several objects at once, and fits in the cache.
+const readSize = 4 << 20
 
-// GetRestorePointLocations returns where the replica at a position of the shard's placement stores its header and its body.
-func GetRestorePointLocations(shard, position int, uploadID uint64) (header, body archive.Location) {
+// GetLocations returns where the replica at a position of the shard's placement stores its header and its body.
+func GetLocations(shard, position int, uploadID uint64) (header, body archive.Location) {
 	return archive.NewSlotLocation(shard, 2*position, 0), archive.NewSlotLocation(shard, 2*position+1, uploadID)
 }
 
-// GetRestorePointEpoch returns the number of intervals that the history fills. An interval has more than minSize bytes, and more than
+// GetEpoch returns the number of intervals that the history fills. An interval has more than minSize bytes, and more than
 // two images.
-func GetRestorePointEpoch(l *ledger.Ledger, minSize uint64) uint64 {
+func GetEpoch(l *ledger.Ledger, minSize uint64) uint64 {
 	return l.History.GetSizeAfter(0) >> bits.Len64(max(minSize, 2*checkpoint.ImageBytesPerAccount*uint64(l.Accounts.CountAccounts()+l.Holds.OpenHolds.Len())))
 }
 
-// RestorePointBuilder produces the body of a RestorePoint. It runs in steps, between which the ledger may change.
-type RestorePointBuilder struct {
+// Builder produces the body of a Point. It runs in steps, between which the ledger may change.
+type Builder struct {
 	ledger   *ledger.Ledger
 	metadata []byte
 	image    *wire.AccountImage
@@ -73,18 +73,18 @@ type RestorePointBuilder struct {
 	fileIndex int
 }
 
-// ErrBaseReplaced means that the replica no longer has a file that a RestorePointBuilder needs. SetBasePinned makes that rare.
+// ErrBaseReplaced means that the replica no longer has a file that a Builder needs. SetBasePinned makes that rare.
 var ErrBaseReplaced = errors.New("the image or the history of a restore point was replaced")
 
-// NewRestorePointBuilder returns a builder of the present state, or nil if a restore could not use that, or gains nothing by it.
-func NewRestorePointBuilder(l *ledger.Ledger) *RestorePointBuilder {
+// NewBuilder returns a builder of the present state, or nil if a restore could not use that, or gains nothing by it.
+func NewBuilder(l *ledger.Ledger) *Builder {
 	_, isIncomplete := l.History.FindIncompleteOrigin()
 	// Only a replay of the summaries of a restore before cluster version 4 yields their periods.
 	lacksPeriods := !l.Restores.IsEnabled() && l.History.GetSummaryTimestamp(l.GetRegion()) != 0
 	if !l.Files.IsCurrent() || isIncomplete || lacksPeriods || l.Files.GetLocalBase().GetImage() == nil {
 		return nil
 	}
-	b := &RestorePointBuilder{ledger: l, metadata: codec.AppendBytes(nil, l.EncodeState()), image: l.Files.GetImage(), fileIndex: -1}
+	b := &Builder{ledger: l, metadata: codec.AppendBytes(nil, l.EncodeState()), image: l.Files.GetImage(), fileIndex: -1}
 	last := l.History.Archive.GetEnd(l.History.Archive.CountUploaded())
 	for index := range l.History.CountLogs() {
 		b.files = append(b.files, pointFile{start: history.GetLogEnd(last, index), end: l.History.GetLog(index).Length})
@@ -95,10 +95,10 @@ func NewRestorePointBuilder(l *ledger.Ledger) *RestorePointBuilder {
 }
 
 // IsFinished reports whether RunStep has returned all bytes.
-func (b *RestorePointBuilder) IsFinished() bool { return b.fileIndex == len(b.files) }
+func (b *Builder) IsFinished() bool { return b.fileIndex == len(b.files) }
 
 // RunStep returns the next bytes of the body, if any.
-func (b *RestorePointBuilder) RunStep() ([]byte, error) {
+func (b *Builder) RunStep() ([]byte, error) {
 	if b.fileIndex < 0 {
 		b.fileIndex++
 		return b.metadata, nil
@@ -122,16 +122,16 @@ func (b *RestorePointBuilder) RunStep() ([]byte, error) {
 }
 
 // EncodeHeader returns the header of the body.
-func (b *RestorePointBuilder) EncodeHeader(restoreID, uploadID uint64) []byte {
+func (b *Builder) EncodeHeader(restoreID, uploadID uint64) []byte {
 	encoded, _ := binary.Append(nil, binary.LittleEndian, restorePointHeader{restoreID, uploadID, uint64(len(b.metadata))})
 	return encoded
 }
 
-// OpenRestorePoint returns the restore point of the replica at position, or nil if there is none with restoreID.
+// Open returns the restore point of the replica at position, or nil if there is none with restoreID.
 // options.Archive must be blocking.
-func OpenRestorePoint(options ledger.Options, position int, restoreID uint64) (*RestorePoint, error) {
+func Open(options ledger.Options, position int, restoreID uint64) (*Point, error) {
 	var header restorePointHeader
-	headerLocation, _ := GetRestorePointLocations(options.Shard, position, 0)
+	headerLocation, _ := GetLocations(options.Shard, position, 0)
 	encoded, err := options.Archive.Read(headerLocation, 0, binary.Size(header))
 	if err == nil {
 		_, err = binary.Decode(encoded, binary.LittleEndian, &header)
@@ -141,8 +141,8 @@ func OpenRestorePoint(options ledger.Options, position int, restoreID uint64) (*
 	} else if err != nil {
 		return nil, err
 	}
-	p := &RestorePoint{cache: options.Archive, region: options.Region, origins: make([]history.OriginLog, options.RegionCount)}
-	_, p.location = GetRestorePointLocations(options.Shard, position, header.UploadID)
+	p := &Point{cache: options.Archive, region: options.Region, origins: make([]history.OriginLog, options.RegionCount)}
+	_, p.location = GetLocations(options.Shard, position, header.UploadID)
 	metadata, err := p.readFile(pointFile{end: header.MetadataSize})
 	if err == nil {
 		err = p.decodeMetadata(options, metadata)
@@ -153,7 +153,7 @@ func OpenRestorePoint(options ledger.Options, position int, restoreID uint64) (*
 	return p, err
 }
 
-func (p *RestorePoint) decodeMetadata(options ledger.Options, metadata []byte) error {
+func (p *Point) decodeMetadata(options ledger.Options, metadata []byte) error {
 	reader := codec.NewReader(metadata)
 	state, lengths, err := history.DecodeState(reader.ReadBytes(), options.Shard, options.RegionCount)
 	if err != nil {
@@ -188,7 +188,7 @@ func trimToMarker(full *wire.Cut) *wire.Cut {
 }
 
 // loadCatalog reads the last log but one.
-func (p *RestorePoint) loadCatalog() error {
+func (p *Point) loadCatalog() error {
 	p.segments = history.SegmentTable{Cache: p.cache, RegionCount: len(p.origins)}
 	records, err := p.readFile(p.files[len(p.files)-3])
 	for encoded := range slices.Chunk(records, p.segments.GetRecordSize()) {
@@ -200,11 +200,11 @@ func (p *RestorePoint) loadCatalog() error {
 }
 
 // readRange returns the first bytes from offset on of a file that the body stores.
-func (p *RestorePoint) readRange(file pointFile, offset uint64) ([]byte, error) {
-	return p.cache.Read(p.location, file.bodyOffset+offset-file.start, int(min(restorePointReadSize, file.end-offset)))
+func (p *Point) readRange(file pointFile, offset uint64) ([]byte, error) {
+	return p.cache.Read(p.location, file.bodyOffset+offset-file.start, int(min(readSize, file.end-offset)))
 }
 
-func (p *RestorePoint) readFile(file pointFile) (content []byte, err error) {
+func (p *Point) readFile(file pointFile) (content []byte, err error) {
 	for data := []byte(nil); err == nil && uint64(len(content)) < file.end-file.start; content = append(content, data...) {
 		data, err = p.readRange(file, file.start+uint64(len(content)))
 	}
@@ -212,18 +212,18 @@ func (p *RestorePoint) readFile(file pointFile) (content []byte, err error) {
 }
 
 // readLog returns the first bytes from offset on of an element of files.
-func (p *RestorePoint) readLog(index int, offset uint64) ([]byte, error) {
+func (p *Point) readLog(index int, offset uint64) ([]byte, error) {
 	if offset < p.files[index].start {
-		return p.segments.ReadLog(index, offset, restorePointReadSize)
+		return p.segments.ReadLog(index, offset, readSize)
 	}
 	return p.readRange(p.files[index], offset)
 }
 
 // Verify reads the whole body. The error wraps storage.ErrCorrupt or os.ErrNotExist if a later upload has replaced a part.
-func (p *RestorePoint) Verify() error {
+func (p *Point) Verify() error {
 	last := p.files[len(p.files)-1]
 	body := pointFile{end: last.bodyOffset + last.end}
-	for offset := uint64(0); offset < body.end; offset += restorePointReadSize {
+	for offset := uint64(0); offset < body.end; offset += readSize {
 		if _, err := p.readRange(body, offset); err != nil {
 			return err
 		}
@@ -232,19 +232,19 @@ func (p *RestorePoint) Verify() error {
 }
 
 // GetArchive returns the cache through which p is read.
-func (p *RestorePoint) GetArchive() *archive.Cache { return p.cache }
+func (p *Point) GetArchive() *archive.Cache { return p.cache }
 
 // GetArrivalCount orders the restore points of a shard.
-func (p *RestorePoint) GetArrivalCount() uint64 { return p.state.ArrivalCount }
+func (p *Point) GetArrivalCount() uint64 { return p.state.ArrivalCount }
 
 // GetStreamSummary describes the prefix of the stream of origin that the restore point has.
-func (p *RestorePoint) GetStreamSummary(origin int) history.StreamSummary {
+func (p *Point) GetStreamSummary(origin int) history.StreamSummary {
 	state := p.state.Origins[origin]
 	return history.StreamSummary{End: stream.DecodeCursor(state.End), Latest: state.Latest, Marker: cut.Decode(state.Marker)}
 }
 
 // ReadStream returns the first bytes of the stream of origin from offset on, or none at its end.
-func (p *RestorePoint) ReadStream(origin int, offset uint64) ([]byte, error) {
+func (p *Point) ReadStream(origin int, offset uint64) ([]byte, error) {
 	end := p.GetStreamSummary(origin).End.Offset
 	if offset >= end {
 		return nil, nil
@@ -259,13 +259,13 @@ func (p *RestorePoint) ReadStream(origin int, offset uint64) ([]byte, error) {
 }
 
 // FindOwnOffset returns an offset of the region's stream that precedes every record from the time timestamp on.
-func (p *RestorePoint) FindOwnOffset(timestamp cut.Timestamp) (uint64, error) {
+func (p *Point) FindOwnOffset(timestamp cut.Timestamp) (uint64, error) {
 	count, err := p.segments.FindSegmentNumber(func(record *wire.Segment) bool { return record.Clock >= timestamp })
 	return history.GetLogEnd(p.segments.GetEnd(count), p.region), err
 }
 
 // CopyTo gives an empty ledger the state, which it has to replay. scheduler is that of the ledger.
-func (p *RestorePoint) CopyTo(l *ledger.Ledger, scheduler *storage.InlineScheduler) error {
+func (p *Point) CopyTo(l *ledger.Ledger, scheduler *storage.InlineScheduler) error {
 	for state := wire.Marshal(p.state); ; {
 		chunk, err := l.Files.FindMissingHistory(state)
 		if err := cmp.Or(err, scheduler.RunAll()); err != nil {

@@ -7,11 +7,11 @@ import (
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
-// Streams is the part of a shard's history that a NetBuilder sums.
+// Streams is the part of a shard's history that a Builder sums.
 type Streams interface {
 	ReadCursor(origin int, offset uint64) (stream.Cursor, error)
 	HasCursor(origin int, cursor stream.Cursor) bool
-	GetNetLimit(origin int) uint64
+	GetNetChangeLimit(origin int) uint64
 	AppendScans(scans []Scan, origin int, start, end uint64, sign int64) []Scan
 }
 

@@ -8,13 +8,13 @@ import (
 	"woodhaven.example/escrowdb/internal/money"
 )
 
-// netSums accumulates additions as a few runs, like a log-structured merge tree in memory. The sums are therefore
+// runSums accumulates additions as a few runs, like a log-structured merge tree in memory. The sums are therefore
 // always encoded, and a heal costs the sender only a copy.
-type netSums struct {
+type runSums struct {
 	columnCount uint64
 	// buffer holds the additions that are in no run yet. It is flushed at its capacity.
 	buffer []CellAddition
-	runs   []netRun
+	runs   []encodedRun
 	merge  *runMerge
 }
 
@@ -35,13 +35,13 @@ const (
 	mergeCost = 8
 )
 
-func (s *netSums) addToCell(target Cell, addition money.Sum) {
+func (s *runSums) addToCell(target Cell, addition money.Sum) {
 	if s.buffer = append(s.buffer, CellAddition{target, addition}); len(s.buffer) == cap(s.buffer) {
 		s.flushBuffer()
 	}
 }
 
-func (s *netSums) flushBuffer() {
+func (s *runSums) flushBuffer() {
 	slices.SortFunc(s.buffer, func(a, b CellAddition) int { return cmp.Compare(a.Target, b.Target) })
 	output := runWriter{columnCount: s.columnCount}
 	var sum money.Sum
@@ -55,15 +55,15 @@ func (s *netSums) flushBuffer() {
 	s.addRun(&output)
 }
 
-func (s *netSums) addRun(output *runWriter) {
+func (s *runSums) addRun(output *runWriter) {
 	if output.finishBlock(); len(output.run) > 0 {
 		s.runs = append(s.runs, output.run)
 	}
 }
 
 // startMerge chooses the two runs that are closest in size, and reports whether they are worth merging.
-func (s *netSums) startMerge() bool {
-	slices.SortStableFunc(s.runs, func(a, b netRun) int { return cmp.Compare(len(b), len(a)) })
+func (s *runSums) startMerge() bool {
+	slices.SortStableFunc(s.runs, func(a, b encodedRun) int { return cmp.Compare(len(b), len(a)) })
 	chosen, lowestRatio := 0, math.Inf(1)
 	for index := range len(s.runs) - 1 {
 		if ratio := float64(len(s.runs[index])) / float64(len(s.runs[index+1])); ratio < lowestRatio {
@@ -75,8 +75,8 @@ func (s *netSums) startMerge() bool {
 	}
 	first, second := s.runs[chosen], s.runs[chosen+1]
 	s.merge = &runMerge{
-		index: chosen, first: RunReader{rest: first}, second: RunReader{rest: second},
-		output: runWriter{run: make(netRun, 0, len(first)+len(second)), columnCount: s.columnCount},
+		index: chosen, first: RunReader{unread: first}, second: RunReader{unread: second},
+		output: runWriter{run: make(encodedRun, 0, len(first)+len(second)), columnCount: s.columnCount},
 	}
 	s.merge.first.ReadAddition()
 	s.merge.second.ReadAddition()
@@ -84,7 +84,7 @@ func (s *netSums) startMerge() bool {
 }
 
 // continueMerge works on one merge at a cost of at most *budget, and subtracts that cost. It returns false if none is due.
-func (s *netSums) continueMerge(budget *int) bool {
+func (s *runSums) continueMerge(budget *int) bool {
 	if s.merge == nil && !s.startMerge() {
 		return false
 	}

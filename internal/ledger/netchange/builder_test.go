@@ -11,8 +11,8 @@ import (
 func TestUnmovedRangeDoesNotReadTheArchive(t *testing.T) {
 	c := NewArchivingCluster(t)
 	AddDeposits(c, 1)
-	start := c.GetShard(US).History.GetNetLimit(US)
-	builder, err := c.GetShard(US).NetChanges.NewNetBuilder(US, start, BufferLength)
+	start := c.GetShard(US).History.GetNetChangeLimit(US)
+	builder, err := c.GetShard(US).NetChanges.NewBuilder(US, start, BufferLength)
 	require.NoError(t, err)
 	AddDeposits(c, 100)
 	c.ArchiveHistory(US)

@@ -12,28 +12,28 @@ import (
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
-// NetBuilder sums a range of one origin's stream. Both ends of the range can move forward, in steps between which the
+// Builder sums a range of one origin's stream. Both ends of the range can move forward, in steps between which the
 // ledger may change. It is volatile state, and its memory is proportional to the changed cells.
-type NetBuilder struct {
+type Builder struct {
 	source *Source
 	origin int
 	// start and end delimit the range as it will be once scans is empty.
 	start, end stream.Cursor
 	scans      []Scan
 
-	sums netSums
+	sums runSums
 	// copiedRun holds the blocks of a stored net change until their run ends.
-	copiedRun netRun
-	// postings holds the payloads of the NetPosting records in stream order. Some may precede start.
+	copiedRun encodedRun
+	// postings holds the payloads of the RecordPosting records in stream order. Some may precede start.
 	postings [][]byte
-	totals   NetTotals
+	totals   Totals
 }
 
 // Scan is a pending pass over stream records, or over the records of a net change.
 type Scan struct {
 	Source      stream.Source
 	Offset, End uint64
-	IsNet       bool
+	IsNetChange bool
 	// Sign is 1 to add and -1 to subtract.
 	Sign int64
 	// Extends means that the scan moves the end of the range, from the offset ExtendsFrom.
@@ -41,37 +41,37 @@ type Scan struct {
 	ExtendsFrom uint64
 }
 
-// NewNetBuilder returns a builder of the empty range at offset, which the stored records must reach. It sorts bufferLength
+// NewBuilder returns a builder of the empty range at offset, which the stored records must reach. It sorts bufferLength
 // additions at a time.
-func (s *Source) NewNetBuilder(origin int, offset uint64, bufferLength int) (*NetBuilder, error) {
+func (s *Source) NewBuilder(origin int, offset uint64, bufferLength int) (*Builder, error) {
 	start, err := s.streams.ReadCursor(origin, offset)
-	return &NetBuilder{
-		source: s, origin: origin, start: start, end: start, totals: NetTotals{Inflows: map[InflowKey]money.Sum{}},
-		sums: netSums{columnCount: uint64(2 * s.regionCount), buffer: make([]CellAddition, 0, bufferLength)},
+	return &Builder{
+		source: s, origin: origin, start: start, end: start, totals: Totals{Inflows: map[InflowKey]money.Sum{}},
+		sums: runSums{columnCount: uint64(2 * s.regionCount), buffer: make([]CellAddition, 0, bufferLength)},
 	}, err
 }
 
-// NewNetBuilderFrom returns a builder of the range of a complete net change, whose start GetSpan must reach. It returns
+// NewBuilderFrom returns a builder of the range of a complete net change, whose start GetSpan must reach. It returns
 // stream.ErrFork if that start is not a cursor of this shard's stream. The net change must have been built by Extend.
-func (s *Source) NewNetBuilderFrom(origin int, net *Net, bufferLength int) (*NetBuilder, error) {
-	builder, err := s.NewNetBuilder(origin, net.RangeStart.Offset, bufferLength)
-	if err == nil && builder.start != net.RangeStart {
+func (s *Source) NewBuilderFrom(origin int, netChange *NetChange, bufferLength int) (*Builder, error) {
+	builder, err := s.NewBuilder(origin, netChange.RangeStart.Offset, bufferLength)
+	if err == nil && builder.start != netChange.RangeStart {
 		err = stream.ErrFork
 	}
-	builder.end, builder.totals = net.RangeEnd, net.Totals
-	builder.totals.Inflows = maps.Clone(net.Totals.Inflows)
-	for _, blocks := range net.runs {
-		builder.sums.runs = append(builder.sums.runs, net.getBlockRecords(blocks))
+	builder.end, builder.totals = netChange.RangeEnd, netChange.Totals
+	builder.totals.Inflows = maps.Clone(netChange.Totals.Inflows)
+	for _, blocks := range netChange.runs {
+		builder.sums.runs = append(builder.sums.runs, netChange.getBlockRecords(blocks))
 	}
-	if count := len(net.Postings); count > 0 {
-		end := net.Postings[count-1] + stream.GetRecordSize(net.Records[net.Postings[count-1]:]) + stream.HashSize
-		builder.scans = []Scan{{Source: net, End: uint64(end), IsNet: true, Sign: 1, Extends: true}}
+	if count := len(netChange.Postings); count > 0 {
+		end := netChange.Postings[count-1] + stream.GetRecordSize(netChange.Records[netChange.Postings[count-1]:]) + stream.HashSize
+		builder.scans = []Scan{{Source: netChange, End: uint64(end), IsNetChange: true, Sign: 1, Extends: true}}
 	}
 	return builder, err
 }
 
 // Clone returns an independent builder in the same state. It shares the runs, so it is cheap.
-func (b *NetBuilder) Clone() *NetBuilder {
+func (b *Builder) Clone() *Builder {
 	clone := *b
 	clone.scans, clone.postings, clone.totals.Inflows = slices.Clone(b.scans), slices.Clip(b.postings), maps.Clone(b.totals.Inflows)
 	clone.sums.buffer = append(make([]CellAddition, 0, cap(b.sums.buffer)), b.sums.buffer...)
@@ -80,28 +80,28 @@ func (b *NetBuilder) Clone() *NetBuilder {
 }
 
 // GrowBuffer makes the builder sort at least bufferLength additions at a time, which takes longer steps and fewer merges.
-func (b *NetBuilder) GrowBuffer(bufferLength int) {
+func (b *Builder) GrowBuffer(bufferLength int) {
 	if cap(b.sums.buffer) < bufferLength {
 		b.sums.buffer = append(make([]CellAddition, 0, bufferLength), b.sums.buffer...)
 	}
 }
 
 // GetRange returns the offsets that delimit the range.
-func (b *NetBuilder) GetRange() (start, end uint64) { return b.start.Offset, b.end.Offset }
+func (b *Builder) GetRange() (start, end uint64) { return b.start.Offset, b.end.Offset }
 
 // CountVerbatimPostings returns the number of postings in the range that are no sums, such as openings.
-func (b *NetBuilder) CountVerbatimPostings() int { return len(b.postings) }
+func (b *Builder) CountVerbatimPostings() int { return len(b.postings) }
 
 // IsIdle reports whether the sums are those of the range.
-func (b *NetBuilder) IsIdle() bool { return len(b.scans) == 0 }
+func (b *Builder) IsIdle() bool { return len(b.scans) == 0 }
 
 // MoveEnd extends the range to offset, which GetSpan must reach.
-func (b *NetBuilder) MoveEnd(offset uint64) error { return b.moveCursor(&b.end, offset, 1) }
+func (b *Builder) MoveEnd(offset uint64) error { return b.moveCursor(&b.end, offset, 1) }
 
 // MoveStart removes the records before offset, which GetSpan must reach, from the range.
-func (b *NetBuilder) MoveStart(offset uint64) error { return b.moveCursor(&b.start, offset, -1) }
+func (b *Builder) MoveStart(offset uint64) error { return b.moveCursor(&b.start, offset, -1) }
 
-func (b *NetBuilder) moveCursor(cursor *stream.Cursor, offset uint64, sign int64) error {
+func (b *Builder) moveCursor(cursor *stream.Cursor, offset uint64, sign int64) error {
 	if offset == cursor.Offset {
 		return nil // An idle range must not read at each tick: its start may be archived.
 	}
@@ -116,12 +116,12 @@ func (b *NetBuilder) moveCursor(cursor *stream.Cursor, offset uint64, sign int64
 const (
 	// ScanChunkSize is the number of bytes that a pass over a stream reads at a time.
 	ScanChunkSize = 64 << 10
-	// netByteCost is the cost of subtracting a byte of a net change, in bytes of postings. Adding one only copies it.
-	netByteCost = 8
+	// subtractionByteCost is the cost of subtracting a byte of a net change, in bytes of postings. Adding one only copies it.
+	subtractionByteCost = 8
 )
 
 // RunStep sums about *budget bytes of postings, and subtracts them from *budget.
-func (b *NetBuilder) RunStep(budget *int) error {
+func (b *Builder) RunStep(budget *int) error {
 	for len(b.scans) > 0 && *budget > 0 {
 		if len(b.sums.runs) >= maxRunCount {
 			b.sums.continueMerge(budget)
@@ -138,10 +138,10 @@ func (b *NetBuilder) RunStep(budget *int) error {
 			switch {
 			case len(payload) == 0 || uint64(size) > current.End-current.Offset:
 				err = codec.ErrMalformed
-			case current.IsNet && current.Sign > 0:
-				err, *budget = b.addNetRecord(current, payload, records[:size]), *budget-size
-			case current.IsNet:
-				err, *budget = b.addNetRecord(current, payload, records[:size]), *budget-netByteCost*size
+			case current.IsNetChange && current.Sign > 0:
+				err, *budget = b.addNetChangeRecord(current, payload, records[:size]), *budget-size
+			case current.IsNetChange:
+				err, *budget = b.addNetChangeRecord(current, payload, records[:size]), *budget-subtractionByteCost*size
 			default:
 				err, *budget = b.addStreamRecord(current, payload, records[:size]), *budget-size
 			}
@@ -155,13 +155,13 @@ func (b *NetBuilder) RunStep(budget *int) error {
 }
 
 // MergeRuns makes the net change smaller at a cost of at most *budget bytes of postings, and subtracts that cost.
-func (b *NetBuilder) MergeRuns(budget *int) {
+func (b *Builder) MergeRuns(budget *int) {
 	for isDue := true; isDue && *budget > 0; {
 		isDue = b.sums.continueMerge(budget)
 	}
 }
 
-func (b *NetBuilder) addStreamRecord(current *Scan, payload, record []byte) error {
+func (b *Builder) addStreamRecord(current *Scan, payload, record []byte) error {
 	if postings.IsMarker(payload) || postings.IsPadding(payload) {
 		return nil
 	}
@@ -175,12 +175,12 @@ func (b *NetBuilder) addStreamRecord(current *Scan, payload, record []byte) erro
 	case posting.IsSummable():
 		b.addPosting(&posting, current.Sign)
 	case current.Extends:
-		b.postings = append(b.postings, append(binary.AppendUvarint([]byte{NetPosting}, current.Offset), record...))
+		b.postings = append(b.postings, append(binary.AppendUvarint([]byte{RecordPosting}, current.Offset), record...))
 	}
 	return nil
 }
 
-func (b *NetBuilder) addPosting(posting *postings.Posting, sign int64) {
+func (b *Builder) addPosting(posting *postings.Posting, sign int64) {
 	posting.VisitChanges(b.origin, func(region int, share, held int64) {
 		b.addToCell(posting.Account, region, money.NewSum(sign*share))
 		if held != 0 {
@@ -201,7 +201,7 @@ func (b *NetBuilder) addPosting(posting *postings.Posting, sign int64) {
 	}
 }
 
-func (b *NetBuilder) addNetRecord(current *Scan, payload, record []byte) error {
+func (b *Builder) addNetChangeRecord(current *Scan, payload, record []byte) error {
 	applySign := func(sum money.Sum) money.Sum {
 		if current.Sign < 0 {
 			return postings.NegateSum(sum)
@@ -209,27 +209,27 @@ func (b *NetBuilder) addNetRecord(current *Scan, payload, record []byte) error {
 		return sum
 	}
 	switch payload[0] {
-	case NetPosting:
-		if offset, _ := SplitNetPosting(payload); current.Extends && offset >= current.ExtendsFrom {
+	case RecordPosting:
+		if offset, _ := SplitPostingRecord(payload); current.Extends && offset >= current.ExtendsFrom {
 			b.postings = append(b.postings, slices.Clone(payload))
 		}
-	case netRunEnd:
+	case recordRunEnd:
 		if len(b.copiedRun) > 0 {
 			b.sums.runs, b.copiedRun = append(b.sums.runs, b.copiedRun), nil
 		}
-	case netBlock:
+	case recordBlock:
 		if current.Sign > 0 {
 			b.copiedRun = append(b.copiedRun, record...)
 			return nil
 		}
-		reader := RunReader{rest: record}
+		reader := RunReader{unread: record}
 		for reader.ReadAddition() {
 			b.sums.addToCell(reader.Target, applySign(reader.Addition))
 		}
 		return reader.Err()
-	case netTrailer:
+	case recordTrailer:
 		reader := codec.NewReader(payload[1:])
-		totals := readNetTotals(&reader)
+		totals := readTotals(&reader)
 		b.totals.Floor = max(b.totals.Floor, totals.Floor)
 		b.totals.PaymentCount += current.Sign * totals.PaymentCount
 		for key, inflow := range totals.Inflows {
@@ -239,6 +239,6 @@ func (b *NetBuilder) addNetRecord(current *Scan, payload, record []byte) error {
 	return nil
 }
 
-func (b *NetBuilder) addToCell(key postings.AccountKey, column int, addition money.Sum) {
+func (b *Builder) addToCell(key postings.AccountKey, column int, addition money.Sum) {
 	b.sums.addToCell(GetFirstCell(key, 2*b.source.regionCount)+Cell(column), addition)
 }

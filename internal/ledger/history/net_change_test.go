@@ -17,18 +17,20 @@ import (
 	"woodhaven.example/escrowdb/internal/money"
 )
 
-// applyNetOfUS makes the shard of alice in eu apply a net change of us, and returns both shards for the backfill.
-func applyNetOfUS(c *ArchivingCluster) (origin, receiver *Shard) {
+// applyNetChangeOfUS makes the shard of alice in eu apply a net change of us, and returns both shards for the backfill.
+func applyNetChangeOfUS(c *ArchivingCluster) (origin, receiver *Shard) {
 	newShard := func(r *Replica) *Shard {
 		return &Shard{Ledger: r.Ledger, T: c.T, Options: r.Options, Scheduler: r.Scheduler}
 	}
 	origin, receiver = newShard(c.GetShard(US)), newShard(c.GetShard(EU))
 	c.ApplyCut(US)
-	receiver.StageNet(origin.BuildNet(receiver.History.GetReceiveCursor(US).Offset), 1000)
+	receiver.StageNetChange(origin.BuildNetChange(receiver.History.GetReceiveCursor(US).Offset), 1000)
 	c.ApplyCut(US)
-	c.ApplyEntry(c.GetShard(EU), ledger.AppendReplicate(nil, US, origin.ReadBatch(receiver.History.GetReceiveCursor(US), origin.History.GetStreamEnd(US), math.MaxInt32)))
-	staged, _ := receiver.History.GetStagedNet(US)
-	c.ApplyEntry(c.GetShard(EU), ledger.AppendCut(nil, &cut.Cut{Number: receiver.History.GetCut().Number + 1, Vector: cut.Vector{staged.Marker.Vector[US], c.Now}}, RegionCount))
+	c.ApplyEntry(c.GetShard(EU), ledger.AppendReplicate(nil, US,
+		origin.ReadBatch(receiver.History.GetReceiveCursor(US), origin.History.GetStreamEnd(US), math.MaxInt32)))
+	staged, _ := receiver.History.GetStagedNetChange(US)
+	c.ApplyEntry(c.GetShard(EU), ledger.AppendCut(nil,
+		&cut.Cut{Number: receiver.History.GetCut().Number + 1, Vector: cut.Vector{staged.Marker.Vector[US], c.Now}}, RegionCount))
 	require.Positive(c.T, receiver.History.GetMissingHistory(US).Size)
 	return origin, receiver
 }
@@ -40,14 +42,14 @@ func TestReplicaWithoutAnImageReplaysArchivedNetChanges(t *testing.T) {
 	for index := range 100 { // A net change carries freezes verbatim.
 		c.RequireResult(NewWrite(postings.KindFreeze, Alice, fmt.Sprintf("%064d", index), 0, nil))
 	}
-	origin, receiver := applyNetOfUS(c)
+	origin, receiver := applyNetChangeOfUS(c)
 	for range 5 * history.SubtotalInterval { // These postings precede the backfill in the chain.
 		c.RequireConfirmed(EU, NewDeposit(fmt.Sprint(c.Now), 1))
 	}
 	receiver.ReceiveBackfillBatch(origin, math.MaxInt32)
 	c.ArchiveHistory(EU)
 	target := c.GetShard(EU)
-	require.Positive(t, target.History.GetNetLogStart(US))
+	require.Positive(t, target.History.GetNetChangeLogStart(US))
 	expected := c.GetAccount(EU, Alice)
 
 	target.Files.DiscardImage()
@@ -62,6 +64,7 @@ func TestReplicaWithoutAnImageReplaysArchivedNetChanges(t *testing.T) {
 
 	// The period ends after the deposits of us and before those of eu.
 	key, end := c.GetKey(EU, Alice), origin.History.GetLatest(US)+1
-	page := c.ReadStatement(EU, listing.StatementQuery{Account: key, PostingCount: target.Accounts.GetPostingCount(key), Start: end, End: end, First: postings.SortKey{Timestamp: end}})
+	page := c.ReadStatement(EU, listing.StatementQuery{Account: key, PostingCount: target.Accounts.GetPostingCount(key), Start: end, End: end,
+		First: postings.SortKey{Timestamp: end}})
 	require.Equal(t, money.NewSum(150+50), page.Closing)
 }

@@ -26,7 +26,7 @@ func TestRunKeepsAdditionsOfEveryWidth(t *testing.T) {
 		}
 	}
 	writer.finishBlock()
-	reader := RunReader{rest: writer.run}
+	reader := RunReader{unread: writer.run}
 	for reader.ReadAddition() {
 		actual = append(actual, reader.CellAddition)
 	}

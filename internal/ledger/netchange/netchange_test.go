@@ -16,10 +16,10 @@ import (
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
-// catchUpByNet brings s to the origin's state with a net change of new postings, and a tail.
-func catchUpByNet(s *Shard, origin *Origin) {
+// catchUpByNetChange brings s to the origin's state with a net change of new postings, and a tail.
+func catchUpByNetChange(s *Shard, origin *Origin) {
 	origin.PostRandomly(300)
-	s.StageNet(origin.BuildNet(s.History.GetStreamEnd(0).Offset), 200)
+	s.StageNetChange(origin.BuildNetChange(s.History.GetStreamEnd(0).Offset), 200)
 	timestamp := origin.PostRandomly(20)
 	s.ReceiveRecords(origin.Shard)
 	s.ApplyNextCut(timestamp, s.History.GetCut().NetEpoch)
@@ -31,7 +31,7 @@ func TestNetChangesAndBackfillEqualReplay(t *testing.T) {
 		for range 12 {
 			switch origin.Random.IntN(5) {
 			case 0, 1:
-				catchUpByNet(receiver, origin)
+				catchUpByNetChange(receiver, origin)
 			case 2:
 				timestamp := origin.PostRandomly(30)
 				receiver.ReceiveRecords(origin.Shard)
@@ -62,16 +62,16 @@ func TestNetChangesAndBackfillEqualReplay(t *testing.T) {
 func TestGrowingTheBufferKeepsItsAdditions(t *testing.T) {
 	const bufferLength = 1000
 	origin, receiver := NewOrigin(t, 1), NewShard(t, 1)
-	builder, err := origin.NetChanges.NewNetBuilder(0, 0, bufferLength)
+	builder, err := origin.NetChanges.NewBuilder(0, 0, bufferLength)
 	require.NoError(t, err)
 	origin.PostRandomly(50)
-	require.NoError(t, builder.MoveEnd(origin.History.GetNetLimit(0)))
+	require.NoError(t, builder.MoveEnd(origin.History.GetNetChangeLimit(0)))
 	require.NoError(t, builder.RunStep(new(math.MaxInt)))
 	require.NotEmpty(t, builder.GetBuffer())
 
 	builder.GrowBuffer(2 * bufferLength)
 	require.Equal(t, 2*bufferLength, cap(builder.GetBuffer()))
-	receiver.StageNet(EncodeNet(t, builder), 200)
+	receiver.StageNetChange(EncodeNetChange(t, builder), 200)
 	timestamp := origin.PostRandomly(0)
 	receiver.ReceiveRecords(origin.Shard)
 	receiver.ApplyNextCut(timestamp, 0)
@@ -81,12 +81,12 @@ func TestGrowingTheBufferKeepsItsAdditions(t *testing.T) {
 // A heal can interrupt a merge, and the builder goes on while the encoder still copies its runs.
 func TestNetChangeIsExactAtEveryStepOfMerging(t *testing.T) {
 	origin := NewOrigin(t, 1)
-	builder, err := origin.NetChanges.NewNetBuilder(0, 0, BufferLength)
+	builder, err := origin.NetChanges.NewBuilder(0, 0, BufferLength)
 	require.NoError(t, err)
 	interruptedCount := 0
 	for range 60 {
 		origin.PostRandomly(10)
-		require.NoError(t, builder.MoveEnd(origin.History.GetNetLimit(0)))
+		require.NoError(t, builder.MoveEnd(origin.History.GetNetChangeLimit(0)))
 		require.NoError(t, builder.RunStep(new(math.MaxInt)))
 		if builder.IsMerging() {
 			interruptedCount++
@@ -95,7 +95,7 @@ func TestNetChangeIsExactAtEveryStepOfMerging(t *testing.T) {
 		builder.MergeRuns(new(origin.Random.IntN(40 * netchange.MergeCost)))
 		encoder.RunStep(new(math.MaxInt))
 		require.LessOrEqual(t, uint64(len(encoder.Records)), encoder.EstimatedSize)
-		receiver.StageNet(&encoder.Net, 200)
+		receiver.StageNetChange(&encoder.NetChange, 200)
 		timestamp := origin.PostRandomly(0)
 		receiver.ReceiveRecords(origin.Shard)
 		receiver.ApplyNextCut(timestamp, 0)
@@ -111,7 +111,7 @@ func TestNettedPaymentIsFoundOnlyAfterBackfill(t *testing.T) {
 	origin.OpenAccount(10)
 	deposit := origin.NewWrite(postings.KindDeposit, 5)
 	origin.MustApply(ledger.AppendWrite(nil, &deposit))
-	catchUpByNet(receiver, origin)
+	catchUpByNetChange(receiver, origin)
 	hasPayment := func(name []byte) bool {
 		found, err := receiver.Index.FindPayment(deposit.AccountID, 0, name, new(postings.Record))
 		require.NoError(t, err)
@@ -132,20 +132,20 @@ func TestNettedPaymentIsFoundOnlyAfterBackfill(t *testing.T) {
 func TestRelayedNetChangeSubtractsItsOverlap(t *testing.T) {
 	for seed := range uint64(20) {
 		origin, relay, receiver := NewOrigin(t, seed), NewShard(t, 1), NewShard(t, 2)
-		catchUpByNet(receiver, origin)
+		catchUpByNetChange(receiver, origin)
 		origin.PostRandomly(100)
 		receiver.ReceiveRecords(origin.Shard)
-		catchUpByNet(relay, origin)
+		catchUpByNetChange(relay, origin)
 		relay.ReceiveBackfillBatch(origin.Shard, 1+origin.Random.IntN(5000))
 		receiver.ReceiveBackfillBatch(origin.Shard, 1+origin.Random.IntN(5000))
 
-		var received netchange.Net
+		var received netchange.NetChange
 		start := min(relay.History.GetMissingHistory(0).Start.Offset, receiver.History.GetMissingHistory(0).Start.Offset)
-		require.NoError(t, received.Extend(relay.BuildNet(start).Records))
-		builder, err := receiver.NetChanges.NewNetBuilderFrom(0, &received, BufferLength)
+		require.NoError(t, received.Extend(relay.BuildNetChange(start).Records))
+		builder, err := receiver.NetChanges.NewBuilderFrom(0, &received, BufferLength)
 		require.NoError(t, err)
 		require.NoError(t, builder.MoveStart(receiver.History.GetStreamEnd(0).Offset))
-		receiver.StageNet(EncodeNet(t, builder), 200)
+		receiver.StageNetChange(EncodeNetChange(t, builder), 200)
 		receiver.ReceiveRecords(relay)
 		receiver.Restart()
 		receiver.ApplyNextCut(relay.History.GetCut().Vector[0], 0)
@@ -155,11 +155,11 @@ func TestRelayedNetChangeSubtractsItsOverlap(t *testing.T) {
 
 func TestRelayCopiesTheRunsOfAStoredNetChange(t *testing.T) {
 	origin, relay := NewOrigin(t, 1), NewShard(t, 1)
-	catchUpByNet(relay, origin)
+	catchUpByNetChange(relay, origin)
 	missing := relay.History.GetMissingHistory(0)
-	stored, _, err := relay.History.ReadNet(0, missing.Start.Offset, 0, math.MaxInt32)
+	stored, _, err := relay.History.ReadNetChange(0, missing.Start.Offset, 0, math.MaxInt32)
 	require.NoError(t, err)
-	builder, err := relay.NetChanges.NewNetBuilder(0, missing.Start.Offset, BufferLength)
+	builder, err := relay.NetChanges.NewBuilder(0, missing.Start.Offset, BufferLength)
 	require.NoError(t, err)
 	require.NoError(t, builder.MoveEnd(missing.End.Offset))
 	require.NoError(t, builder.RunStep(new(2*len(stored))))
@@ -170,7 +170,7 @@ func TestStagedNetChangeIsCoveredWholeOrDiscarded(t *testing.T) {
 	origin, receiver := NewOrigin(t, 1), NewShard(t, 1)
 	inside := origin.PostRandomly(100)
 	origin.PostRandomly(100)
-	receiver.StageNet(origin.BuildNet(0), 200)
+	receiver.StageNetChange(origin.BuildNetChange(0), 200)
 	require.Equal(t, origin.History.GetStreamEnd(0), receiver.History.GetReceiveCursor(0))
 	require.Zero(t, receiver.Accounts.CountAccounts())
 
@@ -182,25 +182,25 @@ func TestStagedNetChangeIsCoveredWholeOrDiscarded(t *testing.T) {
 	require.Zero(t, receiver.History.GetReceiveCursor(0))
 	receiver.ReceiveRecords(origin.Shard)
 	receiver.ApplyNextCut(inside, 1)
-	catchUpByNet(receiver, origin)
+	catchUpByNetChange(receiver, origin)
 	receiver.RequireSameAccounts(origin)
 }
 
-func FuzzNet(f *testing.F) {
+func FuzzNetChange(f *testing.F) {
 	origin := NewOrigin(f, 1)
 	origin.PostRandomly(40)
-	f.Add(origin.BuildNet(0).Records)
+	f.Add(origin.BuildNetChange(0).Records)
 	f.Fuzz(func(t *testing.T, records []byte) {
-		var net netchange.Net
-		if net.Extend(records) != nil || !net.IsComplete {
+		var netChange netchange.NetChange
+		if netChange.Extend(records) != nil || !netChange.IsComplete {
 			return
 		}
-		require.Less(t, net.RangeStart.Offset, net.RangeEnd.Offset)
-		for _, start := range net.Postings {
-			require.NoError(t, new(postings.Record).DecodeStreamRecord(net.Records[start:]))
+		require.Less(t, netChange.RangeStart.Offset, netChange.RangeEnd.Offset)
+		for _, start := range netChange.Postings {
+			require.NoError(t, new(postings.Record).DecodeStreamRecord(netChange.Records[start:]))
 		}
 		shard := NewShard(t, 1)
-		shard.Accounts.AddFold(&net)
+		shard.Accounts.AddFold(&netChange)
 		if err := shard.Files.RunBackgroundWork(); err != nil {
 			require.ErrorIs(t, err, postings.ErrInvariant)
 		}
@@ -230,15 +230,15 @@ func BenchmarkCatchUp(b *testing.B) {
 				run()
 				b.ReportMetric(time.Since(startTime).Seconds()*1000, unit)
 			}
-			builder, err := origin.NetChanges.NewNetBuilder(0, start, 4096)
+			builder, err := origin.NetChanges.NewBuilder(0, start, 4096)
 			require.NoError(b, err)
-			require.NoError(b, builder.MoveEnd(origin.History.GetNetLimit(0)))
-			var net *netchange.Net
+			require.NoError(b, builder.MoveEnd(origin.History.GetNetChangeLimit(0)))
+			var netChange *netchange.NetChange
 			measure("sum-ms", func() { require.NoError(b, builder.RunStep(new(math.MaxInt))) })
 			measure("merge-ms", func() { builder.MergeRuns(new(math.MaxInt)) })
-			measure("encode-ms", func() { net = EncodeNet(b, builder) })
+			measure("encode-ms", func() { netChange = EncodeNetChange(b, builder) })
 			timestamp := origin.PostRandomly(0)
-			measure("stage-ms", func() { netted.StageNet(net, 64<<10) })
+			measure("stage-ms", func() { netted.StageNetChange(netChange, 64<<10) })
 			netted.ReceiveRecords(origin.Shard)
 			measure("adopt-ms", func() { netted.ApplyNextCut(timestamp, 0) })
 			measure("fold-ms", func() {
@@ -255,8 +255,8 @@ func BenchmarkCatchUp(b *testing.B) {
 				replaying.ReceiveRecords(origin.Shard)
 				replaying.ApplyNextCut(timestamp, 0)
 			})
-			b.ReportMetric(float64(len(net.Records))/1e6, "net-MB")
-			b.ReportMetric(float64(origin.History.GetNetLimit(0)-start)/1e6, "stream-MB")
+			b.ReportMetric(float64(len(netChange.Records))/1e6, "net-MB")
+			b.ReportMetric(float64(origin.History.GetNetChangeLimit(0)-start)/1e6, "stream-MB")
 			b.ReportMetric(0, "ns/op")
 			require.Equal(b, replaying.GetAudit().BalanceDigest, netted.GetAudit().BalanceDigest)
 		})

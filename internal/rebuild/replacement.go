@@ -20,16 +20,16 @@ type SummarizedPeriod struct {
 	After, Until cut.Timestamp
 }
 
-// fillerReplay is what a Rebuilder knows about the fillers in the region's stream on one shard.
-type fillerReplay struct {
-	// deferred holds the records from the start of a filler on, until the next marker is known.
+// replacementReplay is what a Rebuilder knows about the replacements in the region's stream on one shard.
+type replacementReplay struct {
+	// deferred holds the records from the start of a replacement on, until the next marker is known.
 	deferred stream.Backlog
-	// staleHolds were open before a filler, which may stand for their follow-ups.
+	// staleHolds were open before a replacement, which may stand for their follow-ups.
 	staleHolds []postings.OpenHold
 }
 
 func (r *Rebuilder) isDeferring(shard int) bool {
-	return r.fillers[shard] != nil && len(r.fillers[shard].deferred.Records) > 0
+	return r.replacements[shard] != nil && len(r.replacements[shard].deferred.Records) > 0
 }
 
 // deferRecord reports whether a stream record, which is no marker, must wait for the next marker.
@@ -39,28 +39,28 @@ func (r *Rebuilder) deferRecord(l *ledger.Ledger, record []byte) bool {
 	if !r.isDeferring(shard) && !postings.IsPadding(payload) && !postings.IsEncodedSummary(payload) && !needsLostCut(l, payload) {
 		return false
 	}
-	if r.fillers == nil {
-		r.fillers = map[int]*fillerReplay{}
+	if r.replacements == nil {
+		r.replacements = map[int]*replacementReplay{}
 	}
-	if r.fillers[shard] == nil {
-		r.fillers[shard] = new(fillerReplay)
+	if r.replacements[shard] == nil {
+		r.replacements[shard] = new(replacementReplay)
 	}
-	deferred := &r.fillers[shard].deferred
+	deferred := &r.replacements[shard].deferred
 	deferred.Start, deferred.Records = l.History.GetStreamEnd(l.GetRegion()), append(deferred.Records, record...)
 	return true
 }
 
-// needsLostCut reports whether payload is a grant that the state does not cover. Only a filler can start with one.
+// needsLostCut reports whether payload is a grant that the state does not cover. Only a replacement can start with one.
 func needsLostCut(l *ledger.Ledger, payload []byte) bool {
 	var grant postings.Posting
 	return postings.Kind(payload[0]&postings.KindMask) == postings.KindGrant && grant.Decode(payload) == nil &&
 		(!l.Accounts.HasAccount(grant.Account) || l.Accounts.GetShare(grant.Account, l.GetRegion()) < grant.Amount)
 }
 
-// replayDeferred replays a filler and the records up to the marker next. The cuts of the gap are lost, so it first applies
+// replayDeferred replays a replacement and the records up to the marker next. The cuts of the gap are lost, so it first applies
 // the other origins' postings that next covers, which include theirs.
 func (r *Rebuilder) replayDeferred(l *ledger.Ledger, next *cut.Cut) error {
-	replay, region := r.fillers[l.GetShard()], l.GetRegion()
+	replay, region := r.replacements[l.GetShard()], l.GetRegion()
 	if !r.isDeferring(l.GetShard()) {
 		return nil
 	}
@@ -82,15 +82,15 @@ func (r *Rebuilder) replayDeferred(l *ledger.Ledger, next *cut.Cut) error {
 	return err
 }
 
-// releaseSummarizedHolds voids the holds whose state a filler hides. What each of them still held is unknown, so its void
+// releaseSummarizedHolds voids the holds whose state a replacement hides. What each of them still held is unknown, so its void
 // releases nothing, and one release per account returns the held amount that no other hold explains.
 func (r *Rebuilder) releaseSummarizedHolds(l *ledger.Ledger) error {
-	replay := r.fillers[l.GetShard()]
+	replay := r.replacements[l.GetShard()]
 	if replay == nil {
 		return nil
 	}
 	if r.isDeferring(l.GetShard()) {
-		return fmt.Errorf("%w: no marker follows the last filler of shard %d", postings.ErrInvariant, l.GetShard())
+		return fmt.Errorf("%w: no marker follows the last replacement of shard %d", postings.ErrInvariant, l.GetShard())
 	}
 	adjusted, err := listAdjustedStaleHolds(l)
 	if err != nil {

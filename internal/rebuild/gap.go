@@ -18,24 +18,24 @@ import (
 
 // Gap is a range of one origin's stream on one shard whose records survive nowhere, and which ends where a net change does.
 //
-// BuildFiller replaces the lost records with a filler: other records of the same total size, the same effect and the same
+// BuildReplacement replaces the lost records with a replacement: other records of the same total size, the same effect and the same
 // final running hash. So the stream is whole again, and needs no special case anywhere: a region that has applied the net
-// change backfills the filler as history, and any other replays it.
+// change backfills the replacement as history, and any other replays it.
 type Gap struct {
 	origin, regionCount int
-	net                 *netchange.Net
+	netChange           *netchange.NetChange
 	// start is the cursor after the surviving records.
 	start  stream.Cursor
 	sums   map[netchange.Cell]money.Sum
-	totals netchange.NetTotals
+	totals netchange.Totals
 }
 
 // NewGap returns the gap of the whole range of a complete net change.
-func NewGap(origin, regionCount int, net *netchange.Net) (*Gap, error) {
-	g := &Gap{origin: origin, regionCount: regionCount, net: net, start: net.RangeStart, totals: net.Totals}
-	g.totals.Inflows = maps.Clone(net.Totals.Inflows)
+func NewGap(origin, regionCount int, netChange *netchange.NetChange) (*Gap, error) {
+	g := &Gap{origin: origin, regionCount: regionCount, netChange: netChange, start: netChange.RangeStart, totals: netChange.Totals}
+	g.totals.Inflows = maps.Clone(netChange.Totals.Inflows)
 	var err error
-	g.sums, err = net.SumCells()
+	g.sums, err = netChange.SumCells()
 	return g, err
 }
 
@@ -79,15 +79,15 @@ func (t OpeningTable) AddRecords(records []byte) error {
 	})
 }
 
-// BuildFiller returns the records that replace those of the gap. openings has those of the surviving records of all origins,
+// BuildReplacement returns the records that replace those of the gap. openings has those of the surviving records of all origins,
 // and receives the gap's. lastCut is the last marker before the gap, and nextCut the first after it.
-func (g *Gap) BuildFiller(openings OpeningTable, lastCut, nextCut *cut.Cut) ([]byte, error) {
+func (g *Gap) BuildReplacement(openings OpeningTable, lastCut, nextCut *cut.Cut) ([]byte, error) {
 	var kept []keptRecord
-	err := stream.VisitRecords(g.net.Records, func(payload []byte) error {
-		if payload[0] != netchange.NetPosting {
+	err := stream.VisitRecords(g.netChange.Records, func(payload []byte) error {
+		if payload[0] != netchange.RecordPosting {
 			return nil
 		}
-		offset, record := netchange.SplitNetPosting(payload)
+		offset, record := netchange.SplitPostingRecord(payload)
 		if offset >= g.start.Offset {
 			kept = append(kept, keptRecord{offset, record})
 		}
@@ -104,8 +104,8 @@ func (g *Gap) BuildFiller(openings OpeningTable, lastCut, nextCut *cut.Cut) ([]b
 				return nil, err
 			}
 		}
-		layout := fillerLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings, isDense: isDense}
-		return layout.buildRecords(kept, g.net.RangeEnd)
+		layout := replacementLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings, isDense: isDense}
+		return layout.buildRecords(kept, g.netChange.RangeEnd)
 	}
 	if records, err := buildRecords(false); !errors.Is(err, errGapTooShort) {
 		return records, err
@@ -239,19 +239,19 @@ func markExternalSummaries(postingList []postings.Posting, openings OpeningTable
 		}
 		inflow, bestSubset, bestCost := totals.Inflows[currency], 0, math.MaxInt
 		for subset := range 1 << len(changes) {
-			rest := inflow
+			remainder := inflow
 			for bit, change := range changes {
 				if subset>>bit&1 == 1 {
-					rest = rest.Add(change)
+					remainder = remainder.Add(change)
 				}
 			}
 			// Among equal sizes, the larger subset explains more of the payment count.
 			cost := -bits.OnesCount(uint(subset))
-			if rest != (money.Sum{}) {
-				cost += len(postings.AppendSum(nil, rest)) * maxSearchedSummaries
+			if remainder != (money.Sum{}) {
+				cost += len(postings.AppendSum(nil, remainder)) * maxSearchedSummaries
 			}
 			if cost < bestCost {
-				totals.Inflows[currency], bestSubset, bestCost = rest, subset, cost
+				totals.Inflows[currency], bestSubset, bestCost = remainder, subset, cost
 			}
 		}
 		for index, summary := range summaries {

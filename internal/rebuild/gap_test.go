@@ -19,7 +19,7 @@ import (
 	"woodhaven.example/escrowdb/internal/rebuild"
 )
 
-func TestFillerHasTheEffectOfTheLostRecords(t *testing.T) {
+func TestReplacementHasTheEffectOfTheLostRecords(t *testing.T) {
 	for seed := range uint64(200) {
 		c, random := NewCluster(t), rand.New(rand.NewPCG(seed, 0))
 		accountIDs := []string{"us.old", "eu.old"}
@@ -50,11 +50,11 @@ func TestFillerHasTheEffectOfTheLostRecords(t *testing.T) {
 				c.ApplyWrites(US, NewTransfer(from, c.MintName(), to, amount))
 			}
 		}
-		nets, expected := c.SendAsNets(), map[string]money.Sum{}
+		netChanges, expected := c.SendAsNetChanges(), map[string]money.Sum{}
 		for _, accountID := range accountIDs {
 			expected[accountID] = new(c.GetAccount(US, accountID)).GetBalance()
 		}
-		c.RestoreFromNets(nets, random.IntN(20))
+		c.RestoreFromNetChanges(netChanges, random.IntN(20))
 		require.Empty(t, c.RestoreRegion(StreamLengths{WholeStream, WholeStream}), "seed %d: repairs of a second restore", seed)
 		c.Now += cut.Timestamp(2 * HoldTimeout)
 		c.ExpireHolds(US, 100)
@@ -74,19 +74,19 @@ func TestFillerHasTheEffectOfTheLostRecords(t *testing.T) {
 	}
 }
 
-func TestRestoreFromNetsReleasesHoldsAndRejectsOldIDs(t *testing.T) {
+func TestRestoreFromNetChangesReleasesHoldsAndRejectsOldIDs(t *testing.T) {
 	c := NewCluster(t)
 	c.RequireConfirmed(US, append(ListOpenings(), NewHold(Payer, "before", FarPayee, 50))...)
 	c.Replicate()
 	transfer := NewTransfer(Payer, c.MintName(), FarPayee, 100)
 	c.RequireConfirmed(US, transfer, NewCapture(Payer, "first", "before", 10, true), NewHold(Payer, "during", FarPayee, 7))
-	nets := c.SendAsNets()
+	netChanges := c.SendAsNetChanges()
 	c.RequireConfirmed(US, NewCapture(Payer, "second", "before", 10, true), NewHold(Payer, "after", FarPayee, 5))
 	require.Equal(t, []rebuild.Repair{
 		{ID: fmt.Sprintf("us.restore-%d-0", c.Now), Kind: rebuild.RepairVoid, PaymentID: "us.before", AccountID: Payer},
 		{ID: fmt.Sprintf("us.restore-%d-1", c.Now), Kind: rebuild.RepairVoid, PaymentID: "us.before", AccountID: Payer},
 		{ID: fmt.Sprintf("us.restore-%d-2", c.Now), Kind: rebuild.RepairRelease, AccountID: Payer, Amount: 37},
-	}, c.RestoreFromNets(nets, 0))
+	}, c.RestoreFromNetChanges(netChanges, 0))
 	c.RestartReplica(US, 0)
 	require.Equal(t, ledger.Summarized, c.ApplyWrites(US, transfer)[0].Outcome)
 	c.RequireOutcome(US, NewCapture(Payer, "third", "before", 1, true), pb.Reason_hold_closed)
@@ -100,10 +100,10 @@ func TestReplayedCaptureLeavesASummarizedHoldUnknown(t *testing.T) {
 	c.RequireConfirmed(US, append(ListOpenings(), NewHold(Payer, "hold", FarPayee, 50))...)
 	c.Replicate()
 	c.RequireConfirmed(US, NewCapture(Payer, "summarized", "hold", 10, true))
-	nets := c.SendAsNets()
+	netChanges := c.SendAsNetChanges()
 	lost := NewCapture(Payer, "lost", "hold", 5, true)
 	lost.Answer = &ledger.Answer{Timestamp: c.Now + 1}
-	c.RestoreFromNets(nets, 0)
+	c.RestoreFromNetChanges(netChanges, 0)
 	require.Equal(t, pb.ReplayOutcome_applied, c.ReplayWrite(lost))
 
 	var hold lookup.Hold
@@ -120,7 +120,7 @@ func TestGapOfOnlyMarkersLeavesHoldsOpen(t *testing.T) {
 	for range 8 {
 		c.ApplyCut(US)
 	}
-	require.Empty(t, c.RestoreFromNets(c.SendAsNets(), 4))
+	require.Empty(t, c.RestoreFromNetChanges(c.SendAsNetChanges(), 4))
 
 	var hold lookup.Hold
 	source := c.GetReplica(US, Payer)

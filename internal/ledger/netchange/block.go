@@ -10,14 +10,14 @@ import (
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
-// A netRun is netBlock records in the order of their cells. It is immutable, and its running hashes are not used.
+// A encodedRun is recordBlock records in the order of their cells. It is immutable, and its running hashes are not used.
 //
 // A block has its first cell, the number of columns and the number of additions, and then a bit stream. An addition is
 //
 //	1 if the column changes | distance from the last cell, in accounts or else in cells | zigzag amount
 //
 // with exponential Golomb codes. An amount of 0 is followed by a 128-bit sum.
-type netRun = []byte
+type encodedRun = []byte
 
 const (
 	// AdditionsPerBlock bounds the work of folding one account.
@@ -43,7 +43,7 @@ func (w *amountWidth) observeAmount(zigzag uint64) { *w += amountWidth(bits.Len6
 
 // runWriter encodes additions, which must be in the order of their cells.
 type runWriter struct {
-	run         netRun
+	run         encodedRun
 	columnCount uint64
 
 	payload             []byte
@@ -84,7 +84,7 @@ func (w *runWriter) writeAddition(target Cell, addition money.Sum) {
 
 func (w *runWriter) finishBlock() {
 	if w.additionCount > 0 {
-		w.payload = binary.AppendUvarint(append(w.payload[:0], netBlock), w.firstCell)
+		w.payload = binary.AppendUvarint(append(w.payload[:0], recordBlock), w.firstCell)
 		w.payload = w.bits.FlushTo(append(w.payload, byte(w.columnCount), byte(w.additionCount)))
 		w.run, w.additionCount = stream.Cursor{}.AppendRecord(w.run, w.payload), 0
 	}
@@ -93,8 +93,8 @@ func (w *runWriter) finishBlock() {
 // RunReader decodes the additions of a run.
 type RunReader struct {
 	CellAddition
-	// rest holds the records after the current block.
-	rest netRun
+	// unread holds the records after the current block.
+	unread encodedRun
 
 	bits                   codec.BitReader
 	columnCount, leftCount uint8
@@ -107,14 +107,14 @@ const endCell Cell = math.MaxUint64
 // ReadAddition moves to the next addition. It returns false at the end of the run, or if r.bits has an error.
 func (r *RunReader) ReadAddition() bool {
 	if r.leftCount == 0 {
-		payload, size := stream.SplitRecord(r.rest)
+		payload, size := stream.SplitRecord(r.unread)
 		if len(payload) == 0 {
 			r.Target = endCell
 			return false
 		}
 		header := codec.NewReader(payload[1:])
 		r.Target, r.columnCount, r.leftCount = header.ReadUvarint(math.MaxUint64), header.ReadUint8(), header.ReadUint8()
-		r.bits, r.width, r.rest = header.NewBitReader(), initialAmountWidth, r.rest[size:]
+		r.bits, r.width, r.unread = header.NewBitReader(), initialAmountWidth, r.unread[size:]
 	}
 	r.leftCount--
 	if r.bits.ReadBits(1) == 0 {

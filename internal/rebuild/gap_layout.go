@@ -19,8 +19,8 @@ type keptRecord struct {
 	record []byte
 }
 
-// fillerLayout puts postings and padding into the spaces between the kept records of a gap.
-type fillerLayout struct {
+// replacementLayout puts postings and padding into the spaces between the kept records of a gap.
+type replacementLayout struct {
 	stream.Backlog
 	pending []postings.Posting
 	// isDense allows records that declare their running hash. They have no checksum, but they need no spare bytes, and a
@@ -30,7 +30,7 @@ type fillerLayout struct {
 	unopened OpeningTable
 }
 
-func (f *fillerLayout) buildRecords(kept []keptRecord, end stream.Cursor) ([]byte, error) {
+func (f *replacementLayout) buildRecords(kept []keptRecord, end stream.Cursor) ([]byte, error) {
 	f.unopened = OpeningTable{}
 	for _, next := range kept {
 		if err := f.unopened.AddRecords(next.record); err != nil {
@@ -66,12 +66,12 @@ func (f *fillerLayout) buildRecords(kept []keptRecord, end stream.Cursor) ([]byt
 // for it holds no payment.
 func hasEffect(posting postings.Posting) bool { return posting.Amount != 0 || len(posting.Detail) > 0 }
 
-func (f *fillerLayout) getFreeSize(end stream.Cursor) int {
+func (f *replacementLayout) getFreeSize(end stream.Cursor) int {
 	return int(int64(end.Offset - f.GetEnd().Offset))
 }
 
 // appendWithHash appends a record that declares hash. It modifies payload.
-func (f *fillerLayout) appendWithHash(payload []byte, hash uint32) {
+func (f *replacementLayout) appendWithHash(payload []byte, hash uint32) {
 	payload[0] |= postings.DeclaredHashBit
 	f.Append(payload)
 	binary.LittleEndian.PutUint32(f.Records[len(f.Records)-stream.HashSize:], hash)
@@ -79,7 +79,7 @@ func (f *fillerLayout) appendWithHash(payload []byte, hash uint32) {
 
 // fillSpace appends as many pending postings as fit before end, and then padding up to end. If postings remain, it leaves
 // up to maxLead bytes for them.
-func (f *fillerLayout) fillSpace(end stream.Cursor, maxLead int) {
+func (f *replacementLayout) fillSpace(end stream.Cursor, maxLead int) {
 	var last *postings.Posting
 	for f.selectNext(f.getFreeSize(end)) {
 		last, f.pending = &f.pending[0], f.pending[1:]
@@ -124,7 +124,7 @@ const denseChoiceCount = 16
 
 // selectNext moves the next posting for freeSize bytes to the front of pending, and reports whether there is one. The postings
 // of one account keep their order.
-func (f *fillerLayout) selectNext(freeSize int) bool {
+func (f *replacementLayout) selectNext(freeSize int) bool {
 	choices, best := f.pending[:min(len(f.pending), 1)], -1
 	if f.isDense {
 		choices = f.pending[:min(len(f.pending), denseChoiceCount)]
@@ -142,17 +142,17 @@ func (f *fillerLayout) selectNext(freeSize int) bool {
 }
 
 // canAppend reports whether posting fits into freeSize bytes, so that the rest can be filled.
-func (f *fillerLayout) canAppend(posting *postings.Posting, freeSize int) bool {
+func (f *replacementLayout) canAppend(posting *postings.Posting, freeSize int) bool {
 	_, isUnopened := f.unopened[posting.Account]
 	spareSize := freeSize - getRecordSize(posting)
 	// A longer name must not lengthen the length field.
-	canTakeRest := (spareSize >= stream.HashSize || (f.isDense && spareSize >= 0)) &&
+	canUseSpareBytes := (spareSize >= stream.HashSize || (f.isDense && spareSize >= 0)) &&
 		(freeSize <= postings.MaxShortRecordSize || getRecordSize(posting) > postings.MaxShortRecordSize)
-	return !isUnopened && (spareSize >= postings.MinPaddingSize || canTakeRest)
+	return !isUnopened && (spareSize >= postings.MinPaddingSize || canUseSpareBytes)
 }
 
 // appendReaching appends a record that ends with hash. payload has spareSize bytes without meaning at position.
-func (f *fillerLayout) appendReaching(payload []byte, position, spareSize int, hash uint32) {
+func (f *replacementLayout) appendReaching(payload []byte, position, spareSize int, hash uint32) {
 	if spareSize >= stream.HashSize {
 		stream.SolveHash(payload, position, f.GetEnd().Hash, hash)
 		f.Append(payload)

@@ -18,11 +18,11 @@ import (
 
 // The types of a net change's records, in their order. The values are stored.
 const (
-	netHeader  = 1 // the start and end cursors in the origin's stream, the ID and the estimated size
-	NetPosting = 2 // the offset and the stream record of a posting that is not a sum
-	netBlock   = 3 // additions to cells; see netRun
-	netRunEnd  = 4 // no fields; the blocks since the previous one are in the order of their cells
-	netTrailer = 5 // a NetTotals
+	recordHeader  = 1 // the start and end cursors in the origin's stream, the ID and the estimated size
+	RecordPosting = 2 // the offset and the stream record of a posting that is not a sum
+	recordBlock   = 3 // additions to cells; see encodedRun
+	recordRunEnd  = 4 // no fields; the blocks since the previous one are in the order of their cells
+	recordTrailer = 5 // a Totals
 )
 
 // Cell numbers one share or held amount of a shard: by owner, then by the account's counter, then by column. Column
@@ -40,8 +40,8 @@ func SplitCell(target Cell, columnCount int) (postings.AccountKey, int) {
 	return postings.NewAccountKey(position/postings.MaxAccountsPerOwner, position%postings.MaxAccountsPerOwner), int(target % Cell(columnCount))
 }
 
-// SplitNetPosting returns the fields of a NetPosting record.
-func SplitNetPosting(payload []byte) (offset uint64, record []byte) {
+// SplitPostingRecord returns the fields of a RecordPosting record.
+func SplitPostingRecord(payload []byte) (offset uint64, record []byte) {
 	offset, size := binary.Uvarint(payload[1:])
 	return offset, payload[1+max(size, 0):]
 }
@@ -52,14 +52,14 @@ type InflowKey = uint64
 // AccountInflow is the lowest InflowKey that names an account.
 const AccountInflow InflowKey = 1 << 32
 
-// NetTotals is what a net change adds to the audit's totals, and its highest timestamp.
-type NetTotals struct {
+// Totals is what a net change adds to the audit's totals, and its highest timestamp.
+type Totals struct {
 	Floor        cut.Timestamp
 	PaymentCount int64
 	Inflows      map[InflowKey]money.Sum
 }
 
-func (t *NetTotals) appendTo(buffer []byte) []byte {
+func (t *Totals) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendVarint(binary.LittleEndian.AppendUint64(buffer, t.Floor), t.PaymentCount)
 	for _, key := range slices.Sorted(maps.Keys(t.Inflows)) {
 		buffer = postings.AppendSum(binary.AppendUvarint(buffer, key), t.Inflows[key])
@@ -67,8 +67,8 @@ func (t *NetTotals) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func readNetTotals(reader *codec.Reader) NetTotals {
-	totals := NetTotals{Floor: reader.ReadUint64(), PaymentCount: reader.ReadVarint(), Inflows: map[InflowKey]money.Sum{}}
+func readTotals(reader *codec.Reader) Totals {
+	totals := Totals{Floor: reader.ReadUint64(), PaymentCount: reader.ReadVarint(), Inflows: map[InflowKey]money.Sum{}}
 	for reader.HasMore() {
 		key := reader.ReadUvarint(AccountInflow + math.MaxUint32)
 		totals.Inflows[key] = postings.ReadSum(reader)
@@ -76,10 +76,10 @@ func readNetTotals(reader *codec.Reader) NetTotals {
 	return totals
 }
 
-// Net is a net change: the effect of a range of one origin's stream on one shard, as a few runs of additions to cells.
+// NetChange is a net change: the effect of a range of one origin's stream on one shard, as a few runs of additions to cells.
 //
 // It is itself a stream of records, so it travels in batches and resumes from a cursor. The zero value is empty.
-type Net struct {
+type NetChange struct {
 	stream.Backlog
 	// RangeStart and RangeEnd delimit the range of the origin's stream. They are set by the first record.
 	RangeStart, RangeEnd stream.Cursor
@@ -88,7 +88,7 @@ type Net struct {
 	// IsComplete means that the last record has been added.
 	IsComplete bool
 
-	Totals NetTotals
+	Totals Totals
 	// Postings holds the positions in Records of the stream records that are carried verbatim.
 	Postings []int
 	blocks   []blockPosition
@@ -99,7 +99,7 @@ type Net struct {
 type blockRange struct{ start, end int }
 
 // countRunBlocks returns the number of blocks whose run has ended.
-func (n *Net) countRunBlocks() int {
+func (n *NetChange) countRunBlocks() int {
 	if len(n.runs) == 0 {
 		return 0
 	}
@@ -107,7 +107,7 @@ func (n *Net) countRunBlocks() int {
 }
 
 // getBlockRecords returns the records of one or more blocks of a run.
-func (n *Net) getBlockRecords(blocks blockRange) netRun {
+func (n *NetChange) getBlockRecords(blocks blockRange) encodedRun {
 	lastStart := n.blocks[blocks.end-1].start
 	return n.Records[n.blocks[blocks.start].start : lastStart+stream.GetRecordSize(n.Records[lastStart:])]
 }
@@ -121,13 +121,13 @@ type blockPosition struct {
 	start int
 }
 
-// Extend appends whole records. After an error the Net must not be used.
-func (n *Net) Extend(records []byte) error {
+// Extend appends whole records. After an error the NetChange must not be used.
+func (n *NetChange) Extend(records []byte) error {
 	start := len(n.Records)
 	n.Records = append(n.Records, records...)
 	for start < len(n.Records) {
 		payload, size := stream.SplitRecord(n.Records[start:])
-		if len(payload) == 0 || n.IsComplete || (start == 0) != (payload[0] == netHeader) || !n.indexRecord(payload, start, size) {
+		if len(payload) == 0 || n.IsComplete || (start == 0) != (payload[0] == recordHeader) || !n.indexRecord(payload, start, size) {
 			return fmt.Errorf("net change record at offset %d: %w", start, codec.ErrMalformed)
 		}
 		start += size
@@ -136,36 +136,36 @@ func (n *Net) Extend(records []byte) error {
 }
 
 // indexRecord reports whether the record is well-formed, apart from the pairs of a block.
-func (n *Net) indexRecord(payload []byte, start, size int) bool {
+func (n *NetChange) indexRecord(payload []byte, start, size int) bool {
 	reader := codec.NewReader(payload[1:])
 	switch payload[0] {
-	case netHeader:
+	case recordHeader:
 		if n.RangeStart, n.RangeEnd = postings.ReadCursor(&reader), postings.ReadCursor(&reader); n.RangeEnd.Offset <= n.RangeStart.Offset {
 			return false
 		}
 		n.ID, n.EstimatedSize = reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)
 		n.Records = append(make([]byte, 0, min(n.EstimatedSize, maxReservedSize)), n.Records...)
-	case NetPosting:
+	case RecordPosting:
 		if len(n.blocks) > 0 {
 			return false
 		}
-		_, record := SplitNetPosting(payload)
+		_, record := SplitPostingRecord(payload)
 		if posting, postingSize := stream.SplitRecord(record); postingSize != len(record) || new(postings.Posting).Decode(posting) != nil {
 			return false
 		}
 		n.Postings = append(n.Postings, start+size-stream.HashSize-len(record))
-	case netBlock:
+	case recordBlock:
 		n.blocks = append(n.blocks, blockPosition{reader.ReadUvarint(math.MaxUint64), start})
-	case netRunEnd:
+	case recordRunEnd:
 		if n.countRunBlocks() == len(n.blocks) {
 			return false
 		}
 		n.runs = append(n.runs, blockRange{n.countRunBlocks(), len(n.blocks)})
-	case netTrailer:
+	case recordTrailer:
 		if n.countRunBlocks() != len(n.blocks) {
 			return false
 		}
-		n.Totals, n.IsComplete = readNetTotals(&reader), true
+		n.Totals, n.IsComplete = readTotals(&reader), true
 	default:
 		return false
 	}
@@ -173,15 +173,15 @@ func (n *Net) indexRecord(payload []byte, start, size int) bool {
 }
 
 // CountBlocks returns the number of blocks in all runs.
-func (n *Net) CountBlocks() int { return len(n.blocks) }
+func (n *NetChange) CountBlocks() int { return len(n.blocks) }
 
 // ReadBlocks returns a reader of the blocks from start to before end, which must be in one run.
-func (n *Net) ReadBlocks(start, end int) RunReader {
-	return RunReader{rest: n.getBlockRecords(blockRange{start, end})}
+func (n *NetChange) ReadBlocks(start, end int) RunReader {
+	return RunReader{unread: n.getBlockRecords(blockRange{start, end})}
 }
 
 // VisitAccountBlocks calls visit with the index of each block that may have a cell of key, but skips the runs before the block first.
-func (n *Net) VisitAccountBlocks(key postings.AccountKey, columnCount, first int, visit func(block int)) {
+func (n *NetChange) VisitAccountBlocks(key postings.AccountKey, columnCount, first int, visit func(block int)) {
 	firstCell := GetFirstCell(key, columnCount)
 	for _, run := range n.runs {
 		if run.end <= first {
@@ -196,10 +196,10 @@ func (n *Net) VisitAccountBlocks(key postings.AccountKey, columnCount, first int
 }
 
 // SumCells returns the sum of all runs by cell.
-func (n *Net) SumCells() (map[Cell]money.Sum, error) {
+func (n *NetChange) SumCells() (map[Cell]money.Sum, error) {
 	sums := map[Cell]money.Sum{}
 	for _, blocks := range n.runs {
-		reader := RunReader{rest: n.getBlockRecords(blocks)}
+		reader := RunReader{unread: n.getBlockRecords(blocks)}
 		for reader.ReadAddition() {
 			sums[reader.Target] = sums[reader.Target].Add(reader.Addition)
 		}

@@ -8,12 +8,12 @@ import (
 	"woodhaven.example/escrowdb/internal/stream"
 )
 
-// NetEncoder copies the sums of a NetBuilder into a Net, in steps. The builder may change meanwhile.
-type NetEncoder struct {
-	Net
+// Encoder copies the sums of a Builder into a NetChange, in steps. The builder may change meanwhile.
+type Encoder struct {
+	NetChange
 	// postings, runs and trailer are what is left to copy.
 	postings [][]byte
-	runs     []netRun
+	runs     []encodedRun
 	trailer  []byte
 }
 
@@ -21,13 +21,13 @@ type NetEncoder struct {
 const maxRecordOverhead = binary.MaxVarintLen32 + stream.HashSize
 
 // NewEncoder starts the encoding of an idle builder whose range is not empty.
-func (b *NetBuilder) NewEncoder(id uint64) *NetEncoder {
+func (b *Builder) NewEncoder(id uint64) *Encoder {
 	b.sums.flushBuffer()
-	e := &NetEncoder{
-		Net: Net{RangeStart: b.start, RangeEnd: b.end, ID: id}, postings: b.postings, runs: slices.Clone(b.sums.runs),
-		trailer: b.totals.appendTo([]byte{netTrailer}),
+	e := &Encoder{
+		NetChange: NetChange{RangeStart: b.start, RangeEnd: b.end, ID: id}, postings: b.postings, runs: slices.Clone(b.sums.runs),
+		trailer: b.totals.appendTo([]byte{recordTrailer}),
 	}
-	header := binary.AppendUvarint(postings.AppendCursor(postings.AppendCursor([]byte{netHeader}, b.start), b.end), id)
+	header := binary.AppendUvarint(postings.AppendCursor(postings.AppendCursor([]byte{recordHeader}, b.start), b.end), id)
 	e.EstimatedSize = binary.MaxVarintLen64
 	for _, part := range slices.Concat([][]byte{header, e.trailer}, e.postings, e.runs) {
 		e.EstimatedSize += uint64(len(part) + maxRecordOverhead)
@@ -38,12 +38,12 @@ func (b *NetBuilder) NewEncoder(id uint64) *NetEncoder {
 }
 
 // RunStep appends about *budget bytes of records, and subtracts their size from *budget.
-func (e *NetEncoder) RunStep(budget *int) {
+func (e *Encoder) RunStep(budget *int) {
 	for !e.IsComplete && *budget > 0 {
 		oldSize := len(e.Records)
 		switch {
 		case len(e.postings) > 0:
-			if offset, _ := SplitNetPosting(e.postings[0]); offset >= e.RangeStart.Offset {
+			if offset, _ := SplitPostingRecord(e.postings[0]); offset >= e.RangeStart.Offset {
 				e.Append(e.postings[0])
 			}
 			e.postings = e.postings[1:]
@@ -51,7 +51,7 @@ func (e *NetEncoder) RunStep(budget *int) {
 			e.Append(e.trailer)
 			e.IsComplete = true
 		case len(e.runs[0]) == 0:
-			e.Append([]byte{netRunEnd})
+			e.Append([]byte{recordRunEnd})
 			e.runs = e.runs[1:]
 		default:
 			payload, size := stream.SplitRecord(e.runs[0])

@@ -11,7 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// FindCandidates sets l.candidates to the links that may have key, newest first.
+// FindCandidates sets x.candidates to the links that may have key, newest first.
 //
 // The state machine finds only the links above the horizon and those of its evidence, so every replica finds the same. Any other
 // reader finds all, but may fail with an archive.Miss.
