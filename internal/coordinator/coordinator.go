@@ -7,7 +7,6 @@ import (
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/raftgroup"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -24,7 +23,7 @@ const (
 // Replica is a replica of the region's coordinator. Its whole state fits in a snapshot, so it has no files and no history.
 type Replica struct {
 	*cut.Log
-	turn   *turn.Context
+	turn   Environment
 	outbox *outbox.Outbox
 	group  *raftgroup.Group
 	leader *leaderState
@@ -51,8 +50,8 @@ type leaderState struct {
 }
 
 // NewReplica returns a replica in the initial state that has not started.
-func NewReplica(context *turn.Context, messages *outbox.Outbox) *Replica {
-	return &Replica{Log: new(cut.Log), turn: context, outbox: messages}
+func NewReplica(environment Environment, messages *outbox.Outbox) *Replica {
+	return &Replica{Log: new(cut.Log), turn: environment, outbox: messages}
 }
 
 // IsLeader reports whether this replica leads.

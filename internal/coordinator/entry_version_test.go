@@ -28,7 +28,7 @@ func TestClusterVersionGatesNewEntries(t *testing.T) {
 	cutEntry.ProtoReflect().SetUnknown(newField)
 	membershipEntry.Membership.ProtoReflect().SetUnknown(newField)
 	regionEntry := &wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}
-	replica := NewReplica(&turn.Context{ClusterVersion: version.Negotiated}, nil)
+	replica := NewReplica(Environment{Topology: &turn.Topology{ClusterVersion: version.Negotiated}}, nil)
 	for _, entry := range []*wire.Cut{cutEntry, membershipEntry, regionEntry} {
 		_, err := replica.ProposeEntry(entry)
 		require.ErrorContains(t, err, "escrowdb cluster upgrade", "entry %v", entry)

@@ -25,7 +25,7 @@ type coordinatorScenario struct {
 // eu and ap are the last markers that the shard has committed of those regions.
 func TestScenarios(t *testing.T) {
 	shardtest.RunScenarios(t, 2, func(base *shardtest.Scenario) shardtest.Component {
-		s := &coordinatorScenario{Scenario: base, replica: NewReplica(base.Turn, base.Outbox)}
+		s := &coordinatorScenario{Scenario: base, replica: NewReplica(NewEnvironment(base.Turn), base.Outbox)}
 		return shardtest.Component{
 			StartTerm: func() { s.replica.startTerm(s) }, Flush: s.endTurn, Apply: s.replica.Apply,
 			Commands: map[string]func(){

@@ -8,7 +8,6 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/outbox"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -43,7 +42,7 @@ type Table struct {
 	// BeforeSend, if set, may add to a message that goes to the region hop.
 	BeforeSend func(hop int, message *wire.RegionMessage)
 
-	turn     *turn.Context
+	turn     Environment
 	outbox   *outbox.Outbox
 	shard    int
 	term     uint64
@@ -64,9 +63,10 @@ type peerLink struct {
 }
 
 // NewTable returns the links of the leader of shard in term.
-func NewTable(context *turn.Context, messages *outbox.Outbox, shard int, term uint64) *Table {
-	peers := slices.Repeat([]peerLink{{lastReceiveTime: context.Now, detector: newFailureDetector(context.Now)}}, context.RegionCount)
-	return &Table{turn: context, outbox: messages, shard: shard, term: term, peers: peers}
+func NewTable(environment Environment, messages *outbox.Outbox, shard int, term uint64) *Table {
+	initial := peerLink{lastReceiveTime: environment.Now, detector: newFailureDetector(environment.Now)}
+	peers := slices.Repeat([]peerLink{initial}, environment.RegionCount)
+	return &Table{turn: environment, outbox: messages, shard: shard, term: term, peers: peers}
 }
 
 // GetStatus returns the newest status from region, or nil.

@@ -15,7 +15,7 @@ import (
 func TestNoticesReachAllNodesAtOnceAndThenInTurn(t *testing.T) {
 	const nodeCount = 195
 	context := turn.NewContext(configtest.NewCluster(65, nodeCount, 3, "us"), 0, turn.Tuning{}, nil, slog.New(slog.DiscardHandler))
-	messages, noticeTime := New(context, nil), new(time.Duration)
+	messages, noticeTime := New(NewEnvironment(context), nil), new(time.Duration)
 	countNotices := func() (counts []int, total int) {
 		for index := range nodeCount {
 			count := len(messages.GetEnvelope(config.NewNodeID(0, index), false).LeaderNotices)

@@ -72,7 +72,7 @@ func startTestCluster(t *testing.T, roundInterval time.Duration) *testCluster {
 			context.Leaders[group] = turn.Leader{Node: nodes[0], Term: 1}
 		}
 		node := &testNode{cluster: c}
-		node.Outbox, c.nodes = New(context, node), append(c.nodes, node)
+		node.Outbox, c.nodes = New(NewEnvironment(context), node), append(c.nodes, node)
 	}
 	c.runFor(3 * time.Second)
 	return c

@@ -102,11 +102,11 @@ func (o *Outbox) sendPayload(lane *outboxLane, payload []byte) {
 }
 
 // DecodeEnvelope includes the field that the envelope's fragment completes. The result refers to payload.
-func (a Assembler) DecodeEnvelope(context *turn.Context, from config.NodeID, payload []byte) (*wire.Envelope, error) {
+func (a Assembler) DecodeEnvelope(from config.NodeID, payload []byte, now time.Duration, counters turn.Counters) (*wire.Envelope, error) {
 	envelope := new(wire.Envelope)
 	if err := envelope.UnmarshalVTUnsafe(payload); err != nil || envelope.Fragment == nil {
 		return envelope, err
 	}
-	context.Counters["fragments_received"]++
-	return envelope, envelope.UnmarshalVTUnsafe(a.addFragment(from, envelope.Fragment, context.Now))
+	counters["fragments_received"]++
+	return envelope, envelope.UnmarshalVTUnsafe(a.addFragment(from, envelope.Fragment, now))
 }

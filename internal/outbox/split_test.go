@@ -22,7 +22,7 @@ func newSnapshotEnvelope(value byte) *wire.Envelope {
 func mergeParts(t *testing.T, receiver Assembler, parts ...[]byte) *wire.Envelope {
 	merged := new(wire.Envelope)
 	for _, part := range parts {
-		envelope, err := receiver.DecodeEnvelope(&turn.Context{Counters: map[string]uint64{}}, 0, part)
+		envelope, err := receiver.DecodeEnvelope(0, part, 0, turn.Counters{})
 		require.NoError(t, err)
 		envelope.Fragment = nil
 		proto.Merge(merged, envelope)

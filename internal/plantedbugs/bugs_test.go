@@ -78,7 +78,7 @@ var plantedBugs = []plantedBug{
 		{"raftgroup/group.go", "case raftpb.MsgPreVote,", "case raftpb.MsgVote, raftpb.MsgPreVote,"},
 	}},
 	{"discard_disk_for_damaged_block", "bit_flips", []substitution{
-		{"turn/failure.go", "checkpoint.ParseFileName(damage.Name); isShardFile {", "checkpoint.ParseFileName(damage.Name); isShardFile && false {"},
+		{"turn/diagnostics.go", "checkpoint.ParseFileName(damage.Name); isShardFile {", "checkpoint.ParseFileName(damage.Name); isShardFile && false {"},
 	}},
 	{"suspend_without_entries", "bit_flips", []substitution{
 		{"raftgroup/suspend.go", "entries: record.Entries, ", ""},

@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/raftgroup"
 	"woodhaven.example/escrowdb/internal/router"
 	"woodhaven.example/escrowdb/internal/shard"
+	"woodhaven.example/escrowdb/internal/shard/payeetable"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/version"
@@ -49,10 +50,7 @@ type Host struct {
 	replicas    []groupReplica
 	shards      []*shard.Replica
 	coordinator *coordinator.Replica
-	// leaderEligibleUntil says, by node index, until when a node of this region counts as able to lead.
-	leaderEligibleUntil []time.Duration
-
-	stopping bool
+	groupNode   *groupNode
 }
 
 // groupReplica is a replica of a shard or of the coordinator.
@@ -83,19 +81,24 @@ func NewHost(options Options) (*Host, error) {
 		options: options, shards: make([]*shard.Replica, options.Cluster.ShardCount), fragments: outbox.Assembler{},
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
 	}
-	h.Now, h.outbox, h.directory = options.Clock.Elapsed(), outbox.New(h.Context, options.Network), shard.NewDirectory(h.Context, h.shards)
+	h.Now, h.outbox = options.Clock.Elapsed(), outbox.New(outbox.NewEnvironment(h.Context), options.Network)
+	h.directory = shard.NewDirectory(payeetable.NewEnvironment(h.Context), h.shards)
 	h.Recovery = background.Budget{ReadClock: options.Clock.Elapsed, IsUrgent: true}
 	h.HistoryReads.ReadClock, h.Backfill.ReadClock = options.Clock.Elapsed, options.Clock.Elapsed
 	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
 	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed}
 	h.supportedVersions, h.archive = version.GetSupported(), newArchiveCache(h.Context, options.Archive)
-	h.router, h.repair = router.New(h.Context, h.outbox), h.newRepairState()
+	h.router, h.repair = router.New(router.NewEnvironment(h.Context), h.outbox), h.newRepairState()
 	var records map[uint32][][]byte
 	var err error
 	if h.disk, records, err = openDisk(&options); err != nil {
 		return nil, err
 	}
 	h.ClusterVersion = h.disk.record.FormatVersion
+	h.groupNode = &groupNode{
+		clock: &h.Clock, topology: &h.Topology, diagnostics: &h.Diagnostics, counters: h.Counters,
+		outbox: h.outbox, disk: h.disk, load: &h.load, membership: &h.membership, findGroup: h.findGroup,
+	}
 	return h, h.beginStartup(records)
 }
 
@@ -133,7 +136,7 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 		return nil
 	}
 	h.Now = h.options.Clock.Elapsed()
-	envelope, err := h.fragments.DecodeEnvelope(h.Context, from, payload)
+	envelope, err := h.fragments.DecodeEnvelope(from, payload, h.Now, h.Counters)
 	if err != nil {
 		h.RaiseAlarm(fmt.Sprintf("node %s sent a malformed message", h.Cluster.GetNode(from).Name))
 		return nil
@@ -154,18 +157,12 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 	h.disk.witnessTable.Observe(from, envelope.Disk)
 	h.receiveWitnessMessages(from, envelope)
 	if from.Region() == h.Region {
-		h.leaderEligibleUntil[from.Index()] = 0
-		if envelope.CanLead {
-			h.leaderEligibleUntil[from.Index()] = h.Now + fitnessLifetime
-		}
+		h.groupNode.observeEligibility(from, envelope.CanLead)
 	}
 	h.outbox.ObserveEnvelope(from, envelope)
 	h.dispatchEnvelope(from, envelope)
 	return envelope
 }
-
-// fitnessLifetime is how long a node's claim that it can lead holds. A follower renews it at every heartbeat.
-const fitnessLifetime = 100 * time.Millisecond
 
 // Tick runs the timers.
 func (h *Host) Tick() {
@@ -260,7 +257,7 @@ func (h *Host) Close() {
 }
 
 // BeginShutdown makes the node hand over every group that it leads.
-func (h *Host) BeginShutdown() { h.stopping = true }
+func (h *Host) BeginShutdown() { h.groupNode.isStopping = true }
 
 // IsLeading reports whether the node leads any group.
 func (h *Host) IsLeading() bool {
@@ -268,48 +265,11 @@ func (h *Host) IsLeading() bool {
 }
 
 func (h *Host) canLead() bool {
-	return h.startup.running && !h.stopping && h.Now >= h.disk.unfitUntil &&
+	return h.startup.running && !h.groupNode.isStopping && h.Now >= h.disk.unfitUntil &&
 		!slices.ContainsFunc(h.replicas, func(replica groupReplica) bool {
 			hosted, isShard := replica.(*shard.Replica)
 			return isShard && (!hosted.Files.IsCurrent() || !hosted.Index.HasCompleteFilter())
 		})
-}
-
-// groupNode adapts a Host to raftgroup.Node.
-type groupNode struct{ *Host }
-
-func (n groupNode) GetEnvelope(to config.NodeID, bulk bool) *wire.Envelope {
-	return n.outbox.GetEnvelope(to, bulk)
-}
-func (n groupNode) AppendRecord(group uint32, base bool, record []byte) {
-	n.load.AddBytes(len(record))
-	n.disk.append(group, base, record)
-}
-func (n groupNode) AfterSync(done func()) { n.disk.wal.AfterSync(done) }
-func (n groupNode) IsStopping() bool      { return n.stopping }
-func (n groupNode) CanLead(node config.NodeID) bool {
-	return n.Now < n.leaderEligibleUntil[node.Index()]
-}
-func (n groupNode) IncrementCounter(name string) { n.Counters[name]++ }
-func (n groupNode) Fail(err error)               { n.RecordFailure(err) }
-
-func (n groupNode) CountLedGroups(node config.NodeID) (count int) {
-	for group, leader := range n.Leaders {
-		if leader.Term == 0 || leader.Node != node {
-			continue
-		}
-		if local := n.findGroup(uint32(group)); local == nil || !local.IsHandingOver() {
-			count++
-		}
-	}
-	return count
-}
-
-func (n groupNode) GetIncarnation(node config.NodeID) uint64 {
-	if node == n.Node {
-		return n.disk.record.Starts[0].Incarnation
-	}
-	return n.disk.witnessTable.GetRecord(node).GetIncarnation()
 }
 
 // GetFlushDelay returns how soon the last Flush needs another, even without input. It returns false if it needs none.

@@ -40,7 +40,7 @@ func (h *Host) adoptCluster() error {
 	cluster := h.Cluster
 	h.membership.setCluster(cluster)
 	h.membership.groups, h.membership.isReconciled = cluster.GetGroups(h.Region), false
-	h.leaderEligibleUntil = append(h.leaderEligibleUntil, make([]time.Duration, len(cluster.Regions[h.Region].Nodes)-len(h.leaderEligibleUntil))...)
+	h.groupNode.setNodeCount(len(cluster.Regions[h.Region].Nodes))
 	assignment := witness.NewAssignment(cluster, h.Placement)
 	h.startup.witnesses, h.startup.sendTime = assignment.ListWitnesses(h.Node), 0
 	for node := range cluster.IterateNodes() {
@@ -55,10 +55,6 @@ func (h *Host) adoptCluster() error {
 }
 
 func (h *Host) getMembershipVersion() uint64 { return h.Cluster.Regions[h.Region].Version }
-
-func (n groupNode) IsPlacementCurrent() bool {
-	return n.getMembershipVersion() >= n.membership.newestVersion
-}
 
 func (h *Host) getTargetPlacement(group int) (nodes []config.NodeID, joinVersions []uint64) {
 	return h.Placement[h.Region][group][:config.ReplicaCount], listJoinVersions(h.membership.groups[group])

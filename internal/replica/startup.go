@@ -62,7 +62,7 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 // openStateMachine appends a replica that has not started to h.replicas, unless its files are damaged.
 func (h *Host) openStateMachine(group int) error {
 	if group == h.GetCoordinatorGroup() {
-		h.coordinator = coordinator.NewReplica(h.Context, h.outbox)
+		h.coordinator = coordinator.NewReplica(coordinator.NewEnvironment(h.Context), h.outbox)
 		h.replicas = append(h.replicas, &coordinatorReplica{h.coordinator, h.adoptCommittedMembership})
 		state, _ := h.startup.stored[group].GetCheckpoint()
 		return h.coordinator.RestoreState(state)
@@ -151,7 +151,7 @@ func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(lead
 	return raftgroup.Start(raftgroup.Options{
 		Group: uint32(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
 		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes, SpeedPeriod: h.Tuning.SpeedPeriod,
-		Node: groupNode{h}, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
+		Node: h.groupNode, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
 		OnLeadership: onLeadership,
 	}, h.startup.stored[group], machine, h.Now)
 }

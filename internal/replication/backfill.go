@@ -14,7 +14,7 @@ import (
 
 // Backfill has one flow control: a window per link, which the receiver grants in its statuses. A batch occupies the window
 // until the receiver proposes it, so the sender follows the slower of the link and the receiver, and no commit latency
-// enters the loop. Both ends work in steps of turn.Context.Backfill. journal/backfill-pacing.md has the reasons.
+// enters the loop. Both ends work in steps of Environment.Backfill. journal/backfill-pacing.md has the reasons.
 const (
 	// backfillStepSize is the volume that one step sends or proposes.
 	backfillStepSize = 32 << 10
@@ -114,7 +114,7 @@ func (r *Replicator) receiveBackfillBatch(peer, origin int, batch stream.Batch) 
 	if err != nil {
 		return stream.ErrFork
 	}
-	records = r.turn.DropUndecodable(records)
+	records = r.turn.DropUndecodable(records, r.turn.RegionCount)
 	next := backfill.received.Advance(records)
 	if next.Offset >= missing.End.Offset && next != missing.End {
 		return stream.ErrFork

@@ -10,7 +10,6 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger/history"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/stream"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -83,7 +82,7 @@ func (r *Replicator) selectBackfillSender(previous *backfillAssignment) config.N
 // BackfillSender serves the subscriptions that the shard's leader has assigned to this replica. Every replica has the same
 // committed records, so it needs no leadership.
 type BackfillSender struct {
-	turn   *turn.Context
+	turn   Environment
 	outbox *outbox.Outbox
 	ledger *ledger.Ledger
 	// subscriptions take turns, the first one next.
@@ -100,8 +99,8 @@ type subscription struct {
 }
 
 // NewBackfillSender returns the BackfillSender of a replica.
-func NewBackfillSender(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger) *BackfillSender {
-	return &BackfillSender{turn: context, outbox: messages, ledger: state}
+func NewBackfillSender(environment Environment, messages *outbox.Outbox, state *ledger.Ledger) *BackfillSender {
+	return &BackfillSender{turn: environment, outbox: messages, ledger: state}
 }
 
 // ReceiveGrant starts or extends a subscription. It ignores a malformed grant.

@@ -10,7 +10,6 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/stream"
-	"woodhaven.example/escrowdb/internal/turn"
 )
 
 const (
@@ -26,7 +25,7 @@ const netStallPeriod = 6 * time.Second
 
 // ReadySums holds the net changes that a replica keeps ready for the peers that lag. It outlives the terms of leaders.
 type ReadySums struct {
-	turn   *turn.Context
+	turn   Environment
 	ledger *ledger.Ledger
 	// readyNets is indexed by peer and origin.
 	readyNets [config.MaxRegions][config.MaxRegions]summedRange
@@ -40,8 +39,8 @@ type ReadySums struct {
 }
 
 // NewReadySums returns the empty sums of a replica.
-func NewReadySums(context *turn.Context, state *ledger.Ledger) *ReadySums {
-	return &ReadySums{turn: context, ledger: state}
+func NewReadySums(environment Environment, state *ledger.Ledger) *ReadySums {
+	return &ReadySums{turn: environment, ledger: state}
 }
 
 // Reset drops the sums, which a snapshot makes invalid.

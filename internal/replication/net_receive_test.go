@@ -22,8 +22,8 @@ type followerList []config.NodeID
 func (l followerList) ListCurrentFollowers() []config.NodeID { return l }
 
 func newReplicator(fixture *shardtest.Fixture) *Replicator {
-	sender := NewBackfillSender(fixture.Turn, fixture.Outbox, fixture.Ledger)
-	return New(NewReadySums(fixture.Turn, fixture.Ledger), sender, followerList{}, fixture.Links, fixture.Proposer)
+	sender := NewBackfillSender(NewEnvironment(fixture.Turn), fixture.Outbox, fixture.Ledger)
+	return New(NewReadySums(NewEnvironment(fixture.Turn), fixture.Ledger), sender, followerList{}, fixture.Links, fixture.Proposer)
 }
 
 func newTestLeader(t *testing.T) *Replicator { return newReplicator(shardtest.NewFixture(t, 2, 1)) }
@@ -65,7 +65,7 @@ func TestTransferThatItsSourceAbandonedExpires(t *testing.T) {
 	for number := range byte(100) {
 		receiveRecord(t, l, number+2)
 		l.turn.Now += time.Minute
-		l.links = link.NewTable(l.turn, nil, 0, 1)
+		l.links = link.NewTable(link.Environment{Clock: l.turn.Clock, Topology: l.turn.Topology}, nil, 0, 1)
 		l.stageNets()
 	}
 	require.False(t, l.ledger.History.IsAbsorbingNetChanges())

@@ -13,7 +13,6 @@ import (
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/shard/proposal"
 	"woodhaven.example/escrowdb/internal/stream"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -26,7 +25,7 @@ const earlyAckBytes = 512 << 10
 // origin while the link to it works, and otherwise a peer that has more of it. The sender chooses the form: plain
 // records, or after a long lag a net change (net_send.go, net_receive.go), whose records follow later (backfill.go).
 type Replicator struct {
-	turn     *turn.Context
+	turn     Environment
 	shard    int
 	ledger   *ledger.Ledger
 	sums     *ReadySums
@@ -315,12 +314,12 @@ func (r *Replicator) sendRecords(
 }
 
 // newBatchMessage returns the message to peer for a batch that sender has just returned.
-func newBatchMessage(context *turn.Context, shard, peer, origin int, sender *stream.Sender, batch stream.Batch) *wire.RegionMessage {
-	if origin != context.Region {
-		context.Counters["stream_batches_relayed"]++
+func newBatchMessage(environment Environment, shard, peer, origin int, sender *stream.Sender, batch stream.Batch) *wire.RegionMessage {
+	if origin != environment.Region {
+		environment.Counters["stream_batches_relayed"]++
 	}
 	return &wire.RegionMessage{
-		Shard: uint32(shard), FromRegion: uint32(context.Region), ToRegion: uint32(peer),
+		Shard: uint32(shard), FromRegion: uint32(environment.Region), ToRegion: uint32(peer),
 		Batches: []*wire.StreamBatch{{Origin: uint32(origin), Start: batch.Start.Encode(), Records: batch.Records, Pass: sender.GetPass()}},
 	}
 }
@@ -330,14 +329,14 @@ func (r *Replicator) handleStreamError(peer, origin int, err error) {
 }
 
 // reportStreamError raises an alarm for a fork, and stops the node for any other error but a miss in the archive's cache.
-func reportStreamError(context *turn.Context, shard, peer, origin int, err error) {
+func reportStreamError(environment Environment, shard, peer, origin int, err error) {
 	if !errors.Is(err, stream.ErrFork) {
-		context.RecordFailure(archive.IgnoreMiss(err))
+		environment.RecordFailure(archive.IgnoreMiss(err))
 		return
 	}
-	regions := context.Cluster.Regions
-	context.Counters["stream_forks"]++
-	context.RaiseAlarm(fmt.Sprintf("shard %d: the stream of origin %s differs from the copy in %s, and is stopped",
+	regions := environment.Cluster.Regions
+	environment.Counters["stream_forks"]++
+	environment.RaiseAlarm(fmt.Sprintf("shard %d: the stream of origin %s differs from the copy in %s, and is stopped",
 		shard, regions[origin].Name, regions[peer].Name))
 }
 
@@ -370,7 +369,7 @@ func (r *Replicator) ReceiveBatch(peer int, encoded *wire.StreamBatch) {
 func (r *Replicator) receiveLiveBatch(origin int, batch stream.Batch) error {
 	incoming := &r.incoming[origin]
 	records, err := incoming.proposed.Accept(batch)
-	records = r.turn.DropUndecodable(records)
+	records = r.turn.DropUndecodable(records, r.turn.RegionCount)
 	switch {
 	case errors.Is(err, stream.ErrGap):
 		return err

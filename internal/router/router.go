@@ -43,7 +43,7 @@ type pendingCall struct {
 // Router sends calls to the leaders of this region's shards, and repeats them until they are answered or expire.
 // A leader that steps down answers nothing; the notice of its successor makes every router resend.
 type Router struct {
-	turn      *turn.Context
+	turn      Environment
 	outbox    *outbox.Outbox
 	slots     []pendingCall
 	freeSlots []int
@@ -57,8 +57,8 @@ type Router struct {
 }
 
 // New returns a Router without calls.
-func New(context *turn.Context, messages *outbox.Outbox) *Router {
-	return &Router{turn: context, outbox: messages, sequence: context.Random.Uint64(), admission: admission{limit: maxPendingCalls}}
+func New(environment Environment, messages *outbox.Outbox) *Router {
+	return &Router{turn: environment, outbox: messages, sequence: environment.Random.Uint64(), admission: admission{limit: maxPendingCalls}}
 }
 
 func (r *Router) countPending() int { return len(r.slots) - len(r.freeSlots) }

@@ -51,7 +51,7 @@ func newFollowerAudits(services Services, state *ledger.Ledger) *followerAudits 
 		}
 		services.Outbox.SendReply(operation.Caller.Node, operation.CallID, response)
 	}
-	return &followerAudits{services: services, auditor: query.NewAuditor(services.Turn, state, reply)}
+	return &followerAudits{services: services, auditor: query.NewAuditor(query.NewEnvironment(services.Turn), state, reply)}
 }
 
 func (a *followerAudits) handleTick() {

@@ -24,7 +24,9 @@ const promptReportCount = 4
 // cutTracker is a shard's side of the cut protocol: it reports to the coordinator, proposes the coordinator's cuts,
 // and holds the operations that wait for one.
 type cutTracker struct {
-	turn        *turn.Context
+	clock       *turn.Clock
+	topology    *turn.Topology
+	tuning      *turn.Tuning
 	outbox      *outbox.Outbox
 	ledger      *ledger.Ledger
 	proposer    *proposal.Proposer
@@ -52,7 +54,7 @@ func (t *cutTracker) receiveCuts(cuts []*wire.Cut) {
 	for _, encoded := range cuts {
 		if encoded.Number == t.proposedNumber+1 {
 			next, open := cut.Decode(encoded), t.proposer.OpenCommand()
-			open.Entry, t.proposedNumber = ledger.AppendCut(open.Entry, &next, t.turn.RegionCount), next.Number
+			open.Entry, t.proposedNumber = ledger.AppendCut(open.Entry, &next, t.topology.RegionCount), next.Number
 			t.credits.ProposeTrims()
 		}
 	}
@@ -74,7 +76,7 @@ func (t *cutTracker) waitForCut(operation *call.Operation, required cut.Vector, 
 	waiter := cutWaiter{operation, required, number, resume}
 	if applied := t.ledger.History.GetCut(); applied.Number >= number && applied.Vector.Covers(&required) {
 		resume()
-	} else if !operation.IsExpired(t.turn.Now) {
+	} else if !operation.IsExpired(t.clock.Now) {
 		t.waiters = append(t.waiters, waiter)
 	}
 }
@@ -89,15 +91,15 @@ func (t *cutTracker) pollWaiters() {
 
 // handleTick drops expired waiters even while no cut arrives.
 func (t *cutTracker) handleTick() {
-	if t.turn.Now >= t.expiryTime {
-		t.expiryTime = t.turn.Now + time.Second
+	if t.clock.Now >= t.expiryTime {
+		t.expiryTime = t.clock.Now + time.Second
 		t.pollWaiters()
 	}
 }
 
 func (t *cutTracker) flush() {
-	if elapsed := t.turn.Now - t.reportTime; elapsed >= max(idleReportInterval, t.turn.Tuning.CutInterval) ||
-		(t.isDirty && elapsed >= t.turn.Tuning.CutInterval/3*time.Duration(max(1, 2+t.dirtyReportCount-promptReportCount))) {
+	if elapsed := t.clock.Now - t.reportTime; elapsed >= max(idleReportInterval, t.tuning.CutInterval) ||
+		(t.isDirty && elapsed >= t.tuning.CutInterval/3*time.Duration(max(1, 2+t.dirtyReportCount-promptReportCount))) {
 		if t.isDirty {
 			t.dirtyReportCount++
 		}
@@ -106,8 +108,8 @@ func (t *cutTracker) flush() {
 }
 
 func (t *cutTracker) sendReport() {
-	t.isDirty, t.reportTime = false, t.turn.Now
-	envelope := t.outbox.GetLeaderEnvelope(t.turn.GetCoordinatorGroup())
+	t.isDirty, t.reportTime = false, t.clock.Now
+	envelope := t.outbox.GetLeaderEnvelope(t.topology.GetCoordinatorGroup())
 	if envelope == nil {
 		return
 	}
@@ -115,10 +117,10 @@ func (t *cutTracker) sendReport() {
 		Shard: uint32(t.ledger.GetShard()), Closed: t.credits.GetClosedTimestamp(), Clock: t.ledger.GetClock(),
 		AppliedCutNumber: t.ledger.History.GetCut().Number,
 	}
-	for origin := range t.turn.RegionCount {
+	for origin := range t.topology.RegionCount {
 		report.Latest = append(report.Latest, t.ledger.History.GetLatest(origin))
 		report.SummaryTimestamps = append(report.SummaryTimestamps, t.ledger.History.GetSummaryTimestamp(origin))
-		report.Markers = append(report.Markers, t.ledger.History.GetMarker(origin).Encode(t.turn.RegionCount))
+		report.Markers = append(report.Markers, t.ledger.History.GetMarker(origin).Encode(t.topology.RegionCount))
 	}
 	t.replication.FillReport(report)
 	envelope.ShardReports = append(envelope.ShardReports, report)

@@ -62,11 +62,12 @@ func (l *Leader) addLiftedFreezes(operation *call.Operation, response *wire.Resp
 // freezeTracker withholds the confirmation of a freeze or unfreeze until every reachable region has applied it, and
 // lists those that have. It needs no message: a region's marker on this shard shows which cut it has applied.
 type freezeTracker struct {
-	turn    *turn.Context
-	ledger  *ledger.Ledger
-	links   *link.Table
-	reply   call.ReplyFunc
-	waiters []freezeWaiter
+	clock    *turn.Clock
+	topology *turn.Topology
+	ledger   *ledger.Ledger
+	links    *link.Table
+	reply    call.ReplyFunc
+	waiters  []freezeWaiter
 }
 
 type freezeWaiter struct {
@@ -80,7 +81,7 @@ func (t *freezeTracker) withholdReply(operation *call.Operation, response *wire.
 	if !confirmsFreezeChange(operation, response) || response.Regions != nil || operation.Caller.IsRegion {
 		return false
 	}
-	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.turn.Now+link.UnreachableTimeout, operation.Deadline-freezeReplyMargin)})
+	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.clock.Now+link.UnreachableTimeout, operation.Deadline-freezeReplyMargin)})
 	return true
 }
 
@@ -90,20 +91,20 @@ func (t *freezeTracker) handleTick() {
 		hasApplied := func(region int) bool {
 			return region == origin || t.ledger.History.GetMarker(region).Vector[origin] >= waiter.response.Timestamp
 		}
-		for region := range t.turn.RegionCount {
-			if !hasApplied(region) && t.turn.Now < waiter.replyTime && t.links.GetState(region) != link.Unreachable {
+		for region := range t.topology.RegionCount {
+			if !hasApplied(region) && t.clock.Now < waiter.replyTime && t.links.GetState(region) != link.Unreachable {
 				return false
 			}
 		}
 		regions := new(pb.RegionProgress)
-		for region := range t.turn.RegionCount {
-			if name := t.turn.Cluster.Regions[region].Name; hasApplied(region) {
+		for region := range t.topology.RegionCount {
+			if name := t.topology.Cluster.Regions[region].Name; hasApplied(region) {
 				regions.Applied = append(regions.Applied, name)
 			} else {
 				regions.Pending = append(regions.Pending, name)
 			}
 		}
-		waiter.response.Regions, waiter.operation.CrossRegion = regions, t.turn.RegionCount > 1
+		waiter.response.Regions, waiter.operation.CrossRegion = regions, t.topology.RegionCount > 1
 		t.reply(waiter.operation, waiter.response)
 		return true
 	})

@@ -49,9 +49,11 @@ type Replica struct {
 // NewReplica returns a replica that has not started.
 func NewReplica(services Services, state *ledger.Ledger) *Replica {
 	return &Replica{
-		Ledger: state, services: services, turn: services.Turn, shard: state.GetShard(), sums: replication.NewReadySums(services.Turn, state),
-		backfill: replication.NewBackfillSender(services.Turn, services.Outbox, state),
-		audits:   newFollowerAudits(services, state), archiving: archiving.NewWorker(services.Turn, services.Outbox, state),
+		Ledger: state, services: services, turn: services.Turn, shard: state.GetShard(),
+		sums:      replication.NewReadySums(replication.NewEnvironment(services.Turn), state),
+		backfill:  replication.NewBackfillSender(replication.NewEnvironment(services.Turn), services.Outbox, state),
+		audits:    newFollowerAudits(services, state),
+		archiving: archiving.NewWorker(archiving.NewEnvironment(services.Turn), services.Outbox, state),
 	}
 }
 

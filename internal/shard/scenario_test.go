@@ -7,6 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/cut"
 	"woodhaven.example/escrowdb/internal/router"
 	"woodhaven.example/escrowdb/internal/shard/call"
+	"woodhaven.example/escrowdb/internal/shard/payeetable"
 	"woodhaven.example/escrowdb/internal/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -30,9 +31,10 @@ type leaderScenario struct {
 func TestScenarios(t *testing.T) {
 	shardtest.RunScenarios(t, 1, func(base *shardtest.Scenario) shardtest.Component {
 		s, replicas := &leaderScenario{Scenario: base}, make([]*Replica, 1)
-		directory := NewDirectory(s.Turn, replicas)
+		directory := NewDirectory(payeetable.NewEnvironment(s.Turn), replicas)
 		directory.StartExchange(s.Outbox)
-		s.replica = NewReplica(Services{Turn: s.Turn, Outbox: s.Outbox, Router: router.New(s.Turn, s.Outbox), Directory: directory}, s.Ledger)
+		services := Services{Turn: s.Turn, Outbox: s.Outbox, Router: router.New(router.NewEnvironment(s.Turn), s.Outbox), Directory: directory}
+		s.replica = NewReplica(services, s.Ledger)
 		replicas[0], s.planner = s.replica, cut.NewPlanner(s.Turn.Region, s.Turn.RegionCount, 1, s.Turn.Tuning.CutInterval)
 		return shardtest.Component{
 			StartTerm: s.startTerm, Tick: s.runTick, Flush: s.endTurn, Apply: s.Ledger.Apply,

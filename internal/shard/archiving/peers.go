@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/link"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -22,7 +21,7 @@ var errNoPeerAnswer = errors.New("no other region has answered")
 
 // Peers sends each request to the same shard in the other regions, one after another, until one has an answer.
 type Peers struct {
-	turn  *turn.Context
+	turn  Environment
 	links *link.Table
 	// lastID starts at random, above the IDs of a forward.Forwarder.
 	lastID uint64

@@ -11,7 +11,6 @@ import (
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/outbox"
 	"woodhaven.example/escrowdb/internal/shard/proposal"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -30,7 +29,7 @@ const (
 
 // Planner proposes the commands of the archive during one term of a shard's leader.
 type Planner struct {
-	turn     *turn.Context
+	turn     Environment
 	outbox   *outbox.Outbox
 	ledger   *ledger.Ledger
 	proposer *proposal.Proposer
@@ -44,13 +43,13 @@ type Planner struct {
 }
 
 // NewPlanner returns the Planner of a leader that has applied all entries of earlier terms.
-func NewPlanner(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger, proposer *proposal.Proposer, links *link.Table) *Planner {
-	peers := &Peers{turn: context, links: links}
-	if context.RegionCount > 1 {
+func NewPlanner(environment Environment, messages *outbox.Outbox, state *ledger.Ledger, proposer *proposal.Proposer, links *link.Table) *Planner {
+	peers := &Peers{turn: environment, links: links}
+	if environment.RegionCount > 1 {
 		state.Index.SetPeerFinder(peers.FindPostings)
 	}
 	return &Planner{
-		turn: context, outbox: messages, ledger: state, proposer: proposer, proposed: state.History.GetArchiveProgress(),
+		turn: environment, outbox: messages, ledger: state, proposer: proposer, proposed: state.History.GetArchiveProgress(),
 		peers: peers,
 	}
 }

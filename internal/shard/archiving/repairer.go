@@ -10,7 +10,6 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/outbox"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -35,7 +34,7 @@ const (
 // repairer repairs the objects that its replica finds damaged, and scrubs them while that leads. It needs no leader in any region, since
 // the only replica that can be elected may be waiting for an object. Concurrent repairs write the same bytes.
 type repairer struct {
-	turn   *turn.Context
+	turn   Environment
 	ledger *ledger.Ledger
 	outbox *outbox.Outbox
 

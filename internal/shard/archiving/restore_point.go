@@ -9,7 +9,6 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/restorepoint"
-	"woodhaven.example/escrowdb/internal/turn"
 )
 
 // intervalsPerLocalHistory makes the interval between the restore points of a shard with few accounts at least two segments.
@@ -23,7 +22,7 @@ const restorePointRetryDelay = 30 * time.Second
 // The replicas take turns by the size of the shard's history, and the leader skips its turn. So they need no messages, and an interrupted
 // upload leaves the restore point of another replica.
 type restorePointWriter struct {
-	turn   *turn.Context
+	turn   Environment
 	ledger *ledger.Ledger
 	// nextEpoch is the first epoch after the last upload.
 	nextEpoch uint64

@@ -10,7 +10,6 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/outbox"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -25,7 +24,7 @@ const (
 
 // Worker does one replica's part: it uploads the segments that the leader asks for, fills the filter, repairs, and deletes.
 type Worker struct {
-	turn   *turn.Context
+	turn   Environment
 	outbox *outbox.Outbox
 	ledger *ledger.Ledger
 
@@ -49,10 +48,10 @@ type runningUpload struct {
 }
 
 // NewWorker returns the idle Worker of a replica.
-func NewWorker(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger) *Worker {
+func NewWorker(environment Environment, messages *outbox.Outbox, state *ledger.Ledger) *Worker {
 	return &Worker{
-		turn: context, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: context, ledger: state},
-		repairer: repairer{turn: context, outbox: messages, ledger: state},
+		turn: environment, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: environment, ledger: state},
+		repairer: repairer{turn: environment, outbox: messages, ledger: state},
 	}
 }
 

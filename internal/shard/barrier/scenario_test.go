@@ -30,7 +30,7 @@ func TestScenarios(t *testing.T) {
 			b.PollAnswers(func() {})
 		}
 		return shardtest.Component{
-			StartTerm: func() { b = barrier.New(s.Turn, s.Ledger, s.Links, s.LogReply) },
+			StartTerm: func() { b = barrier.New(barrier.NewEnvironment(s.Turn), s.Ledger, s.Links, s.LogReply) },
 			Tick:      func() { b.PollAnswers(func() {}) },
 			Flush:     func() { b.Flush() },
 			Commands:  map[string]func(){"await-owner": awaitOwner, "answer": receiveAnswer},

@@ -20,7 +20,6 @@ import (
 	"woodhaven.example/escrowdb/internal/shard/barrier"
 	"woodhaven.example/escrowdb/internal/shard/call"
 	"woodhaven.example/escrowdb/internal/shard/proposal"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -47,7 +46,7 @@ const (
 
 // Options connects a Borrower to the other parts of a shard's leader.
 type Options struct {
-	Turn     *turn.Context
+	Turn     Environment
 	Ledger   *ledger.Ledger
 	Links    *link.Table
 	Barrier  *barrier.Barrier
@@ -75,7 +74,7 @@ func New(options Options) (*Borrower, *Lender, *Placer) {
 // Borrower holds the debits that the local share does not cover, in one queue per account, and gets them rights or
 // refuses them.
 type Borrower struct {
-	turn         *turn.Context
+	turn         Environment
 	ledger       *ledger.Ledger
 	links        *link.Table
 	barrier      *barrier.Barrier

@@ -9,7 +9,6 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/rights"
 	"woodhaven.example/escrowdb/internal/shard/proposal"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -28,7 +27,7 @@ const (
 // by the grants that its sender has not seen. A request whose unseen grants are not all known gets nothing: its sender
 // could not apply a new grant before those anyway.
 type Lender struct {
-	turn     *turn.Context
+	turn     Environment
 	ledger   *ledger.Ledger
 	borrower *Borrower
 	proposer *proposal.Proposer

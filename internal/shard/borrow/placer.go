@@ -10,14 +10,13 @@ import (
 	"woodhaven.example/escrowdb/internal/money"
 	"woodhaven.example/escrowdb/internal/rights"
 	"woodhaven.example/escrowdb/internal/shard/barrier"
-	"woodhaven.example/escrowdb/internal/turn"
 )
 
 // Placer connects a shard's leader to its rights.Policy. It implements rights.Shard.
 type Placer struct {
 	Policy rights.Policy
 
-	turn     *turn.Context
+	turn     Environment
 	ledger   *ledger.Ledger
 	borrower *Borrower
 	lender   *Lender

@@ -55,9 +55,10 @@ type testLeader struct {
 }
 
 func (l *testLeader) startTerm() {
-	l.proposed, l.barrier = nil, barrier.New(l.Turn, l.Ledger, l.Links, l.LogReply)
+	l.proposed, l.barrier = nil, barrier.New(barrier.NewEnvironment(l.Turn), l.Ledger, l.Links, l.LogReply)
 	l.borrower, l.lender, _ = borrow.New(borrow.Options{
-		Turn: l.Turn, Ledger: l.Ledger, Links: l.Links, Barrier: l.barrier, Proposer: l.Proposer, Reply: l.LogReply, ProposeWrite: l.proposeWrite,
+		Turn: borrow.NewEnvironment(l.Turn), Ledger: l.Ledger, Links: l.Links, Barrier: l.barrier, Proposer: l.Proposer,
+		Reply: l.LogReply, ProposeWrite: l.proposeWrite,
 		WatchAccount: l.watchAccount,
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/outbox"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -45,7 +44,7 @@ type Log interface {
 // Rounds start once the shard has committed version.V4, so that every later leader runs them too. Until a source gets its
 // first round, it treats every account as watched. journal/one-commit.md has the argument and the measurements.
 type Barrier struct {
-	turn   *turn.Context
+	turn   Environment
 	outbox *outbox.Outbox
 	ledger *ledger.Ledger
 	log    Log
@@ -83,10 +82,10 @@ type watch struct {
 }
 
 // NewBarrier returns the Barrier of one term.
-func NewBarrier(context *turn.Context, messages *outbox.Outbox, state *ledger.Ledger, log Log) *Barrier {
+func NewBarrier(environment Environment, messages *outbox.Outbox, state *ledger.Ledger, log Log) *Barrier {
 	return &Barrier{
-		turn: context, outbox: messages, ledger: state, log: log,
-		sources: make([]source, context.ShardCount), watches: map[postings.AccountKey]*watch{},
+		turn: environment, outbox: messages, ledger: state, log: log,
+		sources: make([]source, environment.ShardCount), watches: map[postings.AccountKey]*watch{},
 	}
 }
 

@@ -24,7 +24,7 @@ func TestLeadersOfManyShardsAlternateByWallClock(t *testing.T) {
 			RegionCount: 1, ShardCount: shardCount, Shard: from, FS: memfs.New(), Scheduler: new(memfs.Scheduler),
 		}, nil, nil)
 		require.NoError(t, err)
-		return NewBarrier(context, nil, state, nil).getDueTime(to) - context.Now
+		return NewBarrier(NewEnvironment(context), nil, state, nil).getDueTime(to) - context.Now
 	}
 	delays := map[time.Duration]bool{}
 	for peer := 1; peer < shardCount; peer++ {

@@ -37,8 +37,8 @@ func TestScenarios(t *testing.T) {
 		s.OpenAccount(l.peer, peerAccountID, []int64{100, 0, 0})
 		return shardtest.Component{
 			StartTerm: func() {
-				l.proposed, l.exchange = nil, credit.NewExchange(s.Turn, s.Outbox, s.Ledger, s.Proposer, s, s.LogReply)
-				l.barrier = credit.NewBarrier(s.Turn, s.Outbox, s.Ledger, s)
+				l.proposed, l.exchange = nil, credit.NewExchange(credit.NewEnvironment(s.Turn), s.Outbox, s.Ledger, s.Proposer, s, s.LogReply)
+				l.barrier = credit.NewBarrier(credit.NewEnvironment(s.Turn), s.Outbox, s.Ledger, s)
 			},
 			Tick: func() {
 				l.exchange.Tick()

@@ -8,13 +8,12 @@ import (
 	"woodhaven.example/escrowdb/internal/link"
 	"woodhaven.example/escrowdb/internal/router"
 	"woodhaven.example/escrowdb/internal/shard/call"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // Forwarder repeats each call until the owner answers, it expires, or the owner is unreachable.
 type Forwarder struct {
-	turn  *turn.Context
+	turn  Environment
 	links *link.Table
 	reply call.ReplyFunc
 	// lastID starts at random, so that a reply to an earlier leader matches no call.
@@ -32,8 +31,8 @@ type forwardedCall struct {
 }
 
 // New returns the Forwarder of one term.
-func New(context *turn.Context, links *link.Table, reply call.ReplyFunc) *Forwarder {
-	return &Forwarder{turn: context, links: links, reply: reply, lastID: context.Random.Uint64() >> 1}
+func New(environment Environment, links *link.Table, reply call.ReplyFunc) *Forwarder {
+	return &Forwarder{turn: environment, links: links, reply: reply, lastID: environment.Random.Uint64() >> 1}
 }
 
 // ForwardOperation starts a call.

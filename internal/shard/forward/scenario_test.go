@@ -29,7 +29,7 @@ func TestScenarios(t *testing.T) {
 			}
 		}
 		return shardtest.Component{
-			StartTerm: func() { forwarder = forward.New(s.Turn, s.Links, s.LogReply) },
+			StartTerm: func() { forwarder = forward.New(forward.NewEnvironment(s.Turn), s.Links, s.LogReply) },
 			Tick:      func() { forwarder.Tick() },
 			Commands: map[string]func(){
 				"forward": func() { forwarder.ForwardOperation(s.NewOperation(&wire.Request{PaymentId: s.GetString("id")})) },

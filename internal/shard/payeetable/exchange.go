@@ -7,7 +7,6 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/outbox"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -37,7 +36,7 @@ type FindLedgerFunc func(shard int) *ledger.Ledger
 // replica is a valid source, and an entry needs no invalidation. Only a restore of the region itself can, and that ends every
 // Host of the region and fences its messages. A restore of another region only appends to the streams that this one has.
 type Exchange struct {
-	turn    *turn.Context
+	turn    Environment
 	source  source
 	fetcher fetcher
 	// accountCounts has, by shard, the number of accounts of the node's current replica at the last tick, or -1.
@@ -49,12 +48,12 @@ type Exchange struct {
 }
 
 // NewExchange returns an Exchange with an empty Table.
-func NewExchange(context *turn.Context, messages *outbox.Outbox, findLedger FindLedgerFunc) *Exchange {
+func NewExchange(environment Environment, messages *outbox.Outbox, findLedger FindLedgerFunc) *Exchange {
 	e := &Exchange{
-		turn: context, source: source{outbox: messages, findLedger: findLedger},
-		fetcher: fetcher{turn: context, outbox: messages, findLedger: findLedger},
+		turn: environment, source: source{outbox: messages, findLedger: findLedger},
+		fetcher: fetcher{turn: environment, outbox: messages, findLedger: findLedger},
 	}
-	for range context.ShardCount {
+	for range environment.ShardCount {
 		e.accountCounts = append(e.accountCounts, -1)
 	}
 	e.fetcher.replaceTable()

@@ -7,7 +7,6 @@ import (
 	"woodhaven.example/escrowdb/internal/config"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/outbox"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -27,7 +26,7 @@ const (
 
 // fetcher requests pages from the followers of other shards, and inserts them.
 type fetcher struct {
-	turn       *turn.Context
+	turn       Environment
 	outbox     *outbox.Outbox
 	findLedger FindLedgerFunc
 	table      *Table

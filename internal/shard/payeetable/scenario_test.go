@@ -63,8 +63,8 @@ func (r *testRegion) startNodes(shardCount int) {
 			for group := range context.Leaders {
 				context.Leaders[group] = turn.Leader{Node: context.Placement[0][group][0], Term: 1}
 			}
-			node.outbox = outbox.New(context, node)
-			node.Exchange = NewExchange(context, node.outbox, func(requested int) *ledger.Ledger {
+			node.outbox = outbox.New(outbox.NewEnvironment(context), node)
+			node.Exchange = NewExchange(NewEnvironment(context), node.outbox, func(requested int) *ledger.Ledger {
 				if requested != shard {
 					return nil
 				} else if node.staleLedger != nil {

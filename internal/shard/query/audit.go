@@ -8,7 +8,6 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger"
 	"woodhaven.example/escrowdb/internal/ledger/audit"
 	"woodhaven.example/escrowdb/internal/shard/call"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -22,7 +21,7 @@ const (
 
 // Auditor serves AUDIT_AT_CUT. The state at a cut is the same on all replicas, so it needs no leadership.
 type Auditor struct {
-	turn   *turn.Context
+	turn   Environment
 	ledger *ledger.Ledger
 	reply  call.ReplyFunc
 
@@ -42,8 +41,8 @@ type runningAudit struct {
 }
 
 // NewAuditor returns an Auditor of state.
-func NewAuditor(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc) *Auditor {
-	return &Auditor{turn: context, ledger: state, reply: reply}
+func NewAuditor(environment Environment, state *ledger.Ledger, reply call.ReplyFunc) *Auditor {
+	return &Auditor{turn: environment, ledger: state, reply: reply}
 }
 
 // StartAudit sums the accounts at the operation's cut, once that is applied.

@@ -14,7 +14,7 @@ import (
 )
 
 func TestAccountSumsAreDecimalBeyondInt64(t *testing.T) {
-	reader := Reader{turn: &turn.Context{RegionCount: 3}}
+	reader := Reader{turn: Environment{Topology: &turn.Topology{RegionCount: 3}}}
 	account := accounts.Account{Currency: money.PackCurrency("USD"), Held: money.NewSum(100)}
 	account.Shares[0], account.Shares[2] = money.NewSum(math.MaxInt64).AddAmount(1), money.NewSum(2)
 	response, err := reader.NewAccountResponse(&call.Operation{Request: &wire.Request{Account: "us.a"}}, &account)
@@ -26,7 +26,7 @@ func TestAccountSumsAreDecimalBeyondInt64(t *testing.T) {
 }
 
 func BenchmarkNewAccountResponse(b *testing.B) {
-	reader := Reader{turn: &turn.Context{RegionCount: 5}}
+	reader := Reader{turn: Environment{Topology: &turn.Topology{RegionCount: 5}}}
 	account, operation := accounts.Account{}, &call.Operation{Request: &wire.Request{Account: "us.account1"}}
 	for region := range reader.turn.RegionCount {
 		account.Shares[region] = money.NewSum(25000)

@@ -10,7 +10,7 @@ import (
 
 const maxQueuedReads = 256
 
-// historyRead is a page of entries, of a statement or of the feed that waits for turn.Context.HistoryReads.
+// historyRead is a page of entries, of a statement or of the feed that waits for Environment.HistoryReads.
 type historyRead struct {
 	operation *call.Operation
 	runStep   background.Step

@@ -35,7 +35,7 @@ func TestAuditsBypassTheBudgetOnlyToMeetTheirDeadlines(t *testing.T) {
 	require.NoError(t, f.Ledger.Apply(entry))
 	runAudits := func(auditCount int, share float64) time.Duration {
 		startTime, replyCount := f.Turn.Now, 0
-		auditor := NewAuditor(f.Turn, f.Ledger, func(_ *call.Operation, response *wire.Response) {
+		auditor := NewAuditor(NewEnvironment(f.Turn), f.Ledger, func(_ *call.Operation, response *wire.Response) {
 			require.EqualValues(t, accountCount, response.ShardAudit.GetAccountCount())
 			replyCount++
 		})
@@ -58,7 +58,7 @@ func TestAuditsBypassTheBudgetOnlyToMeetTheirDeadlines(t *testing.T) {
 
 func TestAuditStartsOnlyOnceItsPositionIsApplied(t *testing.T) {
 	f := shardtest.NewFixture(t, 1, 1)
-	auditor := NewAuditor(f.Turn, f.Ledger, nil)
+	auditor := NewAuditor(NewEnvironment(f.Turn), f.Ledger, nil)
 	for callID, position := range []*wire.Position{{CutNumber: 1}, {ArrivalCount: 1}, {}} {
 		auditor.StartAudit(&call.Operation{Request: &wire.Request{Position: position}, CallID: uint64(callID), Deadline: f.Turn.Now + time.Minute})
 	}
@@ -76,7 +76,9 @@ type readerFixture struct {
 
 func newReaderFixture(t *testing.T) *readerFixture {
 	f := &readerFixture{Fixture: shardtest.NewFixture(t, 1, 1)}
-	f.reader = NewReader(f.Turn, f.Ledger, func(_ *call.Operation, response *wire.Response) { f.responses = append(f.responses, response) })
+	f.reader = NewReader(NewEnvironment(f.Turn), f.Ledger, func(_ *call.Operation, response *wire.Response) {
+		f.responses = append(f.responses, response)
+	})
 	require.NoError(t, f.Ledger.Apply(appendOpening(nil, 0)))
 	return f
 }

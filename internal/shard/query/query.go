@@ -12,13 +12,12 @@ import (
 	"woodhaven.example/escrowdb/internal/ledger/listing"
 	"woodhaven.example/escrowdb/internal/ledger/postings"
 	"woodhaven.example/escrowdb/internal/shard/call"
-	"woodhaven.example/escrowdb/internal/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // Reader answers reads from a shard's ledger. Its caller makes them linearizable, and checks that their accounts exist.
 type Reader struct {
-	turn   *turn.Context
+	turn   Environment
 	shard  int
 	ledger *ledger.Ledger
 	reply  call.ReplyFunc
@@ -32,8 +31,8 @@ type Reader struct {
 }
 
 // NewReader returns a Reader of state.
-func NewReader(context *turn.Context, state *ledger.Ledger, reply call.ReplyFunc) *Reader {
-	return &Reader{turn: context, shard: state.GetShard(), ledger: state, reply: reply, auditor: NewAuditor(context, state, reply)}
+func NewReader(environment Environment, state *ledger.Ledger, reply call.ReplyFunc) *Reader {
+	return &Reader{turn: environment, shard: state.GetShard(), ledger: state, reply: reply, auditor: NewAuditor(environment, state, reply)}
 }
 
 // StartAudit serves AUDIT_AT_CUT.
@@ -146,21 +145,21 @@ func (r *Reader) RequireHistory(operation *call.Operation) bool {
 }
 
 // checkHistory returns a retryable failure if the history of state lacks postings that its balances include, or else nil.
-func checkHistory(context *turn.Context, state *ledger.Ledger) *wire.Response {
+func checkHistory(environment Environment, state *ledger.Ledger) *wire.Response {
 	origin, isIncomplete := state.History.FindIncompleteOrigin()
 	if !isIncomplete {
 		return nil
 	}
-	context.Counters["history_reads_deferred"]++
+	environment.Counters["history_reads_deferred"]++
 	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the history from region %s is being backfilled after a partition, with %d bytes left on shard %d",
-		context.Cluster.Regions[origin].Name, state.History.GetMissingHistory(origin).Size, state.GetShard()))
+		environment.Cluster.Regions[origin].Name, state.History.GetMissingHistory(origin).Size, state.GetShard()))
 }
 
 // checkSnapshot returns a retryable failure if state cannot derive the operation's snapshot, or else nil.
-func checkSnapshot(context *turn.Context, state *ledger.Ledger, operation *call.Operation) *wire.Response {
+func checkSnapshot(environment Environment, state *ledger.Ledger, operation *call.Operation) *wire.Response {
 	if state.History.CanRewind(new(getSnapshot(operation).Cut)) {
 		return nil
 	}
-	context.Counters["snapshots_overtaken"]++
+	environment.Counters["snapshots_overtaken"]++
 	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("shard %d applied a net change during the snapshot", state.GetShard()))
 }

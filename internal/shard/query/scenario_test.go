@@ -38,7 +38,7 @@ type readerScenario struct {
 func TestScenarios(t *testing.T) {
 	shardtest.RunScenarios(t, 1, func(base *shardtest.Scenario) shardtest.Component {
 		s := &readerScenario{Scenario: base}
-		s.reader = NewReader(s.Turn, s.Ledger, func(operation *call.Operation, response *wire.Response) {
+		s.reader = NewReader(NewEnvironment(s.Turn), s.Ledger, func(operation *call.Operation, response *wire.Response) {
 			s.response = response
 			s.LogEventf("reply to call %d: %s", operation.CallID, shardtest.FormatResponse(response))
 		})

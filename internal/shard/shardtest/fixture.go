@@ -48,9 +48,9 @@ func NewFixture(t *testing.T, regionCount, shardCount int) *Fixture {
 		RegionCount: regionCount, ShardCount: shardCount, FS: memfs.New(), Scheduler: new(memfs.Scheduler), ImageArrivals: 50,
 	}, nil, nil)
 	require.NoError(t, err)
-	f.Outbox = outbox.New(f.Turn, nil)
-	f.Links = link.NewTable(f.Turn, f.Outbox, 0, 1)
-	f.Proposer = proposal.New(f.Turn, f.Ledger, f, new(walltime.ShardClock))
+	f.Outbox = outbox.New(outbox.NewEnvironment(f.Turn), nil)
+	f.Links = link.NewTable(link.NewEnvironment(f.Turn), f.Outbox, 0, 1)
+	f.Proposer = proposal.New(proposal.NewEnvironment(f.Turn), f.Ledger, f, new(walltime.ShardClock))
 	return f
 }
 

@@ -65,7 +65,7 @@ type Component struct {
 func RunScenarios(t *testing.T, shardCount int, newComponent func(s *Scenario) Component) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := &Scenario{Fixture: NewFixture(t, len(RegionNames), shardCount), T: t}
-		s.startTime, s.Outbox, s.Ledgers = s.Turn.Now, outbox.New(s.Turn, s), []*ledger.Ledger{s.Ledger}
+		s.startTime, s.Outbox, s.Ledgers = s.Turn.Now, outbox.New(outbox.NewEnvironment(s.Turn), s), []*ledger.Ledger{s.Ledger}
 		for region := 1; region < len(RegionNames); region++ {
 			s.Ledgers, s.peers = append(s.Ledgers, s.OpenLedger(region, 0)), append(s.peers, newPeer(region))
 		}
@@ -117,7 +117,8 @@ func (s *Scenario) startTerm() {
 	clock := new(walltime.ShardClock)
 	clock.ObserveCommitted(s.Ledger.GetClock(), s.Turn.Now)
 	s.term, s.reads = s.term+1, nil
-	s.Entries, s.Links, s.Proposer = nil, link.NewTable(s.Turn, s.Outbox, 0, s.term), proposal.New(s.Turn, s.Ledger, s.Fixture, clock)
+	s.Entries, s.Links = nil, link.NewTable(link.NewEnvironment(s.Turn), s.Outbox, 0, s.term)
+	s.Proposer = proposal.New(proposal.NewEnvironment(s.Turn), s.Ledger, s.Fixture, clock)
 	callIfSet(s.component.StartTerm)
 }
 
