@@ -367,7 +367,7 @@ every shard has applied a cut of every other region that is newer than the heal.
 | Later false refusals, unknown outcomes and violations | 0 | 0 |
 
 Backlogs of 0.2 and 1 million payments took 0.83 and 0.80 s. The plot's replay line is an earlier build with
-`Tuning.NetThreshold` out of reach, on a shared machine, and includes 0.8 s to reconnect. With net changes, that build took 1.8 s
+`Tuning.NetChangeThreshold` out of reach, on a shared machine, and includes 0.8 s to reconnect. With net changes, that build took 1.8 s
 after 10 minutes of `circular`, and 2.6 s for 0.6 million payments with every link at 250 ms, 1% loss and 200 Mbit/s.
 A heal is noticed in 0.39 to 0.45 s at a 250 ms round trip, or in 0.65 to 0.85 s without a
 [standby connection](transport.md).

@@ -77,7 +77,7 @@ func isRejection(err error) bool {
 }
 
 // distributeSettings sends the settings of next to the nodes that lack them, and returns what to wait for, or "".
-func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster, changedRegions []int) (obstacle string, _ error) {
+func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster, changedRegions []int) (unmetCondition string, _ error) {
 	o.adoptCluster(o.Cluster.Merge(next))
 	names := o.listNodeNames()
 	answers := o.updateConfigurations(ctx, names, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next) })
@@ -89,19 +89,19 @@ func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster,
 			o.UnconfirmedNodes = append(o.UnconfirmedNodes, name)
 			err := fmt.Errorf("apply configuration version %d on %s: %w", next.Version, name, answer.err)
 			if status.Code(answer.err) == codes.FailedPrecondition {
-				obstacle = err.Error()
+				unmetCondition = err.Error()
 			}
 			if lastError == nil || isRejection(answer.err) {
 				lastError = err
 			}
 		} else if home := id.Region(); slices.Contains(changedRegions, home) && answer.result.Regions[home].Version < next.Regions[home].Version {
-			obstacle = fmt.Sprintf("%s runs membership version %d, not %d", name, answer.result.Regions[home].Version, next.Regions[home].Version)
+			unmetCondition = fmt.Sprintf("%s runs membership version %d, not %d", name, answer.result.Regions[home].Version, next.Regions[home].Version)
 		}
 	}
 	if len(o.UnconfirmedNodes) == len(names) {
 		return "", lastError
 	}
-	return obstacle, nil
+	return unmetCondition, nil
 }
 
 // updateConfigurations reads the configuration of each named node, and sends it the result of buildRequest unless that

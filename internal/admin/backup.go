@@ -29,9 +29,9 @@ type streamFetch struct {
 	// chunkSize is that of the longest response.
 	chunkSize uint64
 	// minimumVersion is the configuration that the shard's leader must run.
-	minimumVersion uint64
-	endOffset      uint64
-	hasStagedNet   bool
+	minimumVersion     uint64
+	endOffset          uint64
+	hasStagedNetChange bool
 }
 
 // readWindow returns the response at offset, with the data of the concurrent calls that continue it.
@@ -70,7 +70,8 @@ func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offse
 			return nil, fmt.Errorf("the shard's leader runs configuration version %d, not %d", version, f.minimumVersion)
 		}
 		f.endOffset = min(f.endOffset, response.GetEndOffset())
-		if f.hasStagedNet = f.hasStagedNet || response.GetHasStagedNetChange(); len(response.GetData()) == 0 && (f.hasStagedNet || response.GetIsNetted()) {
+		f.hasStagedNetChange = f.hasStagedNetChange || response.GetHasStagedNetChange()
+		if len(response.GetData()) == 0 && (f.hasStagedNetChange || response.GetIsNetted()) {
 			break
 		}
 		if data := response.GetData(); len(data) > 0 && offset < f.endOffset {
@@ -112,7 +113,7 @@ func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, reg
 		err = fmt.Errorf("fetch origin %s on shard %d from %s: %w", o.Cluster.Regions[origin].Name, shard,
 			o.Cluster.Regions[region].Name, err)
 	}
-	return backup.StreamEnd{Offset: fetch.endOffset, HasStagedNet: fetch.hasStagedNet}, err
+	return backup.StreamEnd{Offset: fetch.endOffset, HasStagedNetChange: fetch.hasStagedNetChange}, err
 }
 
 // Backup extends archive until it contains a cut with every write that the region confirmed before the call.

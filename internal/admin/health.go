@@ -23,8 +23,8 @@ type HealthCheck struct {
 	statusErrors map[string]error
 }
 
-// FindObstacle returns why the region is not healthy, or "". statuses lacks the nodes that did not answer.
-func (c *HealthCheck) FindObstacle(statuses map[string]*pb.NodeStatus) string {
+// FindUnmetCondition returns why the region is not healthy, or "". statuses lacks the nodes that did not answer.
+func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) string {
 	region := &c.Cluster.Regions[c.Region]
 	for _, node := range region.Nodes {
 		switch status := statuses[node.Name]; {
@@ -41,21 +41,21 @@ func (c *HealthCheck) FindObstacle(statuses map[string]*pb.NodeStatus) string {
 	if c.targetIndexes == nil {
 		c.targetIndexes = map[int]uint64{}
 	}
-	var obstacles []string
+	var unmetConditions []string
 	for index, group := range c.Cluster.GetGroups(c.Region) {
 		if !c.AllowsDraining || !region.HasDrainingTarget(group) {
-			if obstacle := c.findGroupObstacle(index, group, statuses); obstacle != "" {
-				obstacles = append(obstacles, c.Cluster.GetGroupName(index)+" "+obstacle)
+			if unmetCondition := c.findUnmetGroupCondition(index, group, statuses); unmetCondition != "" {
+				unmetConditions = append(unmetConditions, c.Cluster.GetGroupName(index)+" "+unmetCondition)
 			}
 		}
 	}
-	if len(obstacles) > 1 {
-		return fmt.Sprintf("%s (and %d more groups)", obstacles[0], len(obstacles)-1)
+	if len(unmetConditions) > 1 {
+		return fmt.Sprintf("%s (and %d more groups)", unmetConditions[0], len(unmetConditions)-1)
 	}
-	return append(obstacles, "")[0]
+	return append(unmetConditions, "")[0]
 }
 
-func (c *HealthCheck) findGroupObstacle(index int, group config.Group, statuses map[string]*pb.NodeStatus) string {
+func (c *HealthCheck) findUnmetGroupCondition(index int, group config.Group, statuses map[string]*pb.NodeStatus) string {
 	var leader *pb.ReplicaStatus
 	var replicas []*pb.ReplicaStatus
 	name := c.Cluster.GetGroupName(index)
@@ -103,7 +103,7 @@ func (o *Operator) waitForCheck(ctx context.Context, check *HealthCheck) error {
 				check.Cluster, check.targetIndexes = o.Cluster, nil
 			}
 		}
-		return check.FindObstacle(statuses), nil
+		return check.FindUnmetCondition(statuses), nil
 	})
 }
 

@@ -26,7 +26,7 @@ func newHealthyStatuses() statusesByName {
 	return statuses
 }
 
-func TestHealthCheckNamesTheObstacle(t *testing.T) {
+func TestHealthCheckNamesTheUnmetCondition(t *testing.T) {
 	for expected, change := range map[string]func(statusesByName){
 		"us-2 does not answer":                 func(s statusesByName) { delete(s, "us-2") },
 		"us-3 is not ready":                    func(s statusesByName) { s["us-3"].Ready = false },
@@ -35,9 +35,9 @@ func TestHealthCheckNamesTheObstacle(t *testing.T) {
 		"shard-0 has no leader":                func(s statusesByName) { s["us-1"].Replicas[0].Placed = false },
 	} {
 		check, statuses := HealthCheck{Cluster: configtest.NewCluster(1, 3, 3, "us")}, newHealthyStatuses()
-		require.Empty(t, check.FindObstacle(statuses))
+		require.Empty(t, check.FindUnmetCondition(statuses))
 		change(statuses)
-		require.Contains(t, check.FindObstacle(statuses), expected)
+		require.Contains(t, check.FindUnmetCondition(statuses), expected)
 	}
 }
 
@@ -45,9 +45,9 @@ func TestFollowersMustReachTheLeadersFirstReportedIndex(t *testing.T) {
 	check, statuses := HealthCheck{Cluster: configtest.NewCluster(1, 3, 3, "us")}, newHealthyStatuses()
 	leader, follower := statuses["us-1"].Replicas[0], statuses["us-2"].Replicas[0]
 	follower.AppliedIndex = 9
-	require.Equal(t, "shard-0 is at index 9 of 10 on us-2", check.FindObstacle(statuses))
+	require.Equal(t, "shard-0 is at index 9 of 10 on us-2", check.FindUnmetCondition(statuses))
 	leader.AppliedIndex, follower.AppliedIndex = 20, 10
-	require.Empty(t, check.FindObstacle(statuses))
+	require.Empty(t, check.FindUnmetCondition(statuses))
 }
 
 // cancelingWriter cancels a context on the first write.

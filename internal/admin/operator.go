@@ -128,20 +128,20 @@ func (o *Operator) adoptCluster(cluster *config.Cluster) {
 	o.Cluster, o.addresses = cluster, addresses
 }
 
-// waitUntil polls until findObstacle returns "", and logs the obstacle periodically.
-func (o *Operator) waitUntil(ctx context.Context, findObstacle func() (string, error)) error {
+// waitUntil polls until findUnmetCondition returns "", and logs the unmet condition periodically.
+func (o *Operator) waitUntil(ctx context.Context, findUnmetCondition func() (string, error)) error {
 	for logTime := time.Now().Add(progressInterval); ; {
-		obstacle, err := findObstacle()
-		if err != nil || obstacle == "" {
+		unmetCondition, err := findUnmetCondition()
+		if err != nil || unmetCondition == "" {
 			return err
 		}
 		if time.Now().After(logTime) {
 			logTime = time.Now().Add(progressInterval)
-			o.logger.Printf("Waiting: %s", obstacle)
+			o.logger.Printf("Waiting: %s", unmetCondition)
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%s: %w", obstacle, ctx.Err())
+			return fmt.Errorf("%s: %w", unmetCondition, ctx.Err())
 		case <-time.After(pollInterval):
 		}
 	}

@@ -46,8 +46,8 @@ func (o *Operator) OpenRegions(ctx context.Context, names []string, acceptUnrepl
 	return nil
 }
 
-// findClosedNode returns an obstacle unless some nodes of region answer, and all of those are open.
-func (o *Operator) findClosedNode(ctx context.Context, region int) (obstacle string) {
+// findClosedNode returns an unmet condition unless some nodes of region answer, and all of those are open.
+func (o *Operator) findClosedNode(ctx context.Context, region int) (unmetCondition string) {
 	statuses := o.FetchStatuses(ctx, region)
 	for name, status := range statuses {
 		if status.GetClosed() {

@@ -28,8 +28,8 @@ func (c StreamCopy) NewRequest(offset uint64) *pb.ReadStreamRequest {
 // StreamEnd describes the end of a StreamCopy.
 type StreamEnd struct {
 	Offset uint64
-	// HasStagedNet means that the region has a net change that it may still apply or discard.
-	HasStagedNet bool
+	// HasStagedNetChange means that the region has a net change that it may still apply or discard.
+	HasStagedNetChange bool
 }
 
 // Peers reads from the regions that survive. Calls for different shards may be concurrent.
@@ -60,9 +60,9 @@ type Gatherer struct {
 type gatheredShard struct {
 	// fetched is, by origin, the prefix of the stream that a peer or a restore point has too. The rest is rewritten in each pass.
 	fetched []history.StreamSummary
-	// obstacle and warnings are those of the last pass.
-	obstacle string
-	warnings []string
+	// unmetCondition and warnings are those of the last pass.
+	unmetCondition string
+	warnings       []string
 }
 
 // isTrimming reports whether all regions return to the cut of one backup.
@@ -70,8 +70,8 @@ func (g *Gatherer) isTrimming() bool {
 	return len(g.PeerRegions) == 0 && len(g.Sources) == 1 && g.Sources[0].Cut != nil
 }
 
-// GatherStreams makes one pass over all streams. Unless it returns an obstacle, no peer has more of a restored region.
-func (g *Gatherer) GatherStreams() (obstacle string, err error) {
+// GatherStreams makes one pass over all streams. Unless it returns an unmet condition, no peer has more of a restored region.
+func (g *Gatherer) GatherStreams() (unmetCondition string, err error) {
 	if g.isTrimming() {
 		return "", g.Archive.TrimFrom(g.Sources[0])
 	}
@@ -85,12 +85,12 @@ func (g *Gatherer) GatherStreams() (obstacle string, err error) {
 	}
 	g.Warnings = nil
 	for _, shard := range g.shards {
-		obstacle, g.Warnings = cmp.Or(obstacle, shard.obstacle), append(g.Warnings, shard.warnings...)
+		unmetCondition, g.Warnings = cmp.Or(unmetCondition, shard.unmetCondition), append(g.Warnings, shard.warnings...)
 	}
-	if obstacle == "" && g.getPeerTimestamp() < g.requiredTimestamp {
-		obstacle = fmt.Sprintf("the timestamps of the other regions have not reached %v", convertTimestamp(g.requiredTimestamp))
+	if unmetCondition == "" && g.getPeerTimestamp() < g.requiredTimestamp {
+		unmetCondition = fmt.Sprintf("the timestamps of the other regions have not reached %v", convertTimestamp(g.requiredTimestamp))
 	}
-	return obstacle, nil
+	return unmetCondition, nil
 }
 
 // getPeerTimestamp returns the newest timestamp that a surviving region has closed, or 0.
@@ -113,18 +113,18 @@ func (g *Gatherer) GetResumeTimestamp(fence *config.Cluster, region int) cut.Tim
 
 func (g *Gatherer) gatherShard(shard int) error {
 	gathered := &g.shards[shard]
-	gathered.obstacle, gathered.warnings = "", nil
+	gathered.unmetCondition, gathered.warnings = "", nil
 	// A replacement needs the openings of the peers, so their streams come first.
 	for _, isPeer := range []bool{true, false} {
 		for origin := range gathered.fetched {
 			if slices.Contains(g.PeerRegions, origin) != isPeer {
 				continue
 			}
-			obstacle, err := g.gatherStream(shard, origin)
+			unmetCondition, err := g.gatherStream(shard, origin)
 			if err != nil {
 				return err
 			}
-			gathered.obstacle = cmp.Or(gathered.obstacle, obstacle)
+			gathered.unmetCondition = cmp.Or(gathered.unmetCondition, unmetCondition)
 		}
 	}
 	return nil
@@ -142,7 +142,7 @@ func (g *Gatherer) checkArchivedHistory(shard, origin int) error {
 	return nil
 }
 
-func (g *Gatherer) gatherStream(shard, origin int) (obstacle string, err error) {
+func (g *Gatherer) gatherStream(shard, origin int) (unmetCondition string, err error) {
 	summary, fetched := &g.Archive.Shards[shard].Streams[origin], &g.shards[shard].fetched[origin]
 	*summary = *fetched
 	// Each peer may have adopted a different part of a lost stream, so all are asked, and they come before the archives.
@@ -159,8 +159,8 @@ func (g *Gatherer) gatherStream(shard, origin int) (obstacle string, err error) 
 			if err != nil {
 				return "", err
 			}
-			if end.HasStagedNet {
-				obstacle = fmt.Sprintf("shard %d of region %d has a staged net change of region %d", shard, region, origin)
+			if end.HasStagedNetChange {
+				unmetCondition = fmt.Sprintf("shard %d of region %d has a staged net change of region %d", shard, region, origin)
 			}
 			if end.Offset > summary.End.Offset {
 				longer = append(longer, from)
@@ -173,7 +173,7 @@ func (g *Gatherer) gatherStream(shard, origin int) (obstacle string, err error) 
 			return "", err
 		}
 		if len(longer) == 0 {
-			return obstacle, g.checkArchivedHistory(shard, origin)
+			return unmetCondition, g.checkArchivedHistory(shard, origin)
 		}
 		if summary.End.Offset > startOffset {
 			continue
@@ -182,7 +182,8 @@ func (g *Gatherer) gatherStream(shard, origin int) (obstacle string, err error) 
 			return "", fmt.Errorf("shard %d: replace the lost history of region %d at offset %d: %w", shard, origin, startOffset, err)
 		}
 		if summary.End.Offset == startOffset {
-			return cmp.Or(obstacle, fmt.Sprintf("shard %d of region %d has uncommitted records of region %d", shard, longer[0].Region, origin)), nil
+			return cmp.Or(unmetCondition,
+				fmt.Sprintf("shard %d of region %d has uncommitted records of region %d", shard, longer[0].Region, origin)), nil
 		}
 	}
 }
@@ -201,24 +202,24 @@ func (g *Gatherer) mergeSources(shard, origin int) error {
 func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	nearest := copies[0]
 	streams := g.Archive.Shards[nearest.Shard].Streams
-	var net *netchange.NetChange
+	var netChange *netchange.NetChange
 	for _, from := range copies {
-		candidate, err := g.fetchNet(from, streams[from.Origin].End.Offset)
+		candidate, err := g.fetchNetChange(from, streams[from.Origin].End.Offset)
 		if err != nil {
 			return err
 		}
-		if candidate.IsComplete && (net == nil || candidate.RangeEnd.Offset < net.RangeEnd.Offset) {
-			nearest, net = from, candidate
+		if candidate.IsComplete && (netChange == nil || candidate.RangeEnd.Offset < netChange.RangeEnd.Offset) {
+			nearest, netChange = from, candidate
 		}
 	}
-	if net == nil {
+	if netChange == nil {
 		return nil
 	}
-	nextCut, err := g.fetchMarker(nearest, net.RangeEnd.Offset)
+	nextCut, err := g.fetchMarker(nearest, netChange.RangeEnd.Offset)
 	if err != nil {
 		return err
 	}
-	replacement, err := g.Archive.buildReplacement(nearest.Shard, nearest.Origin, net, &nextCut)
+	replacement, err := g.Archive.buildReplacement(nearest.Shard, nearest.Origin, netChange, &nextCut)
 	if err != nil {
 		return err
 	}
@@ -228,16 +229,16 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	})
 }
 
-// fetchNet returns the net change that stands for the missing history at offset. It is incomplete if there is none.
-func (g *Gatherer) fetchNet(from StreamCopy, offset uint64) (*netchange.NetChange, error) {
+// fetchNetChange returns the net change that stands for the missing history at offset. It is incomplete if there is none.
+func (g *Gatherer) fetchNetChange(from StreamCopy, offset uint64) (*netchange.NetChange, error) {
 	var records []byte
 	for {
 		request := from.NewRequest(offset)
 		request.NetChangePosition = new(uint64(len(records)))
 		data, err := g.Peers.ReadChunk(from.Region, request)
 		if records = append(records, data...); len(data) == 0 {
-			net := new(netchange.NetChange)
-			return net, cmp.Or(err, net.Extend(records))
+			netChange := new(netchange.NetChange)
+			return netChange, cmp.Or(err, netChange.Extend(records))
 		}
 	}
 }
@@ -257,14 +258,14 @@ func (g *Gatherer) fetchMarker(from StreamCopy, offset uint64) (cut.Cut, error) 
 	}
 }
 
-// buildFiller returns the records from the end of a stream to that of net, which starts within the stream.
-func (a *Archive) buildReplacement(shard, origin int, net *netchange.NetChange, nextCut *cut.Cut) ([]byte, error) {
+// buildReplacement returns the records from the end of a stream to that of netChange, which starts within the stream.
+func (a *Archive) buildReplacement(shard, origin int, netChange *netchange.NetChange, nextCut *cut.Cut) ([]byte, error) {
 	regionCount, openings := len(a.Shards[shard].Streams), rebuild.OpeningTable{}
-	gap, err := rebuild.NewGap(origin, regionCount, net)
+	gap, err := rebuild.NewGap(origin, regionCount, netChange)
 	for other := 0; err == nil && other < regionCount; other++ {
 		err = a.VisitRecords(shard, other, openings.AddRecords)
 	}
-	overlap := history.StreamSummary{End: net.RangeStart}
+	overlap := history.StreamSummary{End: netChange.RangeStart}
 	if err == nil {
 		err = readRecords(a.GetSource(shard, origin), &overlap, regionCount, gap.RemoveRecords)
 	}

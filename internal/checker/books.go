@@ -152,23 +152,23 @@ func (l *HoldListing) checkHolds(changes []*pb.Payment) error {
 
 // checkRefunds requires distinct refunds of the payment, among them all that the feed had given.
 func (l *RefundListing) checkRefunds(changes []*pb.Payment) error {
-	rest := l.Refunds
+	remainder := l.Refunds
 	for _, payee := range l.Payment.GetPayees() {
 		for index, change := range changes {
 			if change.GetKind() != pb.PaymentKind_refund || change.GetAccountId() != payee.GetTo() ||
 				change.GetRelatedId() != l.Payment.GetId() || change.GetPayees()[0].GetTo() != l.Payment.GetAccountId() {
 				continue
 			}
-			position := slices.IndexFunc(rest, func(refund *pb.Payment) bool { return proto.Equal(refund, change) })
+			position := slices.IndexFunc(remainder, func(refund *pb.Payment) bool { return proto.Equal(refund, change) })
 			if position >= 0 {
-				rest = slices.Concat(rest[:position], rest[position+1:])
+				remainder = slices.Concat(remainder[:position], remainder[position+1:])
 			} else if index < l.ChangeCount {
 				return fmt.Errorf("the refunds of {%v} lack {%v}", l.Payment, change)
 			}
 		}
 	}
-	if len(rest) > 0 {
-		return fmt.Errorf("the refunds of {%v} include {%v} more often than the feed", l.Payment, rest[0])
+	if len(remainder) > 0 {
+		return fmt.Errorf("the refunds of {%v} include {%v} more often than the feed", l.Payment, remainder[0])
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 // getEntryVersion returns the cluster version from which entry may be proposed. A replica of an earlier release would
 // ignore a field that it lacks, and so differ from the others.
 func getEntryVersion(entry *wire.Cut) version.Number {
-	negotiated := &wire.Cut{Number: entry.Number, Components: entry.Components, Clock: entry.Clock, NetEpoch: entry.NetEpoch}
+	negotiated := &wire.Cut{Number: entry.Number, Components: entry.Components, Clock: entry.Clock, NetChangeEpoch: entry.NetChangeEpoch}
 	required := version.Negotiated
 	if membership := entry.Membership; membership != nil {
 		negotiated.Membership = &wire.Membership{

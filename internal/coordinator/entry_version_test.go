@@ -19,7 +19,7 @@ func TestClusterVersionGatesNewEntries(t *testing.T) {
 	region.Groups[0].Departing = region.Groups[0].Replicas
 	node := &region.Nodes[0]
 	node.Witness, node.State, node.APITLS, node.PeerAddressFrom = true, config.NodeDraining, true, map[string]string{"us": "127.0.0.1:1"}
-	cutEntry := &wire.Cut{Number: 1, Components: []uint64{2}, Clock: 3, NetEpoch: 4}
+	cutEntry := &wire.Cut{Number: 1, Components: []uint64{2}, Clock: 3, NetChangeEpoch: 4}
 	membershipEntry := &wire.Cut{Membership: &wire.Membership{Version: 1, ConfigurationVersion: 2, Region: region.Encode()}}
 	require.Equal(t, version.Negotiated, getEntryVersion(cutEntry))
 	require.Equal(t, version.Negotiated, getEntryVersion(membershipEntry))

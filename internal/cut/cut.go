@@ -46,18 +46,19 @@ type Cut struct {
 	Vector Vector
 	// Clock is the highest clock that any shard had reported. Applying the cut brings slow clocks up to it.
 	Clock Timestamp
-	// NetEpoch never decreases. A cut that raises it discards the staged net changes that it does not cover.
-	NetEpoch uint64
+	// NetChangeEpoch never decreases. A cut that raises it discards the staged net changes that it does not cover.
+	NetChangeEpoch uint64
 }
 
 // Decode converts from the wire format; nil is the cut before the first.
 func Decode(encoded *wire.Cut) Cut {
 	return Cut{
-		Number: encoded.GetNumber(), Vector: NewVector(encoded.GetComponents()), Clock: encoded.GetClock(), NetEpoch: encoded.GetNetEpoch(),
+		Number: encoded.GetNumber(), Vector: NewVector(encoded.GetComponents()), Clock: encoded.GetClock(),
+		NetChangeEpoch: encoded.GetNetChangeEpoch(),
 	}
 }
 
 // Encode converts to the wire format.
 func (c Cut) Encode(regionCount int) *wire.Cut {
-	return &wire.Cut{Number: c.Number, Components: c.Vector[:regionCount], Clock: c.Clock, NetEpoch: c.NetEpoch}
+	return &wire.Cut{Number: c.Number, Components: c.Vector[:regionCount], Clock: c.Clock, NetChangeEpoch: c.NetChangeEpoch}
 }

@@ -30,10 +30,10 @@ type progress struct {
 	// markers is, by origin, the last marker that the shard has committed.
 	markers []*wire.Cut
 
-	// stagedNets, by origin, and requestsDiscard are facts only until a cut raises the epoch past netEpoch.
-	netEpoch        uint64
-	stagedNets      []*wire.StagedNetReport
-	requestsDiscard bool
+	// stagedNetChanges, by origin, and requestsDiscard are facts only until a cut raises the epoch past netChangeEpoch.
+	netChangeEpoch   uint64
+	stagedNetChanges []*wire.StagedNetChangeReport
+	requestsDiscard  bool
 }
 
 // Planner computes a region's next cut from its shards' reports. It is the volatile state of the coordinator's leader.
@@ -52,8 +52,8 @@ type Planner struct {
 	summarized Vector
 	// candidates are, by origin, received cuts that are not adopted yet, oldest first.
 	candidates [][]Cut
-	// netEpoch is the epoch in which the candidates were received.
-	netEpoch uint64
+	// netChangeEpoch is the epoch in which the candidates were received.
+	netChangeEpoch uint64
 	// The tails of net changes take tailCutCount cuts. The last one reached tailLimit, and tailCutsLeft remain.
 	tailCutCount, tailCutsLeft uint64
 	tailLimit                  Timestamp
@@ -66,7 +66,7 @@ func NewPlanner(region, regionCount, shardCount int, cutInterval time.Duration) 
 		tailCutCount: uint64(tailDuration / cutInterval), backlogStep: Timestamp(backlogStepIntervals * cutInterval),
 	}
 	for shard := range planner.shards {
-		planner.shards[shard].stagedNets = make([]*wire.StagedNetReport, regionCount)
+		planner.shards[shard].stagedNetChanges = make([]*wire.StagedNetChangeReport, regionCount)
 		planner.shards[shard].markers = make([]*wire.Cut, regionCount)
 	}
 	return planner
@@ -87,27 +87,28 @@ func (p *Planner) Observe(report *wire.ShardReport) {
 			shard.markers[origin] = marker
 		}
 	}
-	if shard.raiseNetEpoch(report.NetEpoch); report.NetEpoch < shard.netEpoch {
+	if shard.raiseNetChangeEpoch(report.NetChangeEpoch); report.NetChangeEpoch < shard.netChangeEpoch {
 		return
 	}
 	shard.requestsDiscard = shard.requestsDiscard || report.RequestsDiscard
-	for _, net := range report.StagedNets {
-		if int(net.Origin) < len(shard.stagedNets) && net.Marker.GetNumber() > shard.stagedNets[net.Origin].GetMarker().GetNumber() {
-			shard.stagedNets[net.Origin] = net
+	for _, netChange := range report.StagedNetChanges {
+		if int(netChange.Origin) < len(shard.stagedNetChanges) &&
+			netChange.Marker.GetNumber() > shard.stagedNetChanges[netChange.Origin].GetMarker().GetNumber() {
+			shard.stagedNetChanges[netChange.Origin] = netChange
 		}
 	}
 }
 
-func (s *progress) raiseNetEpoch(epoch uint64) {
-	if epoch > s.netEpoch {
-		s.netEpoch, s.requestsDiscard = epoch, false
-		clear(s.stagedNets)
+func (s *progress) raiseNetChangeEpoch(epoch uint64) {
+	if epoch > s.netChangeEpoch {
+		s.netChangeEpoch, s.requestsDiscard = epoch, false
+		clear(s.stagedNetChanges)
 	}
 }
 
 // getMarker returns the last marker of origin that the shard can apply, with a staged net change if it has one.
 func (s *progress) getMarker(origin int) *wire.Cut {
-	if marker := s.stagedNets[origin].GetMarker(); marker.GetNumber() > s.markers[origin].GetNumber() {
+	if marker := s.stagedNetChanges[origin].GetMarker(); marker.GetNumber() > s.markers[origin].GetNumber() {
 		return marker
 	}
 	return s.markers[origin]
@@ -127,20 +128,20 @@ func (p *Planner) PlanCut(previous Cut, force bool) (Cut, bool) {
 		if !shard.reported || shard.appliedCut+RetainedCuts <= previous.Number {
 			return Cut{}, false
 		}
-		shard.raiseNetEpoch(previous.NetEpoch)
+		shard.raiseNetChangeEpoch(previous.NetChangeEpoch)
 		closed, discards = min(closed, shard.closed), discards || shard.requestsDiscard
 	}
-	if p.netEpoch != previous.NetEpoch {
-		p.netEpoch = previous.NetEpoch
+	if p.netChangeEpoch != previous.NetChangeEpoch {
+		p.netChangeEpoch = previous.NetChangeEpoch
 		clear(p.candidates)
 	}
-	next := Cut{Number: previous.Number + 1, Clock: max(previous.Clock, p.clock), NetEpoch: previous.NetEpoch}
+	next := Cut{Number: previous.Number + 1, Clock: max(previous.Clock, p.clock), NetChangeEpoch: previous.NetChangeEpoch}
 	if next.Vector = p.adoptReceivedCuts(&previous.Vector); discards {
 		force = true
-		next.NetEpoch++
+		next.NetChangeEpoch++
 	}
 	p.paceTails(&previous.Vector, &next.Vector)
-	if p.PacesBacklog && p.tailCutsLeft == 0 && !p.hasStagedNet(&previous.Vector) {
+	if p.PacesBacklog && p.tailCutsLeft == 0 && !p.hasStagedNetChange(&previous.Vector) {
 		p.paceBacklog(&previous.Vector, &next.Vector)
 	}
 	next.Vector[p.region] = max(previous.Vector[p.region], closed)
@@ -181,7 +182,7 @@ func (p *Planner) adoptReceivedCuts(previous *Vector) Vector {
 				adopted.Merge(&candidates[index].Vector)
 			}
 		}
-		if !p.excludeSplitNets(previous, &adopted, &received) {
+		if !p.excludeSplitNetChanges(previous, &adopted, &received) {
 			for origin, candidates := range p.candidates {
 				p.candidates[origin] = slices.Delete(candidates, 0, chosen[origin])
 			}
@@ -204,8 +205,8 @@ func (p *Planner) paceTails(previous, adopted *Vector) {
 		p.tailCutsLeft--
 	}
 	for index := range p.shards {
-		for origin, net := range p.shards[index].stagedNets {
-			if floor := net.GetFloor(); previous[origin] < floor && floor <= adopted[origin] {
+		for origin, netChange := range p.shards[index].stagedNetChanges {
+			if floor := netChange.GetFloor(); previous[origin] < floor && floor <= adopted[origin] {
 				p.tailLimit, p.tailCutsLeft = max(p.tailLimit, floor), p.tailCutCount
 			}
 		}
@@ -243,11 +244,11 @@ func (p *Planner) limitVector(previous, adopted *Vector, limit Timestamp) {
 	}
 }
 
-// hasStagedNet reports whether a shard has a net change that previous does not cover.
-func (p *Planner) hasStagedNet(previous *Vector) bool {
+// hasStagedNetChange reports whether a shard has a net change that previous does not cover.
+func (p *Planner) hasStagedNetChange(previous *Vector) bool {
 	for index := range p.shards {
-		for origin, net := range p.shards[index].stagedNets {
-			if previous[origin] < net.GetFloor() {
+		for origin, netChange := range p.shards[index].stagedNetChanges {
+			if previous[origin] < netChange.GetFloor() {
 				return true
 			}
 		}
@@ -270,9 +271,9 @@ func addCandidate(candidates []Cut, newest *Cut) []Cut {
 	return append(candidates, *newest)
 }
 
-// excludeSplitNets lowers received to the start of each staged net change or summary that adopted covers only in part, and
+// excludeSplitNetChanges lowers received to the start of each staged net change or summary that adopted covers only in part, and
 // reports whether there was one.
-func (p *Planner) excludeSplitNets(previous, adopted, received *Vector) (isSplit bool) {
+func (p *Planner) excludeSplitNetChanges(previous, adopted, received *Vector) (isSplit bool) {
 	for origin := range p.candidates {
 		if origin != p.region && previous[origin] < adopted[origin] && adopted[origin] < p.summarized[origin] {
 			received[origin], isSplit = previous[origin], true
@@ -280,8 +281,8 @@ func (p *Planner) excludeSplitNets(previous, adopted, received *Vector) (isSplit
 	}
 	for index := range p.shards {
 		shard := &p.shards[index]
-		for origin, net := range shard.stagedNets {
-			if adopted[origin] >= net.GetFloor() {
+		for origin, netChange := range shard.stagedNetChanges {
+			if adopted[origin] >= netChange.GetFloor() {
 				continue
 			}
 			if start := max(previous[origin], Decode(shard.markers[origin]).Vector[origin]); adopted[origin] > start {

@@ -81,11 +81,11 @@ func TestPacedBacklogTakesSeveralCuts(t *testing.T) {
 	requirePlan(t, planner, next, 0, 3*step, 3*step+1)
 }
 
-// stageNet reports that shard 0 has a net change of origin 1 from timestamp 10 to 50, and a tail up to marker.
-func stageNet(planner *Planner, marker *wire.Cut, requestsDiscard bool) {
+// stageNetChange reports that shard 0 has a net change of origin 1 from timestamp 10 to 50, and a tail up to marker.
+func stageNetChange(planner *Planner, marker *wire.Cut, requestsDiscard bool) {
 	planner.Observe(&wire.ShardReport{
 		Shard: 0, Markers: []*wire.Cut{nil, newMarker(1, 0, 10, 0)}, RequestsDiscard: requestsDiscard,
-		StagedNets: []*wire.StagedNetReport{{Origin: 1, Floor: 50, Marker: marker}},
+		StagedNetChanges: []*wire.StagedNetChangeReport{{Origin: 1, Floor: 50, Marker: marker}},
 	})
 }
 
@@ -94,7 +94,7 @@ func TestCutNeverSplitsANetChange(t *testing.T) {
 	observeMarkers(planner, newMarker(1, 0, 10, 0), newMarker(1, 0, 0, 5))
 	previous := requirePlan(t, planner, Cut{}, 0, 10, 5)
 
-	stageNet(planner, newMarker(6, 0, 60, 5), false)
+	stageNetChange(planner, newMarker(6, 0, 60, 5), false)
 	observeMarkers(planner, nil, newMarker(2, 0, 30, 35))
 	planner.Observe(&wire.ShardReport{Shard: 1, Markers: []*wire.Cut{nil, newMarker(4, 0, 40, 5)}})
 	requirePlan(t, planner, previous, 0, 10, 5)
@@ -106,20 +106,20 @@ func TestCutNeverSplitsANetChange(t *testing.T) {
 func TestLateReportOfADiscardedNetChangeIsIgnored(t *testing.T) {
 	planner := newTestPlanner()
 	observeMarkers(planner, newMarker(1, 0, 10, 0), nil)
-	stageNet(planner, newMarker(6, 0, 60, 0), true)
+	stageNetChange(planner, newMarker(6, 0, 60, 0), true)
 	discarding, isDue := planner.PlanCut(Cut{}, false)
 	require.True(t, isDue)
-	require.EqualValues(t, 1, discarding.NetEpoch)
+	require.EqualValues(t, 1, discarding.NetChangeEpoch)
 
-	stageNet(planner, newMarker(7, 0, 70, 0), true)
+	stageNetChange(planner, newMarker(7, 0, 70, 0), true)
 	planner.Observe(&wire.ShardReport{Shard: 1, Markers: []*wire.Cut{nil, newMarker(7, 0, 70, 0)}})
-	require.EqualValues(t, 1, requirePlan(t, planner, discarding, 0, 10, 0).NetEpoch)
+	require.EqualValues(t, 1, requirePlan(t, planner, discarding, 0, 10, 0).NetChangeEpoch)
 }
 
 func TestLaggingDependencyDoesNotStarveANetChange(t *testing.T) {
 	const floor, dependencyLag = 2 * maxCandidates, 10
 	planner := newTestPlanner()
-	planner.Observe(&wire.ShardReport{StagedNets: []*wire.StagedNetReport{{Origin: 1, Floor: floor, Marker: newMarker(999, 0, 999, 999)}}})
+	planner.Observe(&wire.ShardReport{StagedNetChanges: []*wire.StagedNetChangeReport{{Origin: 1, Floor: floor, Marker: newMarker(999, 0, 999, 999)}}})
 	var next Cut
 	for number := uint64(dependencyLag + 1); number < floor+4*dependencyLag; number++ {
 		observeMarkers(planner, nil, newMarker(number, 0, 0, number-dependencyLag))
@@ -132,10 +132,10 @@ func TestLaggingDependencyDoesNotStarveANetChange(t *testing.T) {
 func TestLogKeepsTheNewestConsecutiveCuts(t *testing.T) {
 	var log, restored Log
 	for _, number := range []uint64{1, 1, 3, 2, 3, 4, 5, 6, 7, 8, 9, 10} {
-		require.NoError(t, log.Apply(wire.Marshal(Cut{Number: number, NetEpoch: number}.Encode(testRegionCount))))
+		require.NoError(t, log.Apply(wire.Marshal(Cut{Number: number, NetChangeEpoch: number}.Encode(testRegionCount))))
 	}
 	require.NoError(t, restored.RestoreState(log.EncodeState()))
-	require.Equal(t, Cut{Number: 10, NetEpoch: 10}, restored.GetLatest())
+	require.Equal(t, Cut{Number: 10, NetChangeEpoch: 10}, restored.GetLatest())
 	require.Len(t, restored.GetCutsAfter(0), RetainedCuts)
 	require.Len(t, restored.GetCutsAfter(8), 2)
 	require.Empty(t, restored.GetCutsAfter(10))
@@ -146,7 +146,7 @@ func TestTailOfANetChangeIsSpreadOverSeveralCuts(t *testing.T) {
 	const floor, second = 50, Timestamp(time.Second)
 	planner, marker := newTestPlanner(), newMarker(6, 0, floor+4*second, floor+2*second)
 	observeMarkers(planner, newMarker(1, 0, 10, 0), newMarker(1, 0, 0, floor+2*second))
-	stageNet(planner, marker, false)
+	stageNetChange(planner, marker, false)
 	planner.Observe(&wire.ShardReport{Shard: 1, Markers: []*wire.Cut{nil, marker}, Latest: marker.Components})
 	previous := requirePlan(t, planner, Cut{}, 0, floor, floor)
 	for step := Timestamp(1); step <= 4; step++ {

@@ -83,9 +83,9 @@ func TestMeasureFailover(t *testing.T) {
 		slowestRecovery = max(slowestRecovery, recovery)
 		t.Logf("%-5s %s: confirms again after %v; local payments on other shards: %s (before the fault: %s; in eu: %s)",
 			outage.action, outage.node, recovery.Round(time.Millisecond),
-			outage.describeBystanders(&c.confirmationLog, "us", outage.start),
-			outage.describeBystanders(&c.confirmationLog, "us", outage.start.Add(-2*failoverWindow)),
-			outage.describeBystanders(&c.confirmationLog, "eu", outage.start))
+			outage.describeUnaffectedPayments(&c.confirmationLog, "us", outage.start),
+			outage.describeUnaffectedPayments(&c.confirmationLog, "us", outage.start.Add(-2*failoverWindow)),
+			outage.describeUnaffectedPayments(&c.confirmationLog, "eu", outage.start))
 	}
 	require.LessOrEqual(t, slowestRecovery, failoverLimit)
 }
@@ -109,8 +109,8 @@ func (o *outage) measureRecovery(log *confirmationLog) (slowest time.Duration) {
 	return slowest
 }
 
-// describeBystanders summarises the local payments of region that touch no affected shard, in the window from start.
-func (o *outage) describeBystanders(log *confirmationLog, region string, start time.Time) string {
+// describeUnaffectedPayments summarises the local payments of region that touch no affected shard, in the window from start.
+func (o *outage) describeUnaffectedPayments(log *confirmationLog, region string, start time.Time) string {
 	var latencies []time.Duration
 	affectedShards := o.getAffectedShards()
 	for payment := range log.iterateConfirmations(region, start) {

@@ -129,7 +129,7 @@ func AppendReplicate(entry []byte, origin int, batch stream.Batch) []byte {
 // AppendCut appends the command to apply the region's next cut.
 func AppendCut(entry []byte, next *cut.Cut, regionCount int) []byte {
 	entry = binary.LittleEndian.AppendUint64(binary.AppendUvarint(append(entry, commandCut), next.Number), next.Clock)
-	entry = binary.AppendUvarint(entry, next.NetEpoch)
+	entry = binary.AppendUvarint(entry, next.NetChangeEpoch)
 	for _, component := range next.Vector[:regionCount] {
 		entry = binary.LittleEndian.AppendUint64(entry, component)
 	}
@@ -255,7 +255,7 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandEvidence:
 		return l.Index.ApplyEvidence(reader)
 	case commandCut:
-		next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64(), NetEpoch: reader.ReadUvarint(math.MaxUint64)}
+		next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64(), NetChangeEpoch: reader.ReadUvarint(math.MaxUint64)}
 		for origin := range l.options.RegionCount {
 			next.Vector[origin] = reader.ReadUint64()
 		}

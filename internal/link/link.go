@@ -83,7 +83,7 @@ func (t *Table) IsReceiving(region int) bool {
 // IsDirect reports whether messages pass in both directions between this region and another.
 func (t *Table) IsDirect(region int) bool {
 	status := t.peers[region].status
-	return t.IsReceiving(region) && (status == nil || HasRegion(status.HeardMask, t.turn.Region))
+	return t.IsReceiving(region) && (status == nil || HasRegion(status.ReceivingMask, t.turn.Region))
 }
 
 // FindRoute returns the next hop toward region. Without a route it returns region itself, and false.
@@ -197,7 +197,7 @@ func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.
 	message.Status = &wire.LinkStatus{Leader: uint32(t.turn.Node), Term: t.term, Sequence: t.sequence}
 	for other := range t.peers {
 		if t.IsReceiving(other) {
-			message.Status.HeardMask |= 1 << other
+			message.Status.ReceivingMask |= 1 << other
 		}
 		if t.IsDirect(other) && t.peers[other].status != nil {
 			message.Status.DirectMask |= 1 << other
@@ -233,13 +233,13 @@ func (t *Table) ReceiveStatus(region int, status *wire.LinkStatus) (Update, bool
 	if isOld || leader.Region() != region || t.turn.Cluster.GetNode(leader) == nil || len(status.Cursors) != len(t.peers) {
 		return Update{}, false
 	}
-	wasHeard, wasDirect := t.IsReceiving(region), t.IsDirect(region)
-	if !wasHeard || status.Term != previous.GetTerm() {
+	wasReceiving, wasDirect := t.IsReceiving(region), t.IsDirect(region)
+	if !wasReceiving || status.Term != previous.GetTerm() {
 		peer.detector.observeFirstStatus(t.turn.Now)
 	}
 	peer.status, peer.lastReceiveTime = status, t.turn.Now
 	isNewLink := status.Term != previous.GetTerm() || wasDirect != t.IsDirect(region)
-	if isNewLink || !wasHeard {
+	if isNewLink || !wasReceiving {
 		peer.nextStatusTime = 0
 	}
 	return Update{previous, isNewLink}, true

@@ -96,7 +96,7 @@ func (r *region) readShard(target *shard) {
 	if target.cut.number < read.chosen.number {
 		return
 	}
-	if !read.chosen.vector.covers(target.netFloors) && r.mutation != SnapshotAcrossNet {
+	if !read.chosen.vector.covers(target.netChangeFloors) && r.mutation != SnapshotAcrossNetChange {
 		r.snapshot = nil
 		r.counters["snapshots_restarted"]++
 		return

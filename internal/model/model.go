@@ -29,31 +29,31 @@ type Mutation string
 
 // The mutations of cuts, reads and IDs, then those of catch-up.
 const (
-	NoDependencyCheck     Mutation = "adopt a cut before its dependencies are received"
-	ReceiptByOneShard     Mutation = "adopt a cut that one shard has received"
-	NoCreditWait          Mutation = "close a timestamp before its credits are committed"
-	NoRelay               Mutation = "take a stream from its origin only"
-	NoClockCatchUp        Mutation = "do not raise slow clocks with a cut"
-	NoSnapshotWait        Mutation = "read a snapshot below the shard's newest posting"
-	NoSnapshotUndo        Mutation = "read a snapshot without undoing later postings"
-	NoBarrierWait         Mutation = "pass a barrier before a cut covers its answer"
-	NoForwarding          Mutation = "execute a retry that the local history lacks"
-	NoFloor               Mutation = "let a cut split a net change"
-	NoDiscard             Mutation = "never discard a staged net change"
-	NoEpochCheck          Mutation = "plan with a report of a discarded net change"
-	NoNetRelay            Mutation = "relay only the history"
-	NoOverlapSubtraction  Mutation = "stage a relayed net change without subtracting its overlap"
-	NetStagedPostings     Mutation = "net postings that the relay has not applied"
-	BackfillChangesShares Mutation = "apply a backfilled posting to the shares"
-	SnapshotAcrossNet     Mutation = "undo a snapshot across a net change"
-	LimitOneOrigin        Mutation = "limit the advance of only one of a cut's components"
+	NoDependencyCheck       Mutation = "adopt a cut before its dependencies are received"
+	ReceiptByOneShard       Mutation = "adopt a cut that one shard has received"
+	NoCreditWait            Mutation = "close a timestamp before its credits are committed"
+	NoRelay                 Mutation = "take a stream from its origin only"
+	NoClockCatchUp          Mutation = "do not raise slow clocks with a cut"
+	NoSnapshotWait          Mutation = "read a snapshot below the shard's newest posting"
+	NoSnapshotUndo          Mutation = "read a snapshot without undoing later postings"
+	NoBarrierWait           Mutation = "pass a barrier before a cut covers its answer"
+	NoForwarding            Mutation = "execute a retry that the local history lacks"
+	NoFloor                 Mutation = "let a cut split a net change"
+	NoDiscard               Mutation = "never discard a staged net change"
+	NoEpochCheck            Mutation = "plan with a report of a discarded net change"
+	NoNetChangeRelay        Mutation = "relay only the history"
+	NoOverlapSubtraction    Mutation = "stage a relayed net change without subtracting its overlap"
+	NetChangeStagedPostings Mutation = "net postings that the relay has not applied"
+	BackfillChangesShares   Mutation = "apply a backfilled posting to the shares"
+	SnapshotAcrossNetChange Mutation = "undo a snapshot across a net change"
+	LimitOneOrigin          Mutation = "limit the advance of only one of a cut's components"
 )
 
 // Mutations lists every Mutation.
 var Mutations = []Mutation{
 	NoDependencyCheck, ReceiptByOneShard, NoCreditWait, NoRelay, NoClockCatchUp, NoSnapshotWait, NoSnapshotUndo,
-	NoBarrierWait, NoForwarding, NoFloor, NoDiscard, NoEpochCheck, NoNetRelay, NoOverlapSubtraction, NetStagedPostings,
-	BackfillChangesShares, SnapshotAcrossNet, LimitOneOrigin,
+	NoBarrierWait, NoForwarding, NoFloor, NoDiscard, NoEpochCheck, NoNetChangeRelay, NoOverlapSubtraction, NetChangeStagedPostings,
+	BackfillChangesShares, SnapshotAcrossNetChange, LimitOneOrigin,
 }
 
 // vector holds one timestamp per origin.
@@ -182,7 +182,7 @@ func (w *world) runStep() {
 	case draw < 85:
 		target.receiveRecords(peer, origin, 1+w.random.IntN(8))
 	case draw < 91:
-		target.receiveNet(peer, origin)
+		target.receiveNetChange(peer, origin)
 	case draw < 92:
 		target.receiveBackfill(peer, origin, 1+w.random.IntN(4))
 	case draw < 95:
@@ -246,7 +246,7 @@ func (w *world) settleShard(target *shard, isolated, round int) {
 		for origin := range regionCount {
 			// Every stream has had time to flow, so a net change is needed only where the peer lacks the history.
 			if !target.receiveRecords(peer, origin, stepCount) && round > 0 {
-				target.receiveNet(peer, origin)
+				target.receiveNetChange(peer, origin)
 			}
 			// Balances must converge without history.
 			if isolated < 0 && round > settleRoundCount/2 {

@@ -29,11 +29,11 @@ type report struct {
 	shard, closed, clock, epoch int
 	latest                      vector
 	markers                     [regionCount]cut
-	nets                        [regionCount]netReport
+	netChanges                  [regionCount]netChangeReport
 }
 
-// netReport says that a shard can also apply any timestamp from floor to that of marker.
-type netReport struct {
+// netChangeReport says that a shard can also apply any timestamp from floor to that of marker.
+type netChangeReport struct {
 	floor  int
 	marker cut
 }
@@ -66,8 +66,8 @@ func (r *region) receiveReport(index int) {
 			known.markers[origin] = received.markers[origin]
 		}
 		isCurrent := received.epoch == r.getLatestCut().epoch || r.mutation == NoEpochCheck
-		if isCurrent && received.nets[origin].marker.number > known.nets[origin].marker.number {
-			known.nets[origin] = received.nets[origin]
+		if isCurrent && received.netChanges[origin].marker.number > known.netChanges[origin].marker.number {
+			known.netChanges[origin] = received.netChanges[origin]
 		}
 	}
 }
@@ -90,7 +90,7 @@ func (r *region) planCut(force bool, step int) {
 		force, next.epoch = true, next.epoch+1
 		r.planner.isDiscardRequested, r.planner.candidates = false, [regionCount][]cut{}
 		for index := range r.planner.shards {
-			r.planner.shards[index].nets = [regionCount]netReport{}
+			r.planner.shards[index].netChanges = [regionCount]netChangeReport{}
 		}
 	}
 	if force {
@@ -104,7 +104,7 @@ func (r *region) adoptCuts(previous vector) vector {
 	for origin := range regionCount {
 		var markers []cut
 		for _, known := range r.planner.shards {
-			markers = append(markers, slices.MaxFunc([]cut{known.markers[origin], known.nets[origin].marker}, compareCuts))
+			markers = append(markers, slices.MaxFunc([]cut{known.markers[origin], known.netChanges[origin].marker}, compareCuts))
 		}
 		newest := slices.MinFunc(markers, compareCuts)
 		if r.mutation == ReceiptByOneShard {
@@ -119,9 +119,9 @@ func (r *region) adoptCuts(previous vector) vector {
 	for {
 		adopted, isSplit := r.mergeCandidates(previous, received), false
 		for _, known := range r.planner.shards {
-			for origin, net := range known.nets {
+			for origin, change := range known.netChanges {
 				limit := max(previous[origin], known.markers[origin].vector[origin])
-				if adopted[origin] > limit && adopted[origin] < net.floor && r.mutation != NoFloor {
+				if adopted[origin] > limit && adopted[origin] < change.floor && r.mutation != NoFloor {
 					received[origin], isSplit = min(received[origin], limit), true
 				}
 			}
@@ -137,9 +137,9 @@ func (r *region) adoptCuts(previous vector) vector {
 func (r *region) limitVector(previous, adopted vector, step int) vector {
 	limit := slices.Min(slices.Delete(slices.Clone(previous[:]), r.index, r.index+1))
 	for _, known := range r.planner.shards {
-		for origin, net := range known.nets {
-			if net.floor <= adopted[origin] {
-				limit = max(limit, net.floor)
+		for origin, change := range known.netChanges {
+			if change.floor <= adopted[origin] {
+				limit = max(limit, change.floor)
 			}
 		}
 	}

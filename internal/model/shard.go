@@ -18,9 +18,9 @@ type shard struct {
 	credits  []*record
 	shares   shares
 	arrivals []*record
-	// netFloors holds, by origin, the floor of the last applied net change.
-	netFloors vector
-	barrier   *barrier
+	// netChangeFloors holds, by origin, the floor of the last applied net change.
+	netChangeFloors vector
+	barrier         *barrier
 }
 
 type originLog struct {
@@ -29,7 +29,7 @@ type originLog struct {
 	latest  int
 	marker  cut
 	applied []netChange
-	staged  *stagedNet
+	staged  *stagedNetChange
 }
 
 func (s *shard) nextTimestamp() int {
@@ -107,7 +107,7 @@ func (s *shard) applyCut() bool {
 			continue
 		}
 		if log.staged != nil && next.vector[origin] > log.marker.vector[origin] {
-			s.applyNet(origin)
+			s.applyNetChange(origin)
 		}
 		for offset, posting := range log.records {
 			if posting != nil && posting.marker == nil && !log.isNetted(offset) &&
@@ -157,7 +157,7 @@ func (s *shard) buildReport() report {
 		built.latest[origin] = log.staged.floor
 		for _, next := range log.staged.tail {
 			if built.latest[origin] = max(built.latest[origin], next.timestamp); next.marker != nil {
-				built.nets[origin] = netReport{floor: log.staged.floor, marker: *next.marker}
+				built.netChanges[origin] = netChangeReport{floor: log.staged.floor, marker: *next.marker}
 			}
 		}
 	}

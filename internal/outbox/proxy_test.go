@@ -249,7 +249,7 @@ func TestPartitionBehindAProxyCausesOneFallback(t *testing.T) {
 
 func TestCatchUpTrafficTakesTheDirectPath(t *testing.T) {
 	for name, batch := range map[string]*wire.StreamBatch{
-		"backfill": {IsBackfill: true}, "net change": {NetId: 1}, "large": {Records: make([]byte, maxProxiedSize)},
+		"backfill": {IsBackfill: true}, "net change": {NetChangeId: 1}, "large": {Records: make([]byte, maxProxiedSize)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, testRoundInterval)

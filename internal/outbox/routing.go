@@ -68,7 +68,7 @@ func (o *Outbox) needsDirectPath(lane *outboxLane) bool {
 	}
 	return !o.isRemote(lane.peer.node) || o.isOversized(lane) ||
 		slices.ContainsFunc(lane.envelope.RegionMessages, func(message *wire.RegionMessage) bool {
-			return slices.ContainsFunc(message.Batches, func(batch *wire.StreamBatch) bool { return batch.IsBackfill || batch.NetId != 0 })
+			return slices.ContainsFunc(message.Batches, func(batch *wire.StreamBatch) bool { return batch.IsBackfill || batch.NetChangeId != 0 })
 		})
 }
 

@@ -18,7 +18,7 @@ const (
 	// slowDiskTimeout is how long a leader's disk may trail both followers before it hands over. Meanwhile the
 	// followers commit without it, so a short lag costs less than a handover. A node stops serving after 1 s in one sync.
 	slowDiskTimeout = 600 * time.Millisecond
-	// preferredLeaderDelay is how long the preferred leader must have been fit to lead before it gets leadership back.
+	// preferredLeaderDelay is how long the preferred leader must have been eligible to lead before it gets leadership back.
 	preferredLeaderDelay = 2 * time.Second
 )
 
@@ -120,8 +120,8 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
 	return nil
 }
 
-// balanceLeadership hands leadership to the first fit replica of the placement if this one is unfit or departs, and
-// otherwise back to the preferred leader once that has been fit for a while, or to a spare node or a faster replica.
+// balanceLeadership hands leadership to the first eligible replica of the placement if this one is ineligible or departs, and
+// otherwise back to the preferred leader once that has been eligible for a while, or to a spare node or a faster replica.
 func (g *Group) balanceLeadership(caughtUp []uint64) {
 	state := &g.membership
 	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) {

@@ -16,8 +16,8 @@ type Plan struct {
 	// Next is the configuration to propose, or nil. Changes describes how it differs.
 	Next    *config.Cluster
 	Changes []string
-	// Obstacles says why replicas are not re-created.
-	Obstacles []string
+	// UnmetConditions says why replicas are not re-created.
+	UnmetConditions []string
 	// MissingCount is the number of target replicas on dead nodes, before Next.
 	MissingCount int
 }
@@ -65,14 +65,14 @@ func (p *planner) exemptZoneOutages() {
 	for index, node := range p.region.Nodes {
 		if silentCount := silentCounts[node.Zone]; silentCount > 1 && 2*silentCount > nodeCounts[node.Zone] {
 			p.nodes[index].unansweredCount = min(p.nodes[index].unansweredCount, silentPollCount)
-			p.addObstacle("most nodes of zone %s are down, so its replicas are not re-created", node.Zone)
+			p.addUnmetCondition("most nodes of zone %s are down, so its replicas are not re-created", node.Zone)
 		}
 	}
 }
 
-func (p *planner) addObstacle(format string, arguments ...any) {
-	if obstacle := fmt.Sprintf(format, arguments...); !slices.Contains(p.plan.Obstacles, obstacle) {
-		p.plan.Obstacles = append(p.plan.Obstacles, obstacle)
+func (p *planner) addUnmetCondition(format string, arguments ...any) {
+	if unmetCondition := fmt.Sprintf(format, arguments...); !slices.Contains(p.plan.UnmetConditions, unmetCondition) {
+		p.plan.UnmetConditions = append(p.plan.UnmetConditions, unmetCondition)
 	}
 }
 
@@ -135,7 +135,7 @@ func (p *planner) replaceReplica(group int, dead config.Replica) {
 	members := p.region.Groups[group].ListMembers()
 	leaderIndex := slices.IndexFunc(members, func(member config.Replica) bool { return p.getState(member).findReplica(group).GetIsLeader() })
 	if leaderIndex < 0 {
-		p.addObstacle("%s is dead, and %s cannot be re-created: it has no leader", dead.Node, p.cluster.GetGroupName(group))
+		p.addUnmetCondition("%s is dead, and %s cannot be re-created: it has no leader", dead.Node, p.cluster.GetGroupName(group))
 		return
 	}
 	target := p.selectTarget(group, dead, p.getState(members[leaderIndex]).findReplica(group))
@@ -189,7 +189,7 @@ func (p *planner) computeLoads() []nodeLoad {
 	return loads
 }
 
-// selectTarget returns the least loaded node that has room for a copy of source, or "". It records an obstacle unless a
+// selectTarget returns the least loaded node that has room for a copy of source, or "". It records an unmet condition unless a
 // node may have room once its current copy has ended.
 func (p *planner) selectTarget(group int, dead config.Replica, source *wire.ReplicaReport) string {
 	loads, bestIndex, hasCandidate, mustWait := p.computeLoads(), -1, false, false
@@ -212,9 +212,10 @@ func (p *planner) selectTarget(group int, dead config.Replica, source *wire.Repl
 	case bestIndex >= 0:
 		return p.region.Nodes[bestIndex].Name
 	case !hasCandidate:
-		p.addObstacle("%s is dead, and its replicas cannot be re-created: no active node runs in a zone that their groups lack", dead.Node)
+		p.addUnmetCondition("%s is dead, and its replicas cannot be re-created: no active node runs in a zone that their groups lack", dead.Node)
 	case !mustWait:
-		p.addObstacle("%s is dead, and %s cannot be re-created: no eligible node has enough memory and disk", dead.Node, p.cluster.GetGroupName(group))
+		p.addUnmetCondition("%s is dead, and %s cannot be re-created: no eligible node has enough memory and disk",
+			dead.Node, p.cluster.GetGroupName(group))
 	}
 	return ""
 }

@@ -23,8 +23,8 @@ type testRegion struct {
 	// conditions maps a node's name to "up", "down", "low-memory" or "low-disk".
 	conditions map[string]string
 	// voters is indexed by group.
-	voters    [][]config.Replica
-	obstacles []string
+	voters          [][]config.Replica
+	unmetConditions []string
 }
 
 // The commands are:
@@ -119,12 +119,12 @@ func (r *testRegion) runTick(t *testing.T, output *strings.Builder) {
 	if plan == nil {
 		return
 	}
-	for _, line := range slices.Concat(plan.Changes, plan.Obstacles) {
-		if !slices.Contains(r.obstacles, line) {
+	for _, line := range slices.Concat(plan.Changes, plan.UnmetConditions) {
+		if !slices.Contains(r.unmetConditions, line) {
 			fmt.Fprintf(output, "%v: %s\n", r.now, line)
 		}
 	}
-	if r.obstacles = plan.Obstacles; plan.Next != nil {
+	if r.unmetConditions = plan.UnmetConditions; plan.Next != nil {
 		require.NoError(t, plan.Next.Validate())
 		_, err := r.cluster.CheckRequest(plan.Next, 0)
 		require.NoError(t, err)

@@ -25,9 +25,9 @@ const (
 )
 
 const (
-	// slowSyncTimeout is the duration of a sync after which the node declines leadership for unfitPeriod.
-	slowSyncTimeout = 150 * time.Millisecond
-	unfitPeriod     = 3 * time.Second
+	// slowSyncTimeout is the duration of a sync after which the node declines leadership for leaderIneligibilityPeriod.
+	slowSyncTimeout           = 150 * time.Millisecond
+	leaderIneligibilityPeriod = 3 * time.Second
 	// stalledSyncTimeout is the duration of a sync after which the node ignores its peers until the sync ends.
 	stalledSyncTimeout = time.Second
 	// witnessStoreInterval bounds how long changed witness records wait for another record to share a sync with.
@@ -44,10 +44,10 @@ type disk struct {
 	// hasUnflushed means that records were appended since the last sync started.
 	hasUnflushed bool
 	// syncStartTime is when the sync after syncSequence was first seen running.
-	syncStartTime time.Duration
-	syncSequence  uint64
-	unfitUntil    time.Duration
-	stalled       bool
+	syncStartTime         time.Duration
+	syncSequence          uint64
+	leaderIneligibleUntil time.Duration
+	stalled               bool
 }
 
 func newNodeRecord(cluster *config.Cluster, node config.NodeID) *wire.NodeRecord {
@@ -144,7 +144,7 @@ func (d *disk) flush(now time.Duration) {
 		d.syncSequence, d.syncStartTime = sequence, now
 	}
 	if now-d.syncStartTime > slowSyncTimeout {
-		d.unfitUntil = now + unfitPeriod
+		d.leaderIneligibleUntil = now + leaderIneligibilityPeriod
 	}
 	d.stalled = now-d.syncStartTime > stalledSyncTimeout
 }

@@ -36,8 +36,8 @@ func (h *Host) tickRecreation() {
 		return
 	}
 	state.missingCount = plan.MissingCount
-	for _, obstacle := range plan.Obstacles {
-		h.RaiseAlarm(obstacle)
+	for _, unmetCondition := range plan.UnmetConditions {
+		h.RaiseAlarm(unmetCondition)
 	}
 	if plan.Next != nil {
 		h.Logger.Warn("re-creating replicas", "changes", plan.Changes)

@@ -182,7 +182,7 @@ func (r *Replicator) followMissingHistory(origin int) {
 // AddCatchUpStatus merges this shard's progress with origin into a node's status.
 func (r *Replicator) AddCatchUpStatus(origin int, wallTime int64, status *pb.PeerRegionStatus) {
 	incoming, missing := &r.incoming[origin], r.ledger.History.GetMissingHistory(origin)
-	status.BalanceSecondsLeft = max(status.BalanceSecondsLeft, incoming.net.estimateSecondsLeft(r.turn.Now))
+	status.BalanceSecondsLeft = max(status.BalanceSecondsLeft, incoming.netChange.estimateSecondsLeft(r.turn.Now))
 	if missing.Size == 0 {
 		return
 	}

@@ -40,7 +40,7 @@ func newSenderFixture(t *testing.T, streamSize uint64) *senderFixture {
 func (f *senderFixture) receiveStatus(peer int, status *wire.LinkStatus) {
 	f.sequence++
 	status.Leader, status.Term, status.Sequence = uint32(config.NewNodeID(peer, 0)), 1, f.sequence
-	status.HeardMask, status.Cursors = 1, []*wire.Cursor{{}, {}, {}}
+	status.ReceivingMask, status.Cursors = 1, []*wire.Cursor{{}, {}, {}}
 	update, isNew := f.links.ReceiveStatus(peer, status)
 	require.True(f.t, isNew)
 	f.ReceiveStatus(peer, update)
@@ -156,31 +156,31 @@ func TestDroppedNetChangeIsReportedAsAGap(t *testing.T) {
 	const origin, relay = 1, 2
 	f := newSenderFixture(t, 0)
 	f.incoming[origin].source = relay
-	net := newNetHeader(stream.Cursor{})
-	f.ReceiveBatch(origin, &wire.StreamBatch{Origin: origin, NetId: 9, Pass: 1, Records: net.Records})
+	netChange := newNetChangeHeader(stream.Cursor{})
+	f.ReceiveBatch(origin, &wire.StreamBatch{Origin: origin, NetChangeId: 9, Pass: 1, Records: netChange.Records})
 
 	status := new(wire.LinkStatus)
 	f.FillStatus(origin, status)
 	require.EqualValues(t, 1<<origin, status.SubscriptionMask)
-	require.Equal(t, []*wire.StreamBatch{{Origin: origin, NetId: 9, Pass: 1}}, status.Gaps)
+	require.Equal(t, []*wire.StreamBatch{{Origin: origin, NetChangeId: 9, Pass: 1}}, status.Gaps)
 }
 
 func TestGapInANetChangeRewindsItsTailOnce(t *testing.T) {
-	outgoing := outgoingStream{net: outgoingNet{encoder: new(netchange.Encoder)}}
-	outgoing.net.encoder.ID = 9
+	outgoing := outgoingStream{netChange: outgoingNetChange{encoder: new(netchange.Encoder)}}
+	outgoing.netChange.encoder.ID = 9
 	for range 2 {
-		outgoing.reportGap(&wire.StreamBatch{NetId: 9, Pass: 1})
-		require.EqualValues(t, 2, outgoing.net.sender.GetPass())
-		require.EqualValues(t, 2, outgoing.net.tail.GetPass())
+		outgoing.reportGap(&wire.StreamBatch{NetChangeId: 9, Pass: 1})
+		require.EqualValues(t, 2, outgoing.netChange.sender.GetPass())
+		require.EqualValues(t, 2, outgoing.netChange.tail.GetPass())
 	}
 }
 
 func TestBacklogOfOnlyMarkersIsSentPlain(t *testing.T) {
 	const peer, origin = 1, 0
 	r := newTestLeader(t)
-	r.turn.Tuning.NetThreshold, r.turn.Tuning.NetAge = 64, 0
-	for number := uint64(1); r.ledger.History.GetNetChangeLimit(origin) < r.turn.Tuning.NetThreshold; number++ {
+	r.turn.Tuning.NetChangeThreshold, r.turn.Tuning.NetChangeAge = 64, 0
+	for number := uint64(1); r.ledger.History.GetNetChangeLimit(origin) < r.turn.Tuning.NetChangeThreshold; number++ {
 		require.NoError(t, r.ledger.Apply(ledger.AppendCut(nil, &cut.Cut{Number: number, Vector: cut.Vector{origin: number}}, 2)))
 	}
-	require.False(t, r.needsNet(peer, origin))
+	require.False(t, r.needsNetChange(peer, origin))
 }

@@ -39,8 +39,8 @@ type Replicator struct {
 	// flows is indexed by peer.
 	flows []linkFlow
 	// lastOrigin is the origin whose net change or backfill was last proposed.
-	lastOrigin      int
-	appliedNetCount int
+	lastOrigin            int
+	appliedNetChangeCount int
 	// hasApplied means that an entry has been applied since the last tick.
 	hasApplied bool
 	// markerTimestamp is the clock at the end of this region's last net change. The receiver can adopt that only with a
@@ -62,15 +62,15 @@ type linkFlow struct {
 
 func (f *linkFlow) recordGap(batch *wire.StreamBatch) {
 	f.gaps = slices.DeleteFunc(f.gaps, func(gap *wire.StreamBatch) bool {
-		return gap.Origin == batch.Origin && gap.IsBackfill == batch.IsBackfill && gap.NetId == batch.NetId
+		return gap.Origin == batch.Origin && gap.IsBackfill == batch.IsBackfill && gap.NetChangeId == batch.NetChangeId
 	})
-	f.gaps = append(f.gaps, &wire.StreamBatch{Origin: batch.Origin, IsBackfill: batch.IsBackfill, NetId: batch.NetId, Pass: batch.Pass})
+	f.gaps = append(f.gaps, &wire.StreamBatch{Origin: batch.Origin, IsBackfill: batch.IsBackfill, NetChangeId: batch.NetChangeId, Pass: batch.Pass})
 }
 
 type incomingStream struct {
 	// source is the region that this leader subscribes to.
 	source int
-	// silentTime is when the origin was last not heard, and directTime when the link to it last worked.
+	// silentTime is when no message was last arriving from the origin, and directTime when the link to it last worked.
 	silentTime, directTime time.Duration
 	// proposed is the cursor after all proposed batches, and acknowledged the last offset reported to source.
 	proposed     stream.Cursor
@@ -79,7 +79,7 @@ type incomingStream struct {
 	// committed is the offset of the ledger's receive cursor, and jumpTime when a net change last moved it.
 	committed uint64
 	jumpTime  time.Duration
-	net       *incomingNet
+	netChange *incomingNetChange
 	backfill  incomingBackfill
 }
 
@@ -88,9 +88,9 @@ type outgoingStream struct {
 	backfill backfillAssignment
 	// isFlowing means that the peer has been sent plain records since it subscribed.
 	isFlowing bool
-	net       outgoingNet
-	// notedOffset is the peer's offset that this leader last proposed to store.
-	notedOffset uint64
+	netChange outgoingNetChange
+	// recordedOffset is the peer's offset that this leader last proposed to store.
+	recordedOffset uint64
 }
 
 // New returns the Replicator of one term of the shard that sums belongs to.
@@ -99,12 +99,12 @@ func New(sums *ReadySums, backfill *BackfillSender, group FollowerLister, links 
 	r := &Replicator{
 		turn: sums.turn, shard: sums.ledger.GetShard(), ledger: sums.ledger, sums: sums, links: links, proposer: proposer,
 		backfill: backfill, group: group, incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
-		flows: make([]linkFlow, regionCount), appliedNetCount: sums.ledger.History.CountAppliedNetChanges(),
+		flows: make([]linkFlow, regionCount), appliedNetChangeCount: sums.ledger.History.CountAppliedNetChanges(),
 	}
 	for region := range regionCount {
 		cursor := sums.ledger.History.GetReceiveCursor(region)
 		r.incoming[region] = incomingStream{source: region, proposed: cursor, committed: cursor.Offset, jumpTime: sums.turn.Now}
-		r.incoming[region].net = r.resumeNet(region)
+		r.incoming[region].netChange = r.resumeNetChange(region)
 		r.outgoing[region] = make([]outgoingStream, regionCount)
 	}
 	return r
@@ -180,8 +180,8 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 	for origin := range r.incoming {
 		incoming := &r.incoming[origin]
 		status.Cursors = append(status.Cursors, r.ledger.History.GetStreamEnd(origin).Encode())
-		if encoder := r.outgoing[peer][origin].net.encoder; encoder != nil && r.isSubscribed(peer, origin) {
-			status.OutgoingNetIds = append(status.OutgoingNetIds, encoder.ID)
+		if encoder := r.outgoing[peer][origin].netChange.encoder; encoder != nil && r.isSubscribed(peer, origin) {
+			status.OutgoingNetChangeIds = append(status.OutgoingNetChangeIds, encoder.ID)
 		}
 		if origin == r.turn.Region {
 			continue
@@ -201,7 +201,7 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 func (r *Replicator) getCatchUpStatus(peer, origin int) *wire.CatchUpStatus {
 	incoming, missing := &r.incoming[origin], r.ledger.History.GetMissingHistory(origin)
 	_, isStaged := r.ledger.History.GetStagedNetChange(origin)
-	if !isStaged && missing.Size == 0 && incoming.net == nil {
+	if !isStaged && missing.Size == 0 && incoming.netChange == nil {
 		return nil
 	}
 	status := &wire.CatchUpStatus{Origin: uint32(origin)}
@@ -212,8 +212,8 @@ func (r *Replicator) getCatchUpStatus(peer, origin int) *wire.CatchUpStatus {
 		status.MissingStart, status.MissingEnd = missing.Start.Encode(), missing.End.Encode()
 		status.SubscribesBackfill = r.chooseBackfillSource(origin, missing.Start.Offset) == peer
 	}
-	if net := incoming.net; net != nil && net.source == peer {
-		status.NetId, status.NetCursor = net.id, net.received.GetEnd().Encode()
+	if netChange := incoming.netChange; netChange != nil && netChange.source == peer {
+		status.NetChangeId, status.NetChangeCursor = netChange.id, netChange.received.GetEnd().Encode()
 	}
 	return status
 }
@@ -234,11 +234,11 @@ func (r *Replicator) ReceiveStatus(peer int, update link.Update) {
 		outgoing := &r.outgoing[peer][origin]
 		isDiscarded := r.getPeerCursor(peer, origin).Offset < outgoing.live.GetAcknowledged()
 		if update.IsNewLink || isDiscarded || !link.HasRegion(update.Previous.GetSubscriptionMask(), origin) {
-			outgoing.live, outgoing.net.sender, outgoing.net.tail = stream.Sender{}, stream.Sender{}, stream.Sender{}
+			outgoing.live, outgoing.netChange.sender, outgoing.netChange.tail = stream.Sender{}, stream.Sender{}, stream.Sender{}
 			outgoing.isFlowing = false
 		}
 		if origin != r.turn.Region && !link.HasRegion(status.SubscriptionMask, origin) {
-			outgoing.net = outgoingNet{}
+			outgoing.netChange = outgoingNetChange{}
 		}
 		if update.IsNewLink {
 			outgoing.backfill = backfillAssignment{}
@@ -253,12 +253,12 @@ func (o *outgoingStream) reportGap(gap *wire.StreamBatch) {
 	switch {
 	case gap.IsBackfill:
 		o.backfill.gapPass = gap.Pass
-	case gap.NetId == 0:
+	case gap.NetChangeId == 0:
 		o.live.ReportGap(gap.Pass)
-	case o.net.encoder != nil && o.net.encoder.ID == gap.NetId && gap.Pass == o.net.sender.GetPass():
+	case o.netChange.encoder != nil && o.netChange.encoder.ID == gap.NetChangeId && gap.Pass == o.netChange.sender.GetPass():
 		// The peer keeps no tail of an incomplete net change.
-		o.net.sender.Rewind()
-		o.net.tail.Rewind()
+		o.netChange.sender.Rewind()
+		o.netChange.tail.Rewind()
 	}
 }
 
@@ -275,7 +275,7 @@ func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
 		if (relayedOnly && origin == r.turn.Region) || !r.isSubscribed(peer, origin) {
 			continue
 		}
-		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNet(peer, origin) {
+		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNetChange(peer, origin) {
 			span := r.ledger.History.GetSpan(origin, cursor.Offset)
 			r.handleStreamError(peer, origin, r.sendRecords(peer, &outgoing.live, &span, cursor, replicationLimits,
 				batchTemplate{origin: origin}))
@@ -285,8 +285,8 @@ func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
 
 // batchTemplate holds the fields that the batches of one sender have in common.
 type batchTemplate struct {
-	origin int
-	netID  uint64
+	origin      int
+	netChangeID uint64
 }
 
 // sendRecords sends the batches of source that are due to a peer whose newest status has cursor.
@@ -308,7 +308,7 @@ func (r *Replicator) sendRecords(
 			return err
 		}
 		message := newBatchMessage(r.turn, r.shard, peer, template.origin, sender, batch)
-		message.Batches[0].NetId = template.netID
+		message.Batches[0].NetChangeId = template.netChangeID
 		r.links.SendDirect(peer, message, true)
 	}
 }
@@ -348,12 +348,12 @@ func (r *Replicator) ReceiveBatch(peer int, encoded *wire.StreamBatch) {
 	}
 	var err error
 	switch batch := (stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records}); {
-	case encoded.NetId != 0:
-		err = r.receiveNetBatch(peer, origin, encoded, batch)
+	case encoded.NetChangeId != 0:
+		err = r.receiveNetChangeBatch(peer, origin, encoded, batch)
 	case encoded.IsBackfill:
 		r.flows[peer].delay.ObserveBatch(time.Duration(encoded.SendTimeMs)*time.Millisecond, r.turn.Now)
 		err = r.receiveBackfillBatch(peer, origin, batch)
-	case !r.incoming[origin].net.holdTail(batch):
+	case !r.incoming[origin].netChange.holdTail(batch):
 		err = r.receiveLiveBatch(origin, batch)
 	case r.hasGapBeforeHeldTail(origin):
 		err = stream.ErrGap
@@ -394,17 +394,17 @@ func (r *Replicator) ObserveApplied() {
 		}
 		r.sendBatchesTo(origin, true)
 	}
-	if count := r.ledger.History.CountAppliedNetChanges(); count != r.appliedNetCount {
-		r.turn.Counters["nets_applied"] += uint64(count - r.appliedNetCount)
-		r.turn.Logger.Info("net changes applied", "shard", r.shard, "count", count-r.appliedNetCount)
-		r.appliedNetCount = count
+	if count := r.ledger.History.CountAppliedNetChanges(); count != r.appliedNetChangeCount {
+		r.turn.Counters["nets_applied"] += uint64(count - r.appliedNetChangeCount)
+		r.turn.Logger.Info("net changes applied", "shard", r.shard, "count", count-r.appliedNetChangeCount)
+		r.appliedNetChangeCount = count
 	}
 }
 
-func (r *Replicator) logNetPhase(phase string, peer, origin int, net *netchange.NetChange) {
+func (r *Replicator) logNetChangePhase(phase string, peer, origin int, netChange *netchange.NetChange) {
 	regions := r.turn.Cluster.Regions
 	r.turn.Logger.Info("net change", "phase", phase, "shard", r.shard, "peer", regions[peer].Name, "origin", regions[origin].Name,
-		"bytes", len(net.Records))
+		"bytes", len(netChange.Records))
 }
 
 // TickResult is what a Tick asks of the shard's leader.
@@ -425,18 +425,18 @@ func (r *Replicator) Tick() TickResult {
 		}
 	}
 	result := TickResult{IsTransferring: r.IsCatchingUp()}
-	isSending, hasMore := r.continueNets()
+	isSending, hasMore := r.continueNetChanges()
 	if result.IsTransferring = isSending || result.IsTransferring; hasMore {
 		r.turn.Recovery.OfferStep(func() bool {
-			_, hasMore := r.continueNets()
+			_, hasMore := r.continueNetChanges()
 			return hasMore
 		})
 	}
 	result.NeedsReport, r.needsReport = r.needsReport, false
-	hasNet := slices.ContainsFunc(r.incoming, func(incoming incomingStream) bool { return incoming.net != nil })
-	if hasNet && (r.proposer.HasRoom() || (r.hasApplied && !r.proposer.HasLongQueue())) {
+	hasNetChange := slices.ContainsFunc(r.incoming, func(incoming incomingStream) bool { return incoming.netChange != nil })
+	if hasNetChange && (r.proposer.HasRoom() || (r.hasApplied && !r.proposer.HasLongQueue())) {
 		r.hasApplied = false
-		r.turn.Recovery.OfferStep(r.stageNets)
+		r.turn.Recovery.OfferStep(r.stageNetChanges)
 	}
 	if r.canProposeBackfill() {
 		r.turn.Backfill.OfferStep(r.proposeBackfillStep)

@@ -171,7 +171,7 @@ func (p *Point) decodeMetadata(options ledger.Options, metadata []byte) error {
 	state.CreditStreams, state.ExpiryClock = nil, nil
 	state.Cut = trimToMarker(state.Cut)
 	for index, origin := range state.Origins {
-		origin.StagedNet, origin.Marker = nil, trimToMarker(origin.Marker)
+		origin.StagedNetChange, origin.Marker = nil, trimToMarker(origin.Marker)
 		for _, netted := range origin.NettedRanges {
 			p.origins[index].AddRange(history.NettedRange{Start: stream.DecodeCursor(netted.Start), End: stream.DecodeCursor(netted.End)})
 		}

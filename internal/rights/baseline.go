@@ -41,7 +41,7 @@ func (p *staticPolicy) SplitOpening(_ money.Currency, balance int64, regions pos
 func (p *staticPolicy) GetCreditRate(postings.AccountKey) float64 { return 0 }
 
 func (p *staticPolicy) PlanBorrow(_ postings.AccountKey, view *View, shortfall int64) Amounts {
-	return p.borrowFromRichest(view, shortfall, p.surplusDivisor)
+	return p.borrowFromLargestShare(view, shortfall, p.surplusDivisor)
 }
 
 // homePolicy returns every credit that arrives elsewhere to the account's home.
@@ -83,7 +83,7 @@ func (p *thresholdPolicy) ObserveActivity(activity ledger.Activity) {
 func (p *thresholdPolicy) Rebalance(now time.Duration) {
 	p.refills.visitDue(now, func(account postings.AccountKey, _ int) {
 		view := p.Shard.GetView(account)
-		if donor := p.findRichestPeer(&view, new(Amounts)); donor >= 0 && view.Shares[donor] > view.Shares[p.Region] {
+		if donor := p.findPeerWithLargestShare(&view, new(Amounts)); donor >= 0 && view.Shares[donor] > view.Shares[p.Region] {
 			p.Shard.Prefetch(account, donor, view.Shares[donor]/2)
 		}
 	})

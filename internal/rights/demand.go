@@ -110,9 +110,9 @@ func (p *demandPolicy) SplitOpening(currency money.Currency, balance int64, regi
 
 func (p *demandPolicy) PlanBorrow(account postings.AccountKey, view *View, shortfall int64) Amounts {
 	if p.busy.find(account) != nil && p.mayKeepRights(account) {
-		return p.borrowFromRichest(view, shortfall, busySurplusDivisor)
+		return p.borrowFromLargestShare(view, shortfall, busySurplusDivisor)
 	}
-	return p.borrowFromRichest(view, shortfall, 0)
+	return p.borrowFromLargestShare(view, shortfall, 0)
 }
 
 func (p *demandPolicy) GetCreditRate(account postings.AccountKey) float64 {

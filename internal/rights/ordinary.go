@@ -196,13 +196,13 @@ func (f *forecast) findBestSplit(balance float64) (best vector) {
 	lowestRate := math.Inf(1)
 	var bestReserve, bestVisited float64
 	for _, reserveFraction := range reserveCandidates {
-		reserve, rest := balance*reserveFraction/max(reserveCount, 1), balance*(1-reserveFraction)
+		reserve, remainder := balance*reserveFraction/max(reserveCount, 1), balance*(1-reserveFraction)
 		reserveRate := reserveProbability * f.amounts.getExceedance(reserve)
 		for _, visitedFraction := range visitedCandidates {
-			rate := reserveRate + visitedProbability*f.amounts.getExceedance(rest*visitedFraction) +
-				f.probabilities[f.home]*f.amounts.getExceedance(rest*(1-visitedFraction))
+			rate := reserveRate + visitedProbability*f.amounts.getExceedance(remainder*visitedFraction) +
+				f.probabilities[f.home]*f.amounts.getExceedance(remainder*(1-visitedFraction))
 			if rate < lowestRate {
-				lowestRate, bestReserve, bestVisited = rate, reserve, rest*visitedFraction
+				lowestRate, bestReserve, bestVisited = rate, reserve, remainder*visitedFraction
 			}
 		}
 	}

@@ -97,8 +97,8 @@ func New(name config.RightsPolicy, options Options) Policy {
 	}
 }
 
-// findRichestPeer returns the other region with the largest positive share and no request yet, or -1.
-func (o *Options) findRichestPeer(view *View, requests *Amounts) int {
+// findPeerWithLargestShare returns the other region with the largest positive share and no request yet, or -1.
+func (o *Options) findPeerWithLargestShare(view *View, requests *Amounts) int {
 	richest := -1
 	for region, share := range view.Shares[:o.RegionCount] {
 		if region != o.Region && share > 0 && requests[region] == 0 && (richest < 0 || share > view.Shares[richest]) {
@@ -108,11 +108,11 @@ func (o *Options) findRichestPeer(view *View, requests *Amounts) int {
 	return richest
 }
 
-// borrowFromRichest asks the richest regions first. If surplusDivisor is positive, it also asks for that fraction of
+// borrowFromLargestShare asks the richest regions first. If surplusDivisor is positive, it also asks for that fraction of
 // what the last donor would have left.
-func (o *Options) borrowFromRichest(view *View, shortfall, surplusDivisor int64) (requests Amounts) {
+func (o *Options) borrowFromLargestShare(view *View, shortfall, surplusDivisor int64) (requests Amounts) {
 	for shortfall > 0 {
-		donor := o.findRichestPeer(view, &requests)
+		donor := o.findPeerWithLargestShare(view, &requests)
 		if donor < 0 {
 			break
 		}

@@ -49,8 +49,8 @@ func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
 		var oldest *pb.Payment
 		var oldestShard int
 		for shard, response := range responses {
-			if rest := response.Feed.GetPayments()[takenCounts[shard]:]; len(rest) > 0 && (oldest == nil || isOlder(rest[0], oldest)) {
-				oldest, oldestShard = rest[0], shard
+			if remainder := response.Feed.GetPayments()[takenCounts[shard]:]; len(remainder) > 0 && (oldest == nil || isOlder(remainder[0], oldest)) {
+				oldest, oldestShard = remainder[0], shard
 			}
 		}
 		if oldest == nil {

@@ -37,7 +37,7 @@ type cutTracker struct {
 	// isDirty means that the next report may differ from the last.
 	isDirty    bool
 	reportTime time.Duration
-	// dirtyReportCount is the number of reports with news since the last cut was applied.
+	// dirtyReportCount is the number of reports sent for isDirty since the last cut was applied.
 	dirtyReportCount int
 	waiters          []cutWaiter
 	expiryTime       time.Duration

@@ -150,7 +150,7 @@ func (s *Replica) Tick() {
 	}
 	s.sums.Tick()
 	s.group.ObserveTickWait(s.turn.TickWait)
-	s.group.SetStallExpected(s.sums.IsBusyWithNets())
+	s.group.SetStallExpected(s.sums.IsBusyWithNetChanges())
 	s.group.SetWarmingUp(s.sums.IsRebuilding() || s.services.Directory.IsFilling())
 	if s.leader != nil {
 		s.leader.handleTick()

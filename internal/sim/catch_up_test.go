@@ -24,8 +24,8 @@ func startCatchUpRun(t *testing.T) *scriptedRun {
 	require.NoError(t, err)
 	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 1000, Rate: 300}, func(s *scenario) {
 		s.cluster = newCluster(s.topology.Regions, 2, func() int { return 3 })
-		s.tuning.NetThreshold = 2 << 10
-		s.tuning.NetAge = time.Nanosecond
+		s.tuning.NetChangeThreshold = 2 << 10
+		s.tuning.NetChangeAge = time.Nanosecond
 	})
 	r.runLoad(time.Second)
 	return r
@@ -164,7 +164,7 @@ func TestIncompleteHistoryNeverLooksComplete(t *testing.T) {
 	netted, accountID := r.samples[len(r.samples)-1], r.traffic.getAccountID(0)
 	r.runLoad(testPartitionDuration)
 	r.unblockLinks()
-	countAppliedNets := func() (count uint64) {
+	countAppliedNetChanges := func() (count uint64) {
 		for _, target := range r.nodes {
 			if target.id.Region() == regionAP {
 				count += target.process.host.GetCounters()["nets_applied"]
@@ -172,7 +172,7 @@ func TestIncompleteHistoryNeverLooksComplete(t *testing.T) {
 		}
 		return count
 	}
-	for healTime, initialCount := r.now, countAppliedNets(); countAppliedNets() == initialCount; r.runFor(catchUpPollInterval) {
+	for healTime, initialCount := r.now, countAppliedNetChanges(); countAppliedNetChanges() == initialCount; r.runFor(catchUpPollInterval) {
 		require.Less(t, r.now-healTime, catchUpPollTimeout)
 	}
 	r.isolateRegion(regionAP)
@@ -241,7 +241,7 @@ func TestNewLeaderHasTheNetChangeReadyAndResumesATransfer(t *testing.T) {
 	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 20_000, Rate: 2000}, func(s *scenario) {
 		useOneShard(s)
 		// Staging a net change then takes longer than the 20 ms until the crash.
-		s.tuning.NetThreshold, s.tuning.NetBatchSize = 2<<10, 256
+		s.tuning.NetChangeThreshold, s.tuning.NetChangeBatchSize = 2<<10, 256
 	})
 	r.isolateRegion(regionAP)
 	r.runLoad(2 * testPartitionDuration)
@@ -294,7 +294,7 @@ func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
 	}
 }
 
-// NetBatchSize is so small that summing the backlog again takes several seconds.
+// NetChangeBatchSize is so small that summing the backlog again takes several seconds.
 func TestRestartedPreferredLeaderLeadsOnceItHasItsSums(t *testing.T) {
 	for name, test := range map[string]struct {
 		damageFile func(disk *memfs.FS, name string)
@@ -309,7 +309,7 @@ func TestRestartedPreferredLeaderLeadsOnceItHasItsSums(t *testing.T) {
 			require.NoError(t, err)
 			r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 100, Rate: 500}, func(s *scenario) {
 				useOneShard(s)
-				s.tuning.NetThreshold, s.tuning.NetBatchSize = 2<<10, 32
+				s.tuning.NetChangeThreshold, s.tuning.NetChangeBatchSize = 2<<10, 32
 			})
 			r.runLoad(2 * time.Second)
 			r.isolateRegion(regionAP)

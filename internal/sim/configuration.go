@@ -147,11 +147,11 @@ func (s *simulation) listRegionLinks(region int) (links []*link) {
 	return links
 }
 
-// findObstacle returns why the changes are not complete on every node, or "".
-func (o *operator) findObstacle() string {
+// findUnmetCondition returns why the changes are not complete on every node, or "".
+func (o *operator) findUnmetCondition() string {
 	for _, region := range o.regions {
-		if region.obstacle != "" {
-			return region.obstacle
+		if region.unmetCondition != "" {
+			return region.unmetCondition
 		}
 	}
 	if o.isUpgrading {
@@ -169,9 +169,9 @@ func (o *operator) findObstacle() string {
 // waitUntilIdle runs after the heal. It requires that all nodes reach one configuration, which has every change.
 func (o *operator) waitUntilIdle() {
 	s := o.s
-	for deadline := s.now + rebalanceTimeout; o.findObstacle() != ""; s.runFor(statusPollInterval) {
+	for deadline := s.now + rebalanceTimeout; o.findUnmetCondition() != ""; s.runFor(statusPollInterval) {
 		if s.now > deadline {
-			failRun("the configuration changes did not finish within %v: %s", rebalanceTimeout, o.findObstacle())
+			failRun("the configuration changes did not finish within %v: %s", rebalanceTimeout, o.findUnmetCondition())
 		}
 	}
 	for number, serialNumber := range o.revokedCertificates {

@@ -30,8 +30,8 @@ const (
 	storedDirectory   = "testdata/data_directory"
 	storedDisksPath   = storedDirectory + "/disks.tar.gz"
 	storedHistoryPath = storedDirectory + "/history.json"
-	// fillerCount transfers of 1 go each way between us.filler and eu.filler, before and again during a partition.
-	fillerCount = 40
+	// paddingTransferCount transfers of 1 go each way between us.filler and eu.filler, before and again during a partition.
+	paddingTransferCount = 40
 )
 
 // storedWrite is an operation in protobuf JSON. refusal is the expected reason, if any.
@@ -103,7 +103,7 @@ func TestStoredDataDirectory(t *testing.T) {
 	requireStoredState()
 
 	// Every stored ID must get its stored answer, and change nothing.
-	r.executeWrites(slices.Concat(writesBeforePartition, listFillerWrites("before"), listFillerWrites("during"), lastWrites))
+	r.executeWrites(slices.Concat(writesBeforePartition, listPaddingWrites("before"), listPaddingWrites("during"), lastWrites))
 	requireStoredState()
 
 	r.executeWrites([]storedWrite{
@@ -125,8 +125,8 @@ func newStoredRun(t *testing.T, cluster *config.Cluster) *storedRun {
 		cluster:  cluster,
 		topology: &topology.Topology{Regions: regions, Links: []topology.Link{{Between: regions, RoundTripMillis: 80}}},
 		tuning: turn.Tuning{
-			SegmentSize: 64 << 10, CheckpointBytes: 4 << 10, ImageArrivals: 50, MemtableEntries: 50, NetThreshold: 64,
-			NetAge: time.Nanosecond,
+			SegmentSize: 64 << 10, CheckpointBytes: 4 << 10, ImageArrivals: 50, MemtableEntries: 50, NetChangeThreshold: 64,
+			NetChangeAge: time.Nanosecond,
 		},
 		tickInterval: turn.TickInterval, batchDelay: time.Millisecond, localDelay: time.Millisecond, diskDelay: time.Millisecond,
 	}
@@ -138,10 +138,10 @@ func newStoredRun(t *testing.T, cluster *config.Cluster) *storedRun {
 func writeStoredDirectory(t *testing.T) {
 	r := newStoredRun(t, newCluster([]string{"us", "eu"}, 2, func() int { return config.ReplicaCount }))
 	r.waitUntilRecovered()
-	r.executeWrites(slices.Concat(writesBeforePartition, listFillerWrites("before")))
+	r.executeWrites(slices.Concat(writesBeforePartition, listPaddingWrites("before")))
 	r.runFor(time.Second)
 	r.isolateRegion(regionEU)
-	r.executeWrites(listFillerWrites("during"))
+	r.executeWrites(listPaddingWrites("during"))
 	r.runFor(testPartitionDuration)
 	r.unblockLinks()
 	r.waitForConvergence()
@@ -166,9 +166,9 @@ func writeStoredDirectory(t *testing.T) {
 	writeArchive(t, storedDisksPath, r.simulation)
 }
 
-func listFillerWrites(phase string) (writes []storedWrite) {
+func listPaddingWrites(phase string) (writes []storedWrite) {
 	const format = `{"transfer": {"account_id": "%[1]s.filler", "id": "%[1]s.%[3]s-%[4]d", "to": "%[2]s.filler", "amount": 1}}`
-	for index := range fillerCount {
+	for index := range paddingTransferCount {
 		writes = append(writes, storedWrite{region: regionUS, operation: fmt.Sprintf(format, "us", "eu", phase, index)},
 			storedWrite{region: regionEU, operation: fmt.Sprintf(format, "eu", "us", phase, index)})
 	}

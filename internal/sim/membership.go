@@ -27,8 +27,8 @@ type regionOperator struct {
 	check  *admin.HealthCheck
 	// proposal is the change that the coordinator has yet to decide, or nil.
 	proposal *config.Cluster
-	// obstacle is why the last change is not complete, or "".
-	obstacle string
+	// unmetCondition is why the last change is not complete, or "".
+	unmetCondition string
 }
 
 // addSpareNodes creates the machines that an operator may add. It must precede newNetwork.
@@ -57,7 +57,7 @@ func (o *regionOperator) runStep() {
 	if o.check == nil || o.check.Cluster.Regions[o.region].Version != s.cluster.Regions[o.region].Version {
 		o.check = &admin.HealthCheck{Cluster: s.cluster, Region: o.region, AllowsDraining: true}
 	}
-	if o.obstacle = o.check.FindObstacle(o.collectStatuses()); o.obstacle != "" {
+	if o.unmetCondition = o.check.FindUnmetCondition(o.collectStatuses()); o.unmetCondition != "" {
 		return
 	}
 	next, moves := admin.PlanStep(s.cluster, o.region, 1+s.random.IntN(3))
@@ -104,7 +104,7 @@ func (o *regionOperator) applyCluster(next *config.Cluster) {
 	if _, err := s.cluster.CheckRequest(next, o.region); err != nil {
 		failRun("the operator built an invalid successor: %w", err)
 	}
-	o.proposal, o.obstacle = next, "the configuration has just changed"
+	o.proposal, o.unmetCondition = next, "the configuration has just changed"
 	s.proposeMembership(s.drawServer(o.region), next)
 	if concurrent := o.drawNodeChange(); s.client.isLoading && s.random.drawChance(0.3) && concurrent.Validate() == nil {
 		s.counters["sim_concurrent_changes"]++

@@ -42,7 +42,7 @@ func (p restorePeers) FetchStream(archive *backup.Archive, from backup.StreamCop
 			return nil, nil
 		}
 		response := p.readStream(from.Region, from.NewRequest(offset))
-		end.Offset, end.HasStagedNet = min(end.Offset, response.GetEndOffset()), end.HasStagedNet || response.GetHasStagedNetChange()
+		end.Offset, end.HasStagedNetChange = min(end.Offset, response.GetEndOffset()), end.HasStagedNetChange || response.GetHasStagedNetChange()
 		return response.GetData()[:min(uint64(len(response.GetData())), end.Offset-offset)], nil
 	})
 	return end, err
@@ -115,12 +115,12 @@ func (s *simulation) gatherAndFence(merged *backup.Archive, sources []*backup.Ar
 	}
 	for deadline := s.now + recoveryTimeout; ; {
 		s.runFor(10 * statusPollInterval)
-		obstacle, err := gatherer.GatherStreams()
-		if requireRestoreStep(err); obstacle == "" {
+		unmetCondition, err := gatherer.GatherStreams()
+		if requireRestoreStep(err); unmetCondition == "" {
 			return gatherer
 		}
 		if s.counters["sim_restore_waits"]++; s.now > deadline {
-			failRun("restore: %v after the fence, %s", recoveryTimeout, obstacle)
+			failRun("restore: %v after the fence, %s", recoveryTimeout, unmetCondition)
 		}
 	}
 }

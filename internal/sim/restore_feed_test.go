@@ -15,7 +15,7 @@ import (
 func TestFeedAndHoldsAreExactAfterASummary(t *testing.T) {
 	t.Parallel()
 	const survivor = 1
-	f := startAPIFixture(t, "us", "sa", func(s *scenario) { s.tuning.NetThreshold, s.tuning.NetAge = 64, time.Nanosecond })
+	f := startAPIFixture(t, "us", "sa", func(s *scenario) { s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 64, time.Nanosecond })
 	f.checker = checker.New(checker.Options{Regions: f.scenario.topology.Regions})
 	f.confirmWrites(survivor, `create_account {id: "us.b" currency: "USD"}`)
 	f.confirmWrites(regionUS,

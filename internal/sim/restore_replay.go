@@ -244,15 +244,15 @@ func (l *regionLoss) checkRefundLimits() {
 			continue
 		}
 		payee := drawElement(l.s.random, parent.payees...)
-		rest := payee.Amount
+		remainder := payee.Amount
 		for _, write := range writes {
 			if refund := write.operation.GetRefund(); refund.GetPaymentId() == parent.id && refund.AccountId == payee.To &&
 				write.answer.Status == pb.Status_confirmed {
-				rest -= refund.Amount
+				remainder -= refund.Amount
 			}
 		}
-		if excess := l.s.random.Int64N(2); rest+excess > 0 {
-			refunds, excesses = append(refunds, l.newRefund(parent, payee.To, rest+excess)), append(excesses, excess)
+		if excess := l.s.random.Int64N(2); remainder+excess > 0 {
+			refunds, excesses = append(refunds, l.newRefund(parent, payee.To, remainder+excess)), append(excesses, excess)
 		}
 	}
 	for index, result := range l.executeWrites(l.region, refunds) {

@@ -21,7 +21,7 @@ type replayFixture struct {
 
 // startReplayFixture opens us.a and us.b, runs setup, and cuts us off.
 func startReplayFixture(t *testing.T, setup ...string) replayFixture {
-	f := startAPIFixture(t, "us", "eu", func(s *scenario) { s.tuning.NetThreshold, s.tuning.NetAge = 64, time.Nanosecond })
+	f := startAPIFixture(t, "us", "eu", func(s *scenario) { s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 64, time.Nanosecond })
 	f.checker = checker.New(checker.Options{Regions: f.scenario.topology.Regions})
 	f.confirmWrites(regionUS, `create_account {id: "us.a" currency: "USD" opening_balance: 9000}`, `create_account {id: "us.b" currency: "USD"}`)
 	f.confirmWrites(regionUS, setup...)

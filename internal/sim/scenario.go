@@ -88,9 +88,9 @@ func drawTuning(random source) turn.Tuning {
 	if random.drawChance(0.9) {
 		tuning.CheckpointBytes = drawLogUniform(random, 8<<10, 512<<10)
 		tuning.ImageArrivals = drawLogUniform[uint64](random, 500, 20_000)
-		tuning.NetThreshold = drawLogUniform[uint64](random, 64, 8<<10)
-		tuning.NetAge, tuning.ScrubInterval = time.Nanosecond, 10*time.Millisecond
-		tuning.NetBatchSize = drawLogUniform(random, 1<<10, 32<<10)
+		tuning.NetChangeThreshold = drawLogUniform[uint64](random, 64, 8<<10)
+		tuning.NetChangeAge, tuning.ScrubInterval = time.Nanosecond, 10*time.Millisecond
+		tuning.NetChangeBatchSize = drawLogUniform(random, 1<<10, 32<<10)
 		tuning.MemtableEntries = drawLogUniform(random, 100, 5000)
 	}
 	return tuning

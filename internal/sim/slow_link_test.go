@@ -26,12 +26,12 @@ func (r *scriptedRun) getWorstLag() (lag time.Duration, missingSize uint64) {
 func TestBacklogCrossesASlowLinkOnce(t *testing.T) {
 	const bytesPerSecond, shardCount = 64 << 10, 4
 	for name, test := range map[string]struct {
-		netThreshold uint64
+		netChangeThreshold uint64
 		// liveTime is the time after the heal from which the balances must be current.
 		liveTime time.Duration
 	}{
-		"as backfill":      {netThreshold: 2 << 10, liveTime: convergenceLimit},
-		"as plain records": {netThreshold: 1 << 40, liveTime: 25 * time.Second},
+		"as backfill":      {netChangeThreshold: 2 << 10, liveTime: convergenceLimit},
+		"as plain records": {netChangeThreshold: 1 << 40, liveTime: 25 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,7 +42,7 @@ func TestBacklogCrossesASlowLinkOnce(t *testing.T) {
 			r := startScriptedRun(t, Options{Seed: 1, Workload: spec}, func(s *scenario) {
 				s.topology.Regions = s.topology.Regions[:2]
 				s.cluster = newCluster(s.topology.Regions, shardCount, func() int { return config.ReplicaCount })
-				s.tuning.NetThreshold = test.netThreshold
+				s.tuning.NetChangeThreshold = test.netChangeThreshold
 			})
 			r.isolateRegion(regionEU)
 			r.runLoad(6 * time.Second)
@@ -55,7 +55,7 @@ func TestBacklogCrossesASlowLinkOnce(t *testing.T) {
 				require.NoError(t, envelope.UnmarshalVTUnsafe(sent.payload))
 				for _, part := range envelope.RegionMessages {
 					for _, batch := range part.Batches {
-						if sent.from.id.Region() == regionUS && batch.Origin == regionUS && batch.NetId == 0 {
+						if sent.from.id.Region() == regionUS && batch.Origin == regionUS && batch.NetChangeId == 0 {
 							end := max(ends[part.Shard], batch.Start.GetOffset()+uint64(len(batch.Records)))
 							sentSize, backlogSize, ends[part.Shard] = sentSize+uint64(len(batch.Records)), backlogSize+end-ends[part.Shard], end
 						}

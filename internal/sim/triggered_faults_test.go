@@ -16,7 +16,7 @@ func TestEveryPhaseTriggersItsEvents(t *testing.T) {
 	require.NoError(t, err)
 	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 500, Rate: 200, Duration: time.Minute}, func(s *scenario) {
 		useOneShard(s)
-		s.tuning.CheckpointBytes, s.tuning.NetThreshold, s.tuning.NetAge = 4<<10, 64, time.Nanosecond
+		s.tuning.CheckpointBytes, s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 4<<10, 64, time.Nanosecond
 	})
 	r.network.observe = nil
 	r.traffic.startLoad()

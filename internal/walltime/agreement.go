@@ -63,7 +63,7 @@ type Agreement struct {
 	alarms         alarmTable
 }
 
-// NewAgreement returns the Agreement of a node that has heard from no peer.
+// NewAgreement returns the Agreement of a node that has received no peer's time.
 func NewAgreement(self config.NodeID, regionCount int) *Agreement {
 	return &Agreement{self: self, peers: map[config.NodeID]*peerClock{}, regions: make([]interval, regionCount), alarms: alarmTable{}}
 }

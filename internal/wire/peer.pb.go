@@ -1835,10 +1835,10 @@ type ShardReport struct {
 	Latest []uint64 `protobuf:"fixed64,5,rep,packed,name=latest,proto3" json:"latest,omitempty"`
 	// By origin: the last marker in its stream.
 	Markers []*Cut `protobuf:"bytes,6,rep,name=markers,proto3" json:"markers,omitempty"`
-	// The epoch of the applied cut, to which staged_nets and requests_discard belong.
-	NetEpoch        uint64             `protobuf:"varint,7,opt,name=net_epoch,json=netEpoch,proto3" json:"net_epoch,omitempty"`
-	StagedNets      []*StagedNetReport `protobuf:"bytes,8,rep,name=staged_nets,json=stagedNets,proto3" json:"staged_nets,omitempty"`
-	RequestsDiscard bool               `protobuf:"varint,9,opt,name=requests_discard,json=requestsDiscard,proto3" json:"requests_discard,omitempty"`
+	// The epoch of the applied cut, to which staged_net_changes and requests_discard belong.
+	NetChangeEpoch   uint64                   `protobuf:"varint,7,opt,name=net_change_epoch,json=netChangeEpoch,proto3" json:"net_change_epoch,omitempty"`
+	StagedNetChanges []*StagedNetChangeReport `protobuf:"bytes,8,rep,name=staged_net_changes,json=stagedNetChanges,proto3" json:"staged_net_changes,omitempty"`
+	RequestsDiscard  bool                     `protobuf:"varint,9,opt,name=requests_discard,json=requestsDiscard,proto3" json:"requests_discard,omitempty"`
 	// By origin: the timestamp of the last summary of lost postings in its stream, or 0.
 	SummaryTimestamps []uint64 `protobuf:"varint,14,rep,packed,name=summary_timestamps,json=summaryTimestamps,proto3" json:"summary_timestamps,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1917,16 +1917,16 @@ func (x *ShardReport) GetMarkers() []*Cut {
 	return nil
 }
 
-func (x *ShardReport) GetNetEpoch() uint64 {
+func (x *ShardReport) GetNetChangeEpoch() uint64 {
 	if x != nil {
-		return x.NetEpoch
+		return x.NetChangeEpoch
 	}
 	return 0
 }
 
-func (x *ShardReport) GetStagedNets() []*StagedNetReport {
+func (x *ShardReport) GetStagedNetChanges() []*StagedNetChangeReport {
 	if x != nil {
-		return x.StagedNets
+		return x.StagedNetChanges
 	}
 	return nil
 }
@@ -1945,8 +1945,8 @@ func (x *ShardReport) GetSummaryTimestamps() []uint64 {
 	return nil
 }
 
-// StagedNetReport says that a shard can also apply any timestamp of origin from floor to that of marker.
-type StagedNetReport struct {
+// StagedNetChangeReport says that a shard can also apply any timestamp of origin from floor to that of marker.
+type StagedNetChangeReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Origin        uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	Floor         uint64                 `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -1955,20 +1955,20 @@ type StagedNetReport struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StagedNetReport) Reset() {
-	*x = StagedNetReport{}
+func (x *StagedNetChangeReport) Reset() {
+	*x = StagedNetChangeReport{}
 	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StagedNetReport) String() string {
+func (x *StagedNetChangeReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StagedNetReport) ProtoMessage() {}
+func (*StagedNetChangeReport) ProtoMessage() {}
 
-func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
+func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1980,26 +1980,26 @@ func (x *StagedNetReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StagedNetReport.ProtoReflect.Descriptor instead.
-func (*StagedNetReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
+func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
 	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *StagedNetReport) GetOrigin() uint32 {
+func (x *StagedNetChangeReport) GetOrigin() uint32 {
 	if x != nil {
 		return x.Origin
 	}
 	return 0
 }
 
-func (x *StagedNetReport) GetFloor() uint64 {
+func (x *StagedNetChangeReport) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
 	}
 	return 0
 }
 
-func (x *StagedNetReport) GetMarker() *Cut {
+func (x *StagedNetChangeReport) GetMarker() *Cut {
 	if x != nil {
 		return x.Marker
 	}
@@ -2211,7 +2211,7 @@ type LinkStatus struct {
 	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Regions whose status the sender has received recently.
-	HeardMask uint32 `protobuf:"varint,4,opt,name=heard_mask,json=heardMask,proto3" json:"heard_mask,omitempty"`
+	ReceivingMask uint32 `protobuf:"varint,4,opt,name=receiving_mask,json=receivingMask,proto3" json:"receiving_mask,omitempty"`
 	// Regions with which the sender has a link in both directions.
 	DirectMask uint32 `protobuf:"varint,5,opt,name=direct_mask,json=directMask,proto3" json:"direct_mask,omitempty"`
 	// Origins whose stream the sender subscribes to at the receiver.
@@ -2228,9 +2228,9 @@ type LinkStatus struct {
 	// Only cluster version 3 reads it, in place of backfill_window.
 	QueueDelayMs *uint32 `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3,oneof" json:"queue_delay_ms,omitempty"`
 	// The net changes that the sender is sending to the receiver.
-	OutgoingNetIds []uint64 `protobuf:"fixed64,12,rep,packed,name=outgoing_net_ids,json=outgoingNetIds,proto3" json:"outgoing_net_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	OutgoingNetChangeIds []uint64 `protobuf:"fixed64,12,rep,packed,name=outgoing_net_change_ids,json=outgoingNetChangeIds,proto3" json:"outgoing_net_change_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -2284,9 +2284,9 @@ func (x *LinkStatus) GetSequence() uint64 {
 	return 0
 }
 
-func (x *LinkStatus) GetHeardMask() uint32 {
+func (x *LinkStatus) GetReceivingMask() uint32 {
 	if x != nil {
-		return x.HeardMask
+		return x.ReceivingMask
 	}
 	return 0
 }
@@ -2340,9 +2340,9 @@ func (x *LinkStatus) GetQueueDelayMs() uint32 {
 	return 0
 }
 
-func (x *LinkStatus) GetOutgoingNetIds() []uint64 {
+func (x *LinkStatus) GetOutgoingNetChangeIds() []uint64 {
 	if x != nil {
-		return x.OutgoingNetIds
+		return x.OutgoingNetChangeIds
 	}
 	return nil
 }
@@ -2357,8 +2357,8 @@ type CatchUpStatus struct {
 	MissingEnd         *Cursor `protobuf:"bytes,4,opt,name=missing_end,json=missingEnd,proto3" json:"missing_end,omitempty"`
 	SubscribesBackfill bool    `protobuf:"varint,5,opt,name=subscribes_backfill,json=subscribesBackfill,proto3" json:"subscribes_backfill,omitempty"`
 	// The net change that is being received.
-	NetId     uint64  `protobuf:"fixed64,7,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
-	NetCursor *Cursor `protobuf:"bytes,8,opt,name=net_cursor,json=netCursor,proto3" json:"net_cursor,omitempty"`
+	NetChangeId     uint64  `protobuf:"fixed64,7,opt,name=net_change_id,json=netChangeId,proto3" json:"net_change_id,omitempty"`
+	NetChangeCursor *Cursor `protobuf:"bytes,8,opt,name=net_change_cursor,json=netChangeCursor,proto3" json:"net_change_cursor,omitempty"`
 	// With subscribes_backfill: the bytes after missing_start that the peer may send. Cluster version 3 leaves it 0.
 	BackfillWindow uint32 `protobuf:"varint,9,opt,name=backfill_window,json=backfillWindow,proto3" json:"backfill_window,omitempty"`
 	// Backfill has arrived and waits to be proposed, so its sender is not what delays it.
@@ -2432,16 +2432,16 @@ func (x *CatchUpStatus) GetSubscribesBackfill() bool {
 	return false
 }
 
-func (x *CatchUpStatus) GetNetId() uint64 {
+func (x *CatchUpStatus) GetNetChangeId() uint64 {
 	if x != nil {
-		return x.NetId
+		return x.NetChangeId
 	}
 	return 0
 }
 
-func (x *CatchUpStatus) GetNetCursor() *Cursor {
+func (x *CatchUpStatus) GetNetChangeCursor() *Cursor {
 	if x != nil {
-		return x.NetCursor
+		return x.NetChangeCursor
 	}
 	return nil
 }
@@ -2556,8 +2556,8 @@ type StreamBatch struct {
 	Records    []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	IsBackfill bool                   `protobuf:"varint,4,opt,name=is_backfill,json=isBackfill,proto3" json:"is_backfill,omitempty"`
 	// Nonzero: the batch is part of that net change, not of the stream.
-	NetId uint64 `protobuf:"fixed64,5,opt,name=net_id,json=netId,proto3" json:"net_id,omitempty"`
-	Pass  uint32 `protobuf:"varint,6,opt,name=pass,proto3" json:"pass,omitempty"`
+	NetChangeId uint64 `protobuf:"fixed64,5,opt,name=net_change_id,json=netChangeId,proto3" json:"net_change_id,omitempty"`
+	Pass        uint32 `protobuf:"varint,6,opt,name=pass,proto3" json:"pass,omitempty"`
 	// The sender's monotonic time, in backfill only.
 	SendTimeMs    uint64 `protobuf:"varint,7,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2622,9 +2622,9 @@ func (x *StreamBatch) GetIsBackfill() bool {
 	return false
 }
 
-func (x *StreamBatch) GetNetId() uint64 {
+func (x *StreamBatch) GetNetChangeId() uint64 {
 	if x != nil {
-		return x.NetId
+		return x.NetChangeId
 	}
 	return 0
 }
@@ -3040,20 +3040,19 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\x04R\x06offset\"\xfd\x02\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\"\x9d\x03\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x06R\x06closed\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12,\n" +
 	"\x12applied_cut_number\x18\x04 \x01(\x04R\x10appliedCutNumber\x12\x16\n" +
 	"\x06latest\x18\x05 \x03(\x06R\x06latest\x12,\n" +
-	"\amarkers\x18\x06 \x03(\v2\x12.escrowdb.wire.CutR\amarkers\x12\x1b\n" +
-	"\tnet_epoch\x18\a \x01(\x04R\bnetEpoch\x12?\n" +
-	"\vstaged_nets\x18\b \x03(\v2\x1e.escrowdb.wire.StagedNetReportR\n" +
-	"stagedNets\x12)\n" +
+	"\amarkers\x18\x06 \x03(\v2\x12.escrowdb.wire.CutR\amarkers\x12(\n" +
+	"\x10net_change_epoch\x18\a \x01(\x04R\x0enetChangeEpoch\x12R\n" +
+	"\x12staged_net_changes\x18\b \x03(\v2$.escrowdb.wire.StagedNetChangeReportR\x10stagedNetChanges\x12)\n" +
 	"\x10requests_discard\x18\t \x01(\bR\x0frequestsDiscard\x12-\n" +
-	"\x12summary_timestamps\x18\x0e \x03(\x04R\x11summaryTimestamps\"k\n" +
-	"\x0fStagedNetReport\x12\x16\n" +
+	"\x12summary_timestamps\x18\x0e \x03(\x04R\x11summaryTimestamps\"q\n" +
+	"\x15StagedNetChangeReport\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12*\n" +
 	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
@@ -3075,14 +3074,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	" \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12&\n" +
 	"\x0fis_follower_ack\x18\x0e \x01(\bR\risFollowerAck\x12'\n" +
-	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersionJ\x04\b\x0f\x10\x10\"\xe7\x03\n" +
+	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersionJ\x04\b\x0f\x10\x10\"\xfc\x03\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1d\n" +
-	"\n" +
-	"heard_mask\x18\x04 \x01(\rR\theardMask\x12\x1f\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12%\n" +
+	"\x0ereceiving_mask\x18\x04 \x01(\rR\rreceivingMask\x12\x1f\n" +
 	"\vdirect_mask\x18\x05 \x01(\rR\n" +
 	"directMask\x12+\n" +
 	"\x11subscription_mask\x18\x06 \x01(\rR\x10subscriptionMask\x12.\n" +
@@ -3092,19 +3090,18 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\fsend_time_ms\x18\n" +
 	" \x01(\x04R\n" +
 	"sendTimeMs\x12)\n" +
-	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x12(\n" +
-	"\x10outgoing_net_ids\x18\f \x03(\x06R\x0eoutgoingNetIdsB\x11\n" +
-	"\x0f_queue_delay_ms\"\x9d\x03\n" +
+	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x125\n" +
+	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIdsB\x11\n" +
+	"\x0f_queue_delay_ms\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
 	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +
 	"\rmissing_start\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\fmissingStart\x126\n" +
 	"\vmissing_end\x18\x04 \x01(\v2\x15.escrowdb.wire.CursorR\n" +
 	"missingEnd\x12/\n" +
-	"\x13subscribes_backfill\x18\x05 \x01(\bR\x12subscribesBackfill\x12\x15\n" +
-	"\x06net_id\x18\a \x01(\x06R\x05netId\x124\n" +
-	"\n" +
-	"net_cursor\x18\b \x01(\v2\x15.escrowdb.wire.CursorR\tnetCursor\x12'\n" +
+	"\x13subscribes_backfill\x18\x05 \x01(\bR\x12subscribesBackfill\x12\"\n" +
+	"\rnet_change_id\x18\a \x01(\x06R\vnetChangeId\x12A\n" +
+	"\x11net_change_cursor\x18\b \x01(\v2\x15.escrowdb.wire.CursorR\x0fnetChangeCursor\x12'\n" +
 	"\x0fbackfill_window\x18\t \x01(\rR\x0ebackfillWindow\x12.\n" +
 	"\x13has_queued_backfill\x18\n" +
 	" \x01(\bR\x11hasQueuedBackfill\"\xdd\x01\n" +
@@ -3114,14 +3111,14 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06status\x18\x03 \x01(\v2\x1c.escrowdb.wire.CatchUpStatusR\x06status\x12#\n" +
 	"\rassignment_id\x18\x04 \x01(\x06R\fassignmentId\x12\x19\n" +
 	"\bgap_pass\x18\x05 \x01(\rR\agapPass\x12$\n" +
-	"\x0eleader_time_ms\x18\x06 \x01(\x04R\fleaderTimeMs\"\xda\x01\n" +
+	"\x0eleader_time_ms\x18\x06 \x01(\x04R\fleaderTimeMs\"\xe7\x01\n" +
 	"\vStreamBatch\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x1f\n" +
 	"\vis_backfill\x18\x04 \x01(\bR\n" +
-	"isBackfill\x12\x15\n" +
-	"\x06net_id\x18\x05 \x01(\x06R\x05netId\x12\x12\n" +
+	"isBackfill\x12\"\n" +
+	"\rnet_change_id\x18\x05 \x01(\x06R\vnetChangeId\x12\x12\n" +
 	"\x04pass\x18\x06 \x01(\rR\x04pass\x12 \n" +
 	"\fsend_time_ms\x18\a \x01(\x04R\n" +
 	"sendTimeMs\"C\n" +
@@ -3153,49 +3150,49 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_wire_peer_proto_goTypes = []any{
-	(*Envelope)(nil),        // 0: escrowdb.wire.Envelope
-	(*ProxiedEnvelope)(nil), // 1: escrowdb.wire.ProxiedEnvelope
-	(*RouteStatus)(nil),     // 2: escrowdb.wire.RouteStatus
-	(*ClockExchange)(nil),   // 3: escrowdb.wire.ClockExchange
-	(*Fragment)(nil),        // 4: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),     // 5: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),     // 6: escrowdb.wire.RaftMessage
-	(*SpeedReport)(nil),     // 7: escrowdb.wire.SpeedReport
-	(*LogChunk)(nil),        // 8: escrowdb.wire.LogChunk
-	(*SegmentUpload)(nil),   // 9: escrowdb.wire.SegmentUpload
-	(*StreamChunk)(nil),     // 10: escrowdb.wire.StreamChunk
-	(*BlockRange)(nil),      // 11: escrowdb.wire.BlockRange
-	(*Call)(nil),            // 12: escrowdb.wire.Call
-	(*Reply)(nil),           // 13: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),    // 14: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),     // 15: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),       // 16: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),     // 17: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),       // 18: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),     // 19: escrowdb.wire.ShardReport
-	(*StagedNetReport)(nil), // 20: escrowdb.wire.StagedNetReport
-	(*CutBatch)(nil),        // 21: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),   // 22: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),      // 23: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),   // 24: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),   // 25: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),     // 26: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),   // 27: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),   // 28: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),    // 29: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),   // 30: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),    // 31: escrowdb.wire.DiskPosition
-	(*Membership)(nil),      // 32: escrowdb.wire.Membership
-	(*NodeReport)(nil),      // 33: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),    // 34: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),       // 35: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),       // 36: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),    // 37: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),  // 38: escrowdb.wire.SegmentObjects
-	(*Request)(nil),         // 39: escrowdb.wire.Request
-	(*Response)(nil),        // 40: escrowdb.wire.Response
-	(*Cursor)(nil),          // 41: escrowdb.wire.Cursor
-	(*Cut)(nil),             // 42: escrowdb.wire.Cut
+	(*Envelope)(nil),              // 0: escrowdb.wire.Envelope
+	(*ProxiedEnvelope)(nil),       // 1: escrowdb.wire.ProxiedEnvelope
+	(*RouteStatus)(nil),           // 2: escrowdb.wire.RouteStatus
+	(*ClockExchange)(nil),         // 3: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),              // 4: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),           // 5: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),           // 6: escrowdb.wire.RaftMessage
+	(*SpeedReport)(nil),           // 7: escrowdb.wire.SpeedReport
+	(*LogChunk)(nil),              // 8: escrowdb.wire.LogChunk
+	(*SegmentUpload)(nil),         // 9: escrowdb.wire.SegmentUpload
+	(*StreamChunk)(nil),           // 10: escrowdb.wire.StreamChunk
+	(*BlockRange)(nil),            // 11: escrowdb.wire.BlockRange
+	(*Call)(nil),                  // 12: escrowdb.wire.Call
+	(*Reply)(nil),                 // 13: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 14: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 15: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 16: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 17: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 18: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 19: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 20: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 21: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 22: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),            // 23: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 24: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 25: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 26: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 27: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 28: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 29: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 30: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),          // 31: escrowdb.wire.DiskPosition
+	(*Membership)(nil),            // 32: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 33: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 34: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 35: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 36: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 37: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 38: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 39: escrowdb.wire.Request
+	(*Response)(nil),              // 40: escrowdb.wire.Response
+	(*Cursor)(nil),                // 41: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 42: escrowdb.wire.Cut
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	31, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -3237,8 +3234,8 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	41, // 36: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
 	41, // 37: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
 	42, // 38: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	20, // 39: escrowdb.wire.ShardReport.staged_nets:type_name -> escrowdb.wire.StagedNetReport
-	42, // 40: escrowdb.wire.StagedNetReport.marker:type_name -> escrowdb.wire.Cut
+	20, // 39: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	42, // 40: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
 	42, // 41: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
 	23, // 42: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
 	26, // 43: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
@@ -3252,7 +3249,7 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	41, // 51: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
 	41, // 52: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
 	41, // 53: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	41, // 54: escrowdb.wire.CatchUpStatus.net_cursor:type_name -> escrowdb.wire.Cursor
+	41, // 54: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
 	24, // 55: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
 	41, // 56: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
 	31, // 57: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition

@@ -1767,9 +1767,9 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if len(m.StagedNets) > 0 {
-		for iNdEx := len(m.StagedNets) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.StagedNets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.StagedNetChanges) > 0 {
+		for iNdEx := len(m.StagedNetChanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StagedNetChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1779,8 +1779,8 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x42
 		}
 	}
-	if m.NetEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetEpoch))
+	if m.NetChangeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetChangeEpoch))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -1830,7 +1830,7 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *StagedNetReport) MarshalVT() (dAtA []byte, err error) {
+func (m *StagedNetChangeReport) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1843,12 +1843,12 @@ func (m *StagedNetReport) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *StagedNetReport) MarshalToVT(dAtA []byte) (int, error) {
+func (m *StagedNetChangeReport) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *StagedNetReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *StagedNetChangeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2109,12 +2109,12 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OutgoingNetIds) > 0 {
-		for iNdEx := len(m.OutgoingNetIds) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.OutgoingNetChangeIds) > 0 {
+		for iNdEx := len(m.OutgoingNetChangeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutgoingNetIds[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutgoingNetChangeIds[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutgoingNetIds)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutgoingNetChangeIds)*8))
 		i--
 		dAtA[i] = 0x62
 	}
@@ -2174,8 +2174,8 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.HeardMask != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardMask))
+	if m.ReceivingMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivingMask))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -2242,8 +2242,8 @@ func (m *CatchUpStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.NetCursor != nil {
-		size, err := m.NetCursor.MarshalToSizedBufferVT(dAtA[:i])
+	if m.NetChangeCursor != nil {
+		size, err := m.NetChangeCursor.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2252,9 +2252,9 @@ func (m *CatchUpStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.NetId != 0 {
+	if m.NetChangeId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NetId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NetChangeId))
 		i--
 		dAtA[i] = 0x39
 	}
@@ -2415,9 +2415,9 @@ func (m *StreamBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.NetId != 0 {
+	if m.NetChangeId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NetId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NetChangeId))
 		i--
 		dAtA[i] = 0x29
 	}
@@ -3354,11 +3354,11 @@ func (m *ShardReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.NetEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetEpoch))
+	if m.NetChangeEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetChangeEpoch))
 	}
-	if len(m.StagedNets) > 0 {
-		for _, e := range m.StagedNets {
+	if len(m.StagedNetChanges) > 0 {
+		for _, e := range m.StagedNetChanges {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3377,7 +3377,7 @@ func (m *ShardReport) SizeVT() (n int) {
 	return n
 }
 
-func (m *StagedNetReport) SizeVT() (n int) {
+func (m *StagedNetChangeReport) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3494,8 +3494,8 @@ func (m *LinkStatus) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
-	if m.HeardMask != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardMask))
+	if m.ReceivingMask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivingMask))
 	}
 	if m.DirectMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectMask))
@@ -3527,8 +3527,8 @@ func (m *LinkStatus) SizeVT() (n int) {
 	if m.QueueDelayMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.QueueDelayMs))
 	}
-	if len(m.OutgoingNetIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OutgoingNetIds)*8)) + len(m.OutgoingNetIds)*8
+	if len(m.OutgoingNetChangeIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OutgoingNetChangeIds)*8)) + len(m.OutgoingNetChangeIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3558,11 +3558,11 @@ func (m *CatchUpStatus) SizeVT() (n int) {
 	if m.SubscribesBackfill {
 		n += 2
 	}
-	if m.NetId != 0 {
+	if m.NetChangeId != 0 {
 		n += 9
 	}
-	if m.NetCursor != nil {
-		l = m.NetCursor.SizeVT()
+	if m.NetChangeCursor != nil {
+		l = m.NetChangeCursor.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BackfillWindow != 0 {
@@ -3624,7 +3624,7 @@ func (m *StreamBatch) SizeVT() (n int) {
 	if m.IsBackfill {
 		n += 2
 	}
-	if m.NetId != 0 {
+	if m.NetChangeId != 0 {
 		n += 9
 	}
 	if m.Pass != 0 {
@@ -8133,9 +8133,9 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeEpoch", wireType)
 			}
-			m.NetEpoch = 0
+			m.NetChangeEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8145,14 +8145,14 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetEpoch |= uint64(b&0x7F) << shift
+				m.NetChangeEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StagedNets", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedNetChanges", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8179,8 +8179,8 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StagedNets = append(m.StagedNets, &StagedNetReport{})
-			if err := m.StagedNets[len(m.StagedNets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.StagedNetChanges = append(m.StagedNetChanges, &StagedNetChangeReport{})
+			if err := m.StagedNetChanges[len(m.StagedNetChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8302,7 +8302,7 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StagedNetReport) UnmarshalVT(dAtA []byte) error {
+func (m *StagedNetChangeReport) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8325,10 +8325,10 @@ func (m *StagedNetReport) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StagedNetReport: wiretype end group for non-group")
+			return fmt.Errorf("proto: StagedNetChangeReport: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StagedNetReport: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StagedNetChangeReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8985,9 +8985,9 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeardMask", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivingMask", wireType)
 			}
-			m.HeardMask = 0
+			m.ReceivingMask = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8997,7 +8997,7 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HeardMask |= uint32(b&0x7F) << shift
+				m.ReceivingMask |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9189,7 +9189,7 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.OutgoingNetIds = append(m.OutgoingNetIds, v)
+				m.OutgoingNetChangeIds = append(m.OutgoingNetChangeIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -9218,8 +9218,8 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.OutgoingNetIds) == 0 {
-					m.OutgoingNetIds = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.OutgoingNetChangeIds) == 0 {
+					m.OutgoingNetChangeIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -9228,10 +9228,10 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.OutgoingNetIds = append(m.OutgoingNetIds, v)
+					m.OutgoingNetChangeIds = append(m.OutgoingNetChangeIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingNetIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingNetChangeIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -9433,17 +9433,17 @@ func (m *CatchUpStatus) UnmarshalVT(dAtA []byte) error {
 			m.SubscribesBackfill = bool(v != 0)
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeId", wireType)
 			}
-			m.NetId = 0
+			m.NetChangeId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.NetId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.NetChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetCursor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeCursor", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9470,10 +9470,10 @@ func (m *CatchUpStatus) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.NetCursor == nil {
-				m.NetCursor = &Cursor{}
+			if m.NetChangeCursor == nil {
+				m.NetChangeCursor = &Cursor{}
 			}
-			if err := m.NetCursor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.NetChangeCursor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9851,13 +9851,13 @@ func (m *StreamBatch) UnmarshalVT(dAtA []byte) error {
 			m.IsBackfill = bool(v != 0)
 		case 5:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeId", wireType)
 			}
-			m.NetId = 0
+			m.NetChangeId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.NetId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.NetChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 6:
 			if wireType != 0 {
@@ -14674,9 +14674,9 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeEpoch", wireType)
 			}
-			m.NetEpoch = 0
+			m.NetChangeEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14686,14 +14686,14 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetEpoch |= uint64(b&0x7F) << shift
+				m.NetChangeEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StagedNets", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedNetChanges", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -14720,8 +14720,8 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StagedNets = append(m.StagedNets, &StagedNetReport{})
-			if err := m.StagedNets[len(m.StagedNets)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.StagedNetChanges = append(m.StagedNetChanges, &StagedNetChangeReport{})
+			if err := m.StagedNetChanges[len(m.StagedNetChanges)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -14843,7 +14843,7 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StagedNetReport) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *StagedNetChangeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -14866,10 +14866,10 @@ func (m *StagedNetReport) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StagedNetReport: wiretype end group for non-group")
+			return fmt.Errorf("proto: StagedNetChangeReport: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StagedNetReport: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StagedNetChangeReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -15526,9 +15526,9 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeardMask", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivingMask", wireType)
 			}
-			m.HeardMask = 0
+			m.ReceivingMask = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15538,7 +15538,7 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HeardMask |= uint32(b&0x7F) << shift
+				m.ReceivingMask |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15730,7 +15730,7 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.OutgoingNetIds = append(m.OutgoingNetIds, v)
+				m.OutgoingNetChangeIds = append(m.OutgoingNetChangeIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -15759,8 +15759,8 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.OutgoingNetIds) == 0 {
-					m.OutgoingNetIds = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.OutgoingNetChangeIds) == 0 {
+					m.OutgoingNetChangeIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -15769,10 +15769,10 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.OutgoingNetIds = append(m.OutgoingNetIds, v)
+					m.OutgoingNetChangeIds = append(m.OutgoingNetChangeIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingNetIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingNetChangeIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -15974,17 +15974,17 @@ func (m *CatchUpStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.SubscribesBackfill = bool(v != 0)
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeId", wireType)
 			}
-			m.NetId = 0
+			m.NetChangeId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.NetId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.NetChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetCursor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeCursor", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -16011,10 +16011,10 @@ func (m *CatchUpStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.NetCursor == nil {
-				m.NetCursor = &Cursor{}
+			if m.NetChangeCursor == nil {
+				m.NetChangeCursor = &Cursor{}
 			}
-			if err := m.NetCursor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.NetChangeCursor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -16389,13 +16389,13 @@ func (m *StreamBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsBackfill = bool(v != 0)
 		case 5:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeId", wireType)
 			}
-			m.NetId = 0
+			m.NetChangeId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.NetId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.NetChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 6:
 			if wireType != 0 {

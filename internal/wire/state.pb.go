@@ -82,7 +82,7 @@ type Cut struct {
 	// The highest clock that any shard reported.
 	Clock uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	// A cut that raises it discards the staged net changes that it does not cover.
-	NetEpoch uint64 `protobuf:"varint,4,opt,name=net_epoch,json=netEpoch,proto3" json:"net_epoch,omitempty"`
+	NetChangeEpoch uint64 `protobuf:"varint,4,opt,name=net_change_epoch,json=netChangeEpoch,proto3" json:"net_change_epoch,omitempty"`
 	// Set only in a Raft entry of the coordinator that is no cut, and has no other field.
 	Membership    *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -140,9 +140,9 @@ func (x *Cut) GetClock() uint64 {
 	return 0
 }
 
-func (x *Cut) GetNetEpoch() uint64 {
+func (x *Cut) GetNetChangeEpoch() uint64 {
 	if x != nil {
-		return x.NetEpoch
+		return x.NetChangeEpoch
 	}
 	return 0
 }
@@ -1413,9 +1413,9 @@ type OriginState struct {
 	BackfillLength uint64         `protobuf:"varint,6,opt,name=backfill_length,json=backfillLength,proto3" json:"backfill_length,omitempty"`
 	BackfillHash   uint32         `protobuf:"fixed32,7,opt,name=backfill_hash,json=backfillHash,proto3" json:"backfill_hash,omitempty"`
 	// The timestamp of the last marker before the first missing record.
-	HistoryTimestamp uint64     `protobuf:"fixed64,8,opt,name=history_timestamp,json=historyTimestamp,proto3" json:"history_timestamp,omitempty"`
-	NetLogLength     uint64     `protobuf:"varint,9,opt,name=net_log_length,json=netLogLength,proto3" json:"net_log_length,omitempty"`
-	StagedNet        *StagedNet `protobuf:"bytes,10,opt,name=staged_net,json=stagedNet,proto3" json:"staged_net,omitempty"`
+	HistoryTimestamp   uint64           `protobuf:"fixed64,8,opt,name=history_timestamp,json=historyTimestamp,proto3" json:"history_timestamp,omitempty"`
+	NetChangeLogLength uint64           `protobuf:"varint,9,opt,name=net_change_log_length,json=netChangeLogLength,proto3" json:"net_change_log_length,omitempty"`
+	StagedNetChange    *StagedNetChange `protobuf:"bytes,10,opt,name=staged_net_change,json=stagedNetChange,proto3" json:"staged_net_change,omitempty"`
 	// An offset of this region's stream that the origin is known to have committed.
 	PeerOffset uint64 `protobuf:"varint,11,opt,name=peer_offset,json=peerOffset,proto3" json:"peer_offset,omitempty"`
 	// The same for the stream of each third region, indexed by region.
@@ -1512,16 +1512,16 @@ func (x *OriginState) GetHistoryTimestamp() uint64 {
 	return 0
 }
 
-func (x *OriginState) GetNetLogLength() uint64 {
+func (x *OriginState) GetNetChangeLogLength() uint64 {
 	if x != nil {
-		return x.NetLogLength
+		return x.NetChangeLogLength
 	}
 	return 0
 }
 
-func (x *OriginState) GetStagedNet() *StagedNet {
+func (x *OriginState) GetStagedNetChange() *StagedNetChange {
 	if x != nil {
-		return x.StagedNet
+		return x.StagedNetChange
 	}
 	return nil
 }
@@ -1616,10 +1616,10 @@ type NettedRange struct {
 	End   *Cursor                `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	Floor uint64                 `protobuf:"fixed64,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The position of the net change in the origin's net log.
-	NetOffset     uint64 `protobuf:"varint,4,opt,name=net_offset,json=netOffset,proto3" json:"net_offset,omitempty"`
-	NetSize       uint64 `protobuf:"varint,5,opt,name=net_size,json=netSize,proto3" json:"net_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NetChangeOffset uint64 `protobuf:"varint,4,opt,name=net_change_offset,json=netChangeOffset,proto3" json:"net_change_offset,omitempty"`
+	NetChangeSize   uint64 `protobuf:"varint,5,opt,name=net_change_size,json=netChangeSize,proto3" json:"net_change_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NettedRange) Reset() {
@@ -1673,47 +1673,47 @@ func (x *NettedRange) GetFloor() uint64 {
 	return 0
 }
 
-func (x *NettedRange) GetNetOffset() uint64 {
+func (x *NettedRange) GetNetChangeOffset() uint64 {
 	if x != nil {
-		return x.NetOffset
+		return x.NetChangeOffset
 	}
 	return 0
 }
 
-func (x *NettedRange) GetNetSize() uint64 {
+func (x *NettedRange) GetNetChangeSize() uint64 {
 	if x != nil {
-		return x.NetSize
+		return x.NetChangeSize
 	}
 	return 0
 }
 
-// StagedNet is a net change that no cut covers yet. It and its tail are the end of the origin's net log.
-type StagedNet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
-	NetOffset     uint64                 `protobuf:"varint,2,opt,name=net_offset,json=netOffset,proto3" json:"net_offset,omitempty"`
-	NetSize       uint64                 `protobuf:"varint,3,opt,name=net_size,json=netSize,proto3" json:"net_size,omitempty"`
-	TailEnd       *Cursor                `protobuf:"bytes,4,opt,name=tail_end,json=tailEnd,proto3" json:"tail_end,omitempty"`
-	Latest        uint64                 `protobuf:"fixed64,5,opt,name=latest,proto3" json:"latest,omitempty"`
-	Marker        *Cut                   `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// StagedNetChange is a net change that no cut covers yet. It and its tail are the end of the origin's net log.
+type StagedNetChange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Source          uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	NetChangeOffset uint64                 `protobuf:"varint,2,opt,name=net_change_offset,json=netChangeOffset,proto3" json:"net_change_offset,omitempty"`
+	NetChangeSize   uint64                 `protobuf:"varint,3,opt,name=net_change_size,json=netChangeSize,proto3" json:"net_change_size,omitempty"`
+	TailEnd         *Cursor                `protobuf:"bytes,4,opt,name=tail_end,json=tailEnd,proto3" json:"tail_end,omitempty"`
+	Latest          uint64                 `protobuf:"fixed64,5,opt,name=latest,proto3" json:"latest,omitempty"`
+	Marker          *Cut                   `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
-func (x *StagedNet) Reset() {
-	*x = StagedNet{}
+func (x *StagedNetChange) Reset() {
+	*x = StagedNetChange{}
 	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StagedNet) String() string {
+func (x *StagedNetChange) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StagedNet) ProtoMessage() {}
+func (*StagedNetChange) ProtoMessage() {}
 
-func (x *StagedNet) ProtoReflect() protoreflect.Message {
+func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1725,47 +1725,47 @@ func (x *StagedNet) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StagedNet.ProtoReflect.Descriptor instead.
-func (*StagedNet) Descriptor() ([]byte, []int) {
+// Deprecated: Use StagedNetChange.ProtoReflect.Descriptor instead.
+func (*StagedNetChange) Descriptor() ([]byte, []int) {
 	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *StagedNet) GetSource() uint32 {
+func (x *StagedNetChange) GetSource() uint32 {
 	if x != nil {
 		return x.Source
 	}
 	return 0
 }
 
-func (x *StagedNet) GetNetOffset() uint64 {
+func (x *StagedNetChange) GetNetChangeOffset() uint64 {
 	if x != nil {
-		return x.NetOffset
+		return x.NetChangeOffset
 	}
 	return 0
 }
 
-func (x *StagedNet) GetNetSize() uint64 {
+func (x *StagedNetChange) GetNetChangeSize() uint64 {
 	if x != nil {
-		return x.NetSize
+		return x.NetChangeSize
 	}
 	return 0
 }
 
-func (x *StagedNet) GetTailEnd() *Cursor {
+func (x *StagedNetChange) GetTailEnd() *Cursor {
 	if x != nil {
 		return x.TailEnd
 	}
 	return nil
 }
 
-func (x *StagedNet) GetLatest() uint64 {
+func (x *StagedNetChange) GetLatest() uint64 {
 	if x != nil {
 		return x.Latest
 	}
 	return 0
 }
 
-func (x *StagedNet) GetMarker() *Cut {
+func (x *StagedNetChange) GetMarker() *Cut {
 	if x != nil {
 		return x.Marker
 	}
@@ -2078,7 +2078,7 @@ type AccountImage struct {
 	Start uint64   `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
 	File  *LogFile `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// By origin: the number of net changes that are included.
-	NetCounts []uint64 `protobuf:"varint,3,rep,packed,name=net_counts,json=netCounts,proto3" json:"net_counts,omitempty"`
+	NetChangeCounts []uint64 `protobuf:"varint,3,rep,packed,name=net_change_counts,json=netChangeCounts,proto3" json:"net_change_counts,omitempty"`
 	// Identifies the content, which differs between replicas. It is 0 in the images of earlier releases.
 	Checksum      uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2129,9 +2129,9 @@ func (x *AccountImage) GetFile() *LogFile {
 	return nil
 }
 
-func (x *AccountImage) GetNetCounts() []uint64 {
+func (x *AccountImage) GetNetChangeCounts() []uint64 {
 	if x != nil {
-		return x.NetCounts
+		return x.NetChangeCounts
 	}
 	return nil
 }
@@ -2556,14 +2556,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x19internal/wire/state.proto\x12\rescrowdb.wire\"4\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\aR\x04hash\"\xab\x01\n" +
+	"\x04hash\x18\x02 \x01(\aR\x04hash\"\xb8\x01\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1e\n" +
 	"\n" +
 	"components\x18\x02 \x03(\x06R\n" +
 	"components\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12\x1b\n" +
-	"\tnet_epoch\x18\x04 \x01(\x04R\bnetEpoch\x129\n" +
+	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12(\n" +
+	"\x10net_change_epoch\x18\x04 \x01(\x04R\x0enetChangeEpoch\x129\n" +
 	"\n" +
 	"membership\x18\x0f \x01(\v2\x19.escrowdb.wire.MembershipR\n" +
 	"membership\"]\n" +
@@ -2667,7 +2667,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12#\n" +
 	"\rlast_deadline\x18\x03 \x01(\x06R\flastDeadline\x12\x14\n" +
-	"\x05delay\x18\x04 \x01(\x04R\x05delay\"\xc9\x04\n" +
+	"\x05delay\x18\x04 \x01(\x04R\x05delay\"\xe9\x04\n" +
 	"\vOriginState\x12'\n" +
 	"\x03end\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12#\n" +
 	"\rstaged_offset\x18\x02 \x01(\x04R\fstagedOffset\x12\x16\n" +
@@ -2676,11 +2676,10 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\rnetted_ranges\x18\x05 \x03(\v2\x1a.escrowdb.wire.NettedRangeR\fnettedRanges\x12'\n" +
 	"\x0fbackfill_length\x18\x06 \x01(\x04R\x0ebackfillLength\x12#\n" +
 	"\rbackfill_hash\x18\a \x01(\aR\fbackfillHash\x12+\n" +
-	"\x11history_timestamp\x18\b \x01(\x06R\x10historyTimestamp\x12$\n" +
-	"\x0enet_log_length\x18\t \x01(\x04R\fnetLogLength\x127\n" +
-	"\n" +
-	"staged_net\x18\n" +
-	" \x01(\v2\x18.escrowdb.wire.StagedNetR\tstagedNet\x12\x1f\n" +
+	"\x11history_timestamp\x18\b \x01(\x06R\x10historyTimestamp\x121\n" +
+	"\x15net_change_log_length\x18\t \x01(\x04R\x12netChangeLogLength\x12J\n" +
+	"\x11staged_net_change\x18\n" +
+	" \x01(\v2\x1e.escrowdb.wire.StagedNetChangeR\x0fstagedNetChange\x12\x1f\n" +
 	"\vpeer_offset\x18\v \x01(\x04R\n" +
 	"peerOffset\x12?\n" +
 	"\roffset_bounds\x18\f \x03(\v2\x1a.escrowdb.wire.OffsetBoundR\foffsetBounds\x12+\n" +
@@ -2689,19 +2688,17 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12%\n" +
-	"\x0enext_timestamp\x18\x03 \x01(\x06R\rnextTimestamp\"\xb3\x01\n" +
+	"\x0enext_timestamp\x18\x03 \x01(\x06R\rnextTimestamp\"\xcd\x01\n" +
 	"\vNettedRange\x12+\n" +
 	"\x05start\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12\x14\n" +
-	"\x05floor\x18\x03 \x01(\x06R\x05floor\x12\x1d\n" +
-	"\n" +
-	"net_offset\x18\x04 \x01(\x04R\tnetOffset\x12\x19\n" +
-	"\bnet_size\x18\x05 \x01(\x04R\anetSize\"\xd3\x01\n" +
-	"\tStagedNet\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1d\n" +
-	"\n" +
-	"net_offset\x18\x02 \x01(\x04R\tnetOffset\x12\x19\n" +
-	"\bnet_size\x18\x03 \x01(\x04R\anetSize\x120\n" +
+	"\x05floor\x18\x03 \x01(\x06R\x05floor\x12*\n" +
+	"\x11net_change_offset\x18\x04 \x01(\x04R\x0fnetChangeOffset\x12&\n" +
+	"\x0fnet_change_size\x18\x05 \x01(\x04R\rnetChangeSize\"\xf3\x01\n" +
+	"\x0fStagedNetChange\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12*\n" +
+	"\x11net_change_offset\x18\x02 \x01(\x04R\x0fnetChangeOffset\x12&\n" +
+	"\x0fnet_change_size\x18\x03 \x01(\x04R\rnetChangeSize\x120\n" +
 	"\btail_end\x18\x04 \x01(\v2\x15.escrowdb.wire.CursorR\atailEnd\x12\x16\n" +
 	"\x06latest\x18\x05 \x01(\x06R\x06latest\x12*\n" +
 	"\x06marker\x18\x06 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"\xb2\x01\n" +
@@ -2728,12 +2725,11 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aLogFile\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\x04R\x06length\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\fR\x04tail\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x04R\x05start\"\x8b\x01\n" +
+	"\x05start\x18\x03 \x01(\x04R\x05start\"\x98\x01\n" +
 	"\fAccountImage\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12*\n" +
-	"\x04file\x18\x02 \x01(\v2\x16.escrowdb.wire.LogFileR\x04file\x12\x1d\n" +
-	"\n" +
-	"net_counts\x18\x03 \x03(\x04R\tnetCounts\x12\x1a\n" +
+	"\x04file\x18\x02 \x01(\v2\x16.escrowdb.wire.LogFileR\x04file\x12*\n" +
+	"\x11net_change_counts\x18\x03 \x03(\x04R\x0fnetChangeCounts\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x8a\x01\n" +
 	"\fDiskPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
@@ -2803,7 +2799,7 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*OriginState)(nil),        // 19: escrowdb.wire.OriginState
 	(*OffsetBound)(nil),        // 20: escrowdb.wire.OffsetBound
 	(*NettedRange)(nil),        // 21: escrowdb.wire.NettedRange
-	(*StagedNet)(nil),          // 22: escrowdb.wire.StagedNet
+	(*StagedNetChange)(nil),    // 22: escrowdb.wire.StagedNetChange
 	(*CreditStreamState)(nil),  // 23: escrowdb.wire.CreditStreamState
 	(*Inflow)(nil),             // 24: escrowdb.wire.Inflow
 	(*LedgerFiles)(nil),        // 25: escrowdb.wire.LedgerFiles
@@ -2842,12 +2838,12 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	0,  // 22: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
 	1,  // 23: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
 	21, // 24: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	22, // 25: escrowdb.wire.OriginState.staged_net:type_name -> escrowdb.wire.StagedNet
+	22, // 25: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
 	20, // 26: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
 	0,  // 27: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
 	0,  // 28: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 29: escrowdb.wire.StagedNet.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 30: escrowdb.wire.StagedNet.marker:type_name -> escrowdb.wire.Cut
+	0,  // 29: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 30: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
 	0,  // 31: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
 	0,  // 32: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
 	26, // 33: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile

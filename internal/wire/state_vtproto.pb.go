@@ -104,8 +104,8 @@ func (m *Cut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.NetEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetEpoch))
+	if m.NetChangeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetChangeEpoch))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1357,8 +1357,8 @@ func (m *OriginState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.StagedNet != nil {
-		size, err := m.StagedNet.MarshalToSizedBufferVT(dAtA[:i])
+	if m.StagedNetChange != nil {
+		size, err := m.StagedNetChange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1367,8 +1367,8 @@ func (m *OriginState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if m.NetLogLength != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetLogLength))
+	if m.NetChangeLogLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetChangeLogLength))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -1514,13 +1514,13 @@ func (m *NettedRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NetSize != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetSize))
+	if m.NetChangeSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetChangeSize))
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.NetOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetOffset))
+	if m.NetChangeOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetChangeOffset))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1553,7 +1553,7 @@ func (m *NettedRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *StagedNet) MarshalVT() (dAtA []byte, err error) {
+func (m *StagedNetChange) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1566,12 +1566,12 @@ func (m *StagedNet) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *StagedNet) MarshalToVT(dAtA []byte) (int, error) {
+func (m *StagedNetChange) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *StagedNet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *StagedNetChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1609,13 +1609,13 @@ func (m *StagedNet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.NetSize != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetSize))
+	if m.NetChangeSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetChangeSize))
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.NetOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetOffset))
+	if m.NetChangeOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetChangeOffset))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1952,14 +1952,14 @@ func (m *AccountImage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x21
 	}
-	if len(m.NetCounts) > 0 {
+	if len(m.NetChangeCounts) > 0 {
 		var pksize2 int
-		for _, num := range m.NetCounts {
+		for _, num := range m.NetChangeCounts {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.NetCounts {
+		for _, num := range m.NetChangeCounts {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2372,8 +2372,8 @@ func (m *Cut) SizeVT() (n int) {
 	if m.Clock != 0 {
 		n += 9
 	}
-	if m.NetEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetEpoch))
+	if m.NetChangeEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetChangeEpoch))
 	}
 	if m.Membership != nil {
 		l = m.Membership.SizeVT()
@@ -2881,11 +2881,11 @@ func (m *OriginState) SizeVT() (n int) {
 	if m.HistoryTimestamp != 0 {
 		n += 9
 	}
-	if m.NetLogLength != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetLogLength))
+	if m.NetChangeLogLength != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetChangeLogLength))
 	}
-	if m.StagedNet != nil {
-		l = m.StagedNet.SizeVT()
+	if m.StagedNetChange != nil {
+		l = m.StagedNetChange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PeerOffset != 0 {
@@ -2940,17 +2940,17 @@ func (m *NettedRange) SizeVT() (n int) {
 	if m.Floor != 0 {
 		n += 9
 	}
-	if m.NetOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetOffset))
+	if m.NetChangeOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetChangeOffset))
 	}
-	if m.NetSize != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetSize))
+	if m.NetChangeSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetChangeSize))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *StagedNet) SizeVT() (n int) {
+func (m *StagedNetChange) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2959,11 +2959,11 @@ func (m *StagedNet) SizeVT() (n int) {
 	if m.Source != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Source))
 	}
-	if m.NetOffset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetOffset))
+	if m.NetChangeOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetChangeOffset))
 	}
-	if m.NetSize != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetSize))
+	if m.NetChangeSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetChangeSize))
 	}
 	if m.TailEnd != nil {
 		l = m.TailEnd.SizeVT()
@@ -3108,9 +3108,9 @@ func (m *AccountImage) SizeVT() (n int) {
 		l = m.File.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.NetCounts) > 0 {
+	if len(m.NetChangeCounts) > 0 {
 		l = 0
-		for _, e := range m.NetCounts {
+		for _, e := range m.NetChangeCounts {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -3455,9 +3455,9 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeEpoch", wireType)
 			}
-			m.NetEpoch = 0
+			m.NetChangeEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3467,7 +3467,7 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetEpoch |= uint64(b&0x7F) << shift
+				m.NetChangeEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6665,9 +6665,9 @@ func (m *OriginState) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetLogLength", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeLogLength", wireType)
 			}
-			m.NetLogLength = 0
+			m.NetChangeLogLength = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6677,14 +6677,14 @@ func (m *OriginState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetLogLength |= uint64(b&0x7F) << shift
+				m.NetChangeLogLength |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StagedNet", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedNetChange", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6711,10 +6711,10 @@ func (m *OriginState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.StagedNet == nil {
-				m.StagedNet = &StagedNet{}
+			if m.StagedNetChange == nil {
+				m.StagedNetChange = &StagedNetChange{}
 			}
-			if err := m.StagedNet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.StagedNetChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7015,9 +7015,9 @@ func (m *NettedRange) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetOffset", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeOffset", wireType)
 			}
-			m.NetOffset = 0
+			m.NetChangeOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7027,16 +7027,16 @@ func (m *NettedRange) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetOffset |= uint64(b&0x7F) << shift
+				m.NetChangeOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetSize", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeSize", wireType)
 			}
-			m.NetSize = 0
+			m.NetChangeSize = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7046,7 +7046,7 @@ func (m *NettedRange) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetSize |= uint64(b&0x7F) << shift
+				m.NetChangeSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7073,7 +7073,7 @@ func (m *NettedRange) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StagedNet) UnmarshalVT(dAtA []byte) error {
+func (m *StagedNetChange) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7096,10 +7096,10 @@ func (m *StagedNet) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StagedNet: wiretype end group for non-group")
+			return fmt.Errorf("proto: StagedNetChange: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StagedNet: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StagedNetChange: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7123,9 +7123,9 @@ func (m *StagedNet) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetOffset", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeOffset", wireType)
 			}
-			m.NetOffset = 0
+			m.NetChangeOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7135,16 +7135,16 @@ func (m *StagedNet) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetOffset |= uint64(b&0x7F) << shift
+				m.NetChangeOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetSize", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeSize", wireType)
 			}
-			m.NetSize = 0
+			m.NetChangeSize = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7154,7 +7154,7 @@ func (m *StagedNet) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetSize |= uint64(b&0x7F) << shift
+				m.NetChangeSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8147,7 +8147,7 @@ func (m *AccountImage) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.NetCounts = append(m.NetCounts, v)
+				m.NetChangeCounts = append(m.NetChangeCounts, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -8182,8 +8182,8 @@ func (m *AccountImage) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.NetCounts) == 0 {
-					m.NetCounts = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.NetChangeCounts) == 0 {
+					m.NetChangeCounts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -8201,10 +8201,10 @@ func (m *AccountImage) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.NetCounts = append(m.NetCounts, v)
+					m.NetChangeCounts = append(m.NetChangeCounts, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetCounts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeCounts", wireType)
 			}
 		case 4:
 			if wireType != 1 {
@@ -9239,9 +9239,9 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeEpoch", wireType)
 			}
-			m.NetEpoch = 0
+			m.NetChangeEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9251,7 +9251,7 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetEpoch |= uint64(b&0x7F) << shift
+				m.NetChangeEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12434,9 +12434,9 @@ func (m *OriginState) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetLogLength", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeLogLength", wireType)
 			}
-			m.NetLogLength = 0
+			m.NetChangeLogLength = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12446,14 +12446,14 @@ func (m *OriginState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetLogLength |= uint64(b&0x7F) << shift
+				m.NetChangeLogLength |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StagedNet", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedNetChange", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12480,10 +12480,10 @@ func (m *OriginState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.StagedNet == nil {
-				m.StagedNet = &StagedNet{}
+			if m.StagedNetChange == nil {
+				m.StagedNetChange = &StagedNetChange{}
 			}
-			if err := m.StagedNet.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.StagedNetChange.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12784,9 +12784,9 @@ func (m *NettedRange) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetOffset", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeOffset", wireType)
 			}
-			m.NetOffset = 0
+			m.NetChangeOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12796,16 +12796,16 @@ func (m *NettedRange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetOffset |= uint64(b&0x7F) << shift
+				m.NetChangeOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetSize", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeSize", wireType)
 			}
-			m.NetSize = 0
+			m.NetChangeSize = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12815,7 +12815,7 @@ func (m *NettedRange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetSize |= uint64(b&0x7F) << shift
+				m.NetChangeSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12842,7 +12842,7 @@ func (m *NettedRange) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StagedNet) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *StagedNetChange) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -12865,10 +12865,10 @@ func (m *StagedNet) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StagedNet: wiretype end group for non-group")
+			return fmt.Errorf("proto: StagedNetChange: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StagedNet: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StagedNetChange: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12892,9 +12892,9 @@ func (m *StagedNet) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetOffset", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeOffset", wireType)
 			}
-			m.NetOffset = 0
+			m.NetChangeOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12904,16 +12904,16 @@ func (m *StagedNet) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetOffset |= uint64(b&0x7F) << shift
+				m.NetChangeOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetSize", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeSize", wireType)
 			}
-			m.NetSize = 0
+			m.NetChangeSize = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12923,7 +12923,7 @@ func (m *StagedNet) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NetSize |= uint64(b&0x7F) << shift
+				m.NetChangeSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13904,7 +13904,7 @@ func (m *AccountImage) UnmarshalVTUnsafe(dAtA []byte) error {
 						break
 					}
 				}
-				m.NetCounts = append(m.NetCounts, v)
+				m.NetChangeCounts = append(m.NetChangeCounts, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -13939,8 +13939,8 @@ func (m *AccountImage) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.NetCounts) == 0 {
-					m.NetCounts = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.NetChangeCounts) == 0 {
+					m.NetChangeCounts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -13958,10 +13958,10 @@ func (m *AccountImage) UnmarshalVTUnsafe(dAtA []byte) error {
 							break
 						}
 					}
-					m.NetCounts = append(m.NetCounts, v)
+					m.NetChangeCounts = append(m.NetChangeCounts, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field NetCounts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NetChangeCounts", wireType)
 			}
 		case 4:
 			if wireType != 1 {

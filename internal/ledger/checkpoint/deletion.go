@@ -16,7 +16,7 @@ func (f *Files) isImaged(segmentCount int) bool {
 	for origin := range f.history.CountOrigins() {
 		var imagedCount uint64
 		if f.countImagedArrivals() > 0 {
-			imagedCount = f.images.current.NetCounts[origin]
+			imagedCount = f.images.current.NetChangeCounts[origin]
 		}
 		if f.history.HasArchivedNetChange(origin, imagedCount, segmentCount) {
 			return false

@@ -125,7 +125,9 @@ func (s *imageState) finishImage(state storage.LogState) {
 	if s.start < s.current.GetStart() { // A snapshot has brought a newer one meanwhile.
 		s.obsolete = append(s.obsolete, s.file)
 	} else {
-		s.replaceImage(&wire.AccountImage{Start: s.start, File: encodeLogFile(state), NetCounts: s.netChangeCounts, Checksum: s.digest.Sum64() | 1}, s.file)
+		s.replaceImage(&wire.AccountImage{
+			Start: s.start, File: encodeLogFile(state), NetChangeCounts: s.netChangeCounts, Checksum: s.digest.Sum64() | 1,
+		}, s.file)
 	}
 	s.file, s.syncing = nil, false
 }
@@ -201,7 +203,7 @@ func (f *Files) startImageLoad() {
 	f.accounts.RemoveAll()
 	f.holds.OpenHolds.Clear(false)
 	f.index.RetainedHolds = lookup.RetainedHolds{}
-	f.history.ResetFolds(f.images.current.NetCounts)
+	f.history.ResetFolds(f.images.current.NetChangeCounts)
 	f.replayed, f.images.isLoading, f.images.loadOffset = f.images.current.Start, true, 0
 }
 

@@ -11,7 +11,7 @@ func (o *OriginLog) encodeState(regionCount int) *wire.OriginState {
 	state := &wire.OriginState{
 		End: o.end.Encode(), StagedOffset: o.stagedOffset, Latest: o.latest, Marker: o.marker.Encode(regionCount),
 		BackfillLength: o.backfill.Length, BackfillHash: o.backfillHash, HistoryTimestamp: o.historyTimestamp,
-		NetLogLength: o.netChanges.Length, PeerOffset: o.peerOffset, SummaryTimestamp: o.summaryTimestamp,
+		NetChangeLogLength: o.netChanges.Length, PeerOffset: o.peerOffset, SummaryTimestamp: o.summaryTimestamp,
 	}
 	for _, bound := range o.offsetBounds[:regionCount] {
 		state.OffsetBounds = append(state.OffsetBounds, &wire.OffsetBound{
@@ -20,12 +20,13 @@ func (o *OriginLog) encodeState(regionCount int) *wire.OriginState {
 	}
 	for _, netted := range o.ranges {
 		state.NettedRanges = append(state.NettedRanges, &wire.NettedRange{
-			Start: netted.Start.Encode(), End: netted.End.Encode(), Floor: netted.floor, NetOffset: netted.netChangeOffset, NetSize: netted.netChangeSize,
+			Start: netted.Start.Encode(), End: netted.End.Encode(), Floor: netted.floor,
+			NetChangeOffset: netted.netChangeOffset, NetChangeSize: netted.netChangeSize,
 		})
 	}
 	if staged := o.staged; staged != nil {
-		state.StagedNet = &wire.StagedNet{
-			Source: uint32(staged.source), NetOffset: staged.netChangeOffset, NetSize: staged.GetEnd().Offset,
+		state.StagedNetChange = &wire.StagedNetChange{
+			Source: uint32(staged.source), NetChangeOffset: staged.netChangeOffset, NetChangeSize: staged.GetEnd().Offset,
 			TailEnd: staged.tail.end.Encode(), Latest: staged.tail.latest, Marker: staged.tail.marker.Encode(regionCount),
 		}
 	}
@@ -55,31 +56,32 @@ func (s *Store) restoreOrigin(log *OriginLog, state *wire.OriginState) error {
 	for index, stored := range state.NettedRanges {
 		log.AddRange(NettedRange{
 			Start: stream.DecodeCursor(stored.Start), End: stream.DecodeCursor(stored.End), floor: stored.Floor,
-			netChangeOffset: stored.NetOffset, netChangeSize: stored.NetSize,
+			netChangeOffset: stored.NetChangeOffset, netChangeSize: stored.NetChangeSize,
 		})
 		if log.ranges[index].getBackfillEnd() <= log.backfill.Length {
 			log.filledCount++
 		}
-		if index >= log.queuedCount && stored.NetOffset < log.netChanges.File.GetStart() {
-			s.ArchivedNetChanges = append(s.ArchivedNetChanges, archivedNetChange{new(netchange.NetChange), &log.netChanges, stored.NetOffset, stored.NetSize})
+		if index >= log.queuedCount && stored.NetChangeOffset < log.netChanges.File.GetStart() {
+			s.ArchivedNetChanges = append(s.ArchivedNetChanges,
+				archivedNetChange{new(netchange.NetChange), &log.netChanges, stored.NetChangeOffset, stored.NetChangeSize})
 			s.queueFold(log, s.ArchivedNetChanges[len(s.ArchivedNetChanges)-1].netChange)
 		} else if index >= log.queuedCount {
 			netChange := new(netchange.NetChange)
-			if err := log.loadNetChange(netChange, stored.NetOffset, stored.NetSize); err != nil {
+			if err := log.loadNetChange(netChange, stored.NetChangeOffset, stored.NetChangeSize); err != nil {
 				return err
 			}
 			s.queueFold(log, netChange)
 		}
 	}
-	stored := state.StagedNet
+	stored := state.StagedNetChange
 	if stored == nil {
 		return nil
 	}
 	log.staged = &stagedNetChange{
-		source: int(stored.Source), netChangeOffset: stored.NetOffset,
+		source: int(stored.Source), netChangeOffset: stored.NetChangeOffset,
 		tail: streamEnd{end: stream.DecodeCursor(stored.TailEnd), latest: stored.Latest, marker: cut.Decode(stored.Marker)},
 	}
-	return log.loadNetChange(&log.staged.NetChange, stored.NetOffset, stored.NetSize)
+	return log.loadNetChange(&log.staged.NetChange, stored.NetChangeOffset, stored.NetChangeSize)
 }
 
 func (o *OriginLog) loadNetChange(netChange *netchange.NetChange, offset, size uint64) error {

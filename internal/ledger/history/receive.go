@@ -72,7 +72,7 @@ func (s *Store) CollectCut(next *cut.Cut) (netChanges []*netchange.NetChange, _ 
 				netChanges = append(netChanges, &netChange.NetChange)
 			}
 		}
-		if log.hasCompleteNetChange() && next.NetEpoch != s.cut.NetEpoch {
+		if log.hasCompleteNetChange() && next.NetChangeEpoch != s.cut.NetChangeEpoch {
 			log.staged = nil
 		}
 		s.coveredEnds[origin] = len(s.covered)

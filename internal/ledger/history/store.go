@@ -107,7 +107,7 @@ func DecodeState(encoded []byte, shard, regionCount int) (*wire.LedgerState, []u
 	lengths := make([]uint64, countLogs(regionCount))
 	for index, origin := range state.Origins {
 		lengths[index] = getStreamLogLength(origin)
-		lengths[regionCount+1+2*index], lengths[regionCount+2+2*index] = origin.BackfillLength, origin.NetLogLength
+		lengths[regionCount+1+2*index], lengths[regionCount+2+2*index] = origin.BackfillLength, origin.NetChangeLogLength
 	}
 	lengths[regionCount] = state.ArrivalCount * postings.ArrivalSize
 	lengths[len(lengths)-2], lengths[len(lengths)-1] = state.Archive.GetCatalogLength(), state.Archive.GetSubtotalsLength()

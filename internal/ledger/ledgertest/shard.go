@@ -89,7 +89,7 @@ func (s *Shard) InstallSnapshot(leader *Shard) {
 
 // ApplyNextCut applies a cut whose component for origin 0 is timestamp.
 func (s *Shard) ApplyNextCut(timestamp cut.Timestamp, netChangeEpoch uint64) {
-	s.MustApply(ledger.AppendCut(nil, &cut.Cut{Number: s.History.GetCut().Number + 1, Vector: cut.Vector{timestamp}, NetEpoch: netChangeEpoch},
+	s.MustApply(ledger.AppendCut(nil, &cut.Cut{Number: s.History.GetCut().Number + 1, Vector: cut.Vector{timestamp}, NetChangeEpoch: netChangeEpoch},
 		ShardRegionCount))
 }
 

@@ -22,7 +22,7 @@ func catchUpByNetChange(s *Shard, origin *Origin) {
 	s.StageNetChange(origin.BuildNetChange(s.History.GetStreamEnd(0).Offset), 200)
 	timestamp := origin.PostRandomly(20)
 	s.ReceiveRecords(origin.Shard)
-	s.ApplyNextCut(timestamp, s.History.GetCut().NetEpoch)
+	s.ApplyNextCut(timestamp, s.History.GetCut().NetChangeEpoch)
 }
 
 func TestNetChangesAndBackfillEqualReplay(t *testing.T) {

@@ -140,19 +140,19 @@ func (r *repairer) continueRepair(object *damagedObject) (isRunning bool) {
 func (r *repairer) fetchStreams(number int, offset uint64, length int, done func(data []byte, err error)) {
 	data, pendingCount := make([]byte, length), 0
 	var firstErr error
-	for rest := data; len(rest) > 0; {
+	for remainder := data; len(remainder) > 0; {
 		part, err := r.ledger.History.LocateInStreams(number, offset)
 		if r.turn.RecordFailure(err); err != nil {
 			return
 		}
-		size := min(uint64(len(rest)), part.Size, streamChunkSize)
+		size := min(uint64(len(remainder)), part.Size, streamChunkSize)
 		pendingCount++
-		r.fetchChunk(part.Origin, part.Offset, rest[:size], func(err error) {
+		r.fetchChunk(part.Origin, part.Offset, remainder[:size], func(err error) {
 			if firstErr, pendingCount = cmp.Or(firstErr, err), pendingCount-1; pendingCount == 0 {
 				done(data, firstErr)
 			}
 		})
-		rest, offset = rest[size:], offset+size
+		remainder, offset = remainder[size:], offset+size
 	}
 }
 

@@ -14,27 +14,27 @@ import (
 type peer struct {
 	leader                 config.NodeID
 	term                   uint64
-	heardMask              uint32
+	receivingMask          uint32
 	isSilent, isLeaderless bool
 }
 
 func newPeer(region int) peer {
-	return peer{leader: config.NewNodeID(region, 0), term: 1, heardMask: (1<<len(RegionNames) - 1) &^ (1 << region)}
+	return peer{leader: config.NewNodeID(region, 0), term: 1, receivingMask: (1<<len(RegionNames) - 1) &^ (1 << region)}
 }
 
 // configurePeer makes a region healthy, and then applies these options:
 //
 //	silent              none of its messages arrive
 //	leaderless          only its followers answer
-//	not-hearing=(R,...) it receives nothing from those regions
+//	not-receiving=(R,...) it receives nothing from those regions
 //	term=N leader=I     its leader in term N is its node with index I
 func (s *Scenario) configurePeer() {
 	region := s.GetRegion("region")
 	next := newPeer(region)
 	next.isSilent, next.isLeaderless = s.Command.HasArg("silent"), s.Command.HasArg("leaderless")
-	if s.Command.HasArg("not-hearing") {
-		for _, name := range s.getValues("not-hearing") {
-			next.heardMask &^= 1 << s.parseRegion(name)
+	if s.Command.HasArg("not-receiving") {
+		for _, name := range s.getValues("not-receiving") {
+			next.receivingMask &^= 1 << s.parseRegion(name)
 		}
 	}
 	if s.Command.HasArg("term") {
@@ -49,7 +49,7 @@ func (s *Scenario) receiveStatuses() {
 		if !sender.isLeaderless && !sender.isSilent {
 			message.Status = &wire.LinkStatus{
 				Leader: uint32(sender.leader), Term: sender.term, Sequence: uint64(s.Turn.Now),
-				HeardMask: sender.heardMask, DirectMask: sender.heardMask, Cursors: slices.Repeat([]*wire.Cursor{{}}, len(RegionNames)),
+				ReceivingMask: sender.receivingMask, DirectMask: sender.receivingMask, Cursors: slices.Repeat([]*wire.Cursor{{}}, len(RegionNames)),
 			}
 		}
 		s.component.ReceiveRegionMessage(message)
@@ -76,7 +76,7 @@ func (s *Scenario) Send(to config.NodeID, _ bool, payload []byte) {
 			receiver += " via " + RegionNames[to.Region()]
 		}
 		if message.Status != nil && s.LogsStatuses {
-			s.LogEventf("to %s: status hearing=%v", s.Turn.Cluster.GetNode(to).Name, listRegions(message.Status.HeardMask))
+			s.LogEventf("to %s: status receiving=%v", s.Turn.Cluster.GetNode(to).Name, listRegions(message.Status.ReceivingMask))
 		}
 		if message.BarrierNonce != 0 {
 			s.LogEventf("to %s: barrier nonce=%d", receiver, s.getAlias(message.BarrierNonce))

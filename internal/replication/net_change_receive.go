@@ -22,12 +22,12 @@ const (
 	restageTimeout = time.Second
 	// transferTimeout ends a transfer that its source does not continue, as after a restore of the source's region.
 	transferTimeout = 5 * time.Second
-	// netBatchCost is the estimated CPU time in which a leader receives, logs and replicates Tuning.NetBatchSize.
-	netBatchCost = time.Millisecond
+	// netChangeBatchCost is the estimated CPU time in which a leader receives, logs and replicates Tuning.NetChangeBatchSize.
+	netChangeBatchCost = time.Millisecond
 )
 
-// incomingNet is a net change between its first batch and its commit. It is a leader's volatile state.
-type incomingNet struct {
+// incomingNetChange is a net change between its first batch and its commit. It is a leader's volatile state.
+type incomingNetChange struct {
 	id        uint64
 	source    int
 	received  netchange.NetChange
@@ -47,59 +47,59 @@ type incomingNet struct {
 }
 
 // hasRecords is false until the first batch has arrived, which never happens if a late duplicate created n.
-func (n *incomingNet) hasRecords() bool { return n != nil && len(n.received.Records) > 0 }
+func (n *incomingNetChange) hasRecords() bool { return n != nil && len(n.received.Records) > 0 }
 
-// resumeNet returns the transfer of origin that an earlier leader has committed in part, or nil.
-func (r *Replicator) resumeNet(origin int) *incomingNet {
+// resumeNetChange returns the transfer of origin that an earlier leader has committed in part, or nil.
+func (r *Replicator) resumeNetChange(origin int) *incomingNetChange {
 	records, source := r.ledger.History.GetPartialNetChange(origin)
-	net := &incomingNet{source: source, startTime: r.turn.Now, batchTime: r.turn.Now}
+	netChange := &incomingNetChange{source: source, startTime: r.turn.Now, batchTime: r.turn.Now}
 	// The ID is 0 if that leader had subtracted an overlap, so that the records are not the sender's.
-	if net.received.Extend(records) != nil || net.received.ID == 0 {
+	if netChange.received.Extend(records) != nil || netChange.received.ID == 0 {
 		return nil
 	}
 	r.turn.Counters["nets_resumed"]++
-	net.id, net.proposed = net.received.ID, net.received.GetEnd()
-	return net
+	netChange.id, netChange.proposed = netChange.received.ID, netChange.received.GetEnd()
+	return netChange
 }
 
-func (r *Replicator) receiveNetBatch(peer, origin int, encoded *wire.StreamBatch, batch stream.Batch) error {
+func (r *Replicator) receiveNetChangeBatch(peer, origin int, encoded *wire.StreamBatch, batch stream.Batch) error {
 	incoming := &r.incoming[origin]
-	if incoming.net == nil || incoming.net.id != encoded.NetId {
+	if incoming.netChange == nil || incoming.netChange.id != encoded.NetChangeId {
 		// A late batch of an earlier net change must not replace one that is arriving. The sender must learn of the drop: the
 		// source can leave peer and return between two statuses to it, and it would resend only after its timeout.
-		if peer != incoming.source || (incoming.net.hasRecords() && batch.Start.Offset > 0) {
+		if peer != incoming.source || (incoming.netChange.hasRecords() && batch.Start.Offset > 0) {
 			return stream.ErrGap
 		}
-		incoming.net = &incomingNet{id: encoded.NetId, source: peer, startTime: r.turn.Now}
+		incoming.netChange = &incomingNetChange{id: encoded.NetChangeId, source: peer, startTime: r.turn.Now}
 	}
-	net := incoming.net
-	net.batchTime = r.turn.Now
-	records, err := net.received.GetEnd().Accept(batch)
+	netChange := incoming.netChange
+	netChange.batchTime = r.turn.Now
+	records, err := netChange.received.GetEnd().Accept(batch)
 	if errors.Is(err, stream.ErrGap) {
 		return err
 	}
 	if err == nil {
-		err = net.received.Extend(records)
+		err = netChange.received.Extend(records)
 	}
 	if err != nil {
-		incoming.net = nil
+		incoming.netChange = nil
 		return stream.ErrFork
 	}
 	r.turn.Counters["net_bytes_received"] += uint64(len(records))
-	if size := len(net.received.Records); size/earlyAckBytes > (size-len(records))/earlyAckBytes {
+	if size := len(netChange.received.Records); size/earlyAckBytes > (size-len(records))/earlyAckBytes {
 		r.links.RequestStatus(peer)
 	}
-	if len(records) > 0 && net.received.IsComplete {
-		r.logNetPhase("received", peer, origin, &net.received)
-	} else if len(records) > 0 && len(records) == len(net.received.Records) {
-		r.logNetPhase("receiving", peer, origin, &net.received)
+	if len(records) > 0 && netChange.received.IsComplete {
+		r.logNetChangePhase("received", peer, origin, &netChange.received)
+	} else if len(records) > 0 && len(records) == len(netChange.received.Records) {
+		r.logNetChangePhase("receiving", peer, origin, &netChange.received)
 	}
 	return nil
 }
 
 // holdTail reports whether batch follows the net change, and if so keeps what is new in it until that is staged. The
 // sender's window bounds the volume.
-func (n *incomingNet) holdTail(batch stream.Batch) bool {
+func (n *incomingNetChange) holdTail(batch stream.Batch) bool {
 	if n == nil || !n.received.IsComplete || batch.Start.Offset < n.received.RangeEnd.Offset {
 		return false
 	}
@@ -116,14 +116,14 @@ func (n *incomingNet) holdTail(batch stream.Batch) bool {
 // batches that holdTail keeps.
 func (r *Replicator) hasGapBeforeHeldTail(origin int) bool {
 	_, isStaged := r.ledger.History.GetStagedNetChange(origin)
-	return isStaged && r.incoming[origin].proposed.Offset < r.incoming[origin].net.received.RangeEnd.Offset
+	return isStaged && r.incoming[origin].proposed.Offset < r.incoming[origin].netChange.received.RangeEnd.Offset
 }
 
-// stageNets is a background.Step that works on one incoming net change. The origins take turns.
-func (r *Replicator) stageNets() (hasMore bool) {
+// stageNetChanges is a background.Step that works on one incoming net change. The origins take turns.
+func (r *Replicator) stageNetChanges() (hasMore bool) {
 	for range r.incoming {
 		r.lastOrigin = (r.lastOrigin + 1) % len(r.incoming)
-		worked, err := r.stageNet(r.lastOrigin)
+		worked, err := r.stageNetChange(r.lastOrigin)
 		if r.handleStreamError(r.incoming[r.lastOrigin].source, r.lastOrigin, err); err == nil && worked {
 			return true
 		}
@@ -131,92 +131,92 @@ func (r *Replicator) stageNets() (hasMore bool) {
 	return false
 }
 
-// stageNet does one step toward committing the incoming net change of origin, and reports whether it did any work.
-func (r *Replicator) stageNet(origin int) (bool, error) {
+// stageNetChange does one step toward committing the incoming net change of origin, and reports whether it did any work.
+func (r *Replicator) stageNetChange(origin int) (bool, error) {
 	incoming := &r.incoming[origin]
-	net := incoming.net
-	if !net.hasRecords() {
-		if net != nil && r.turn.Now-net.startTime >= restageTimeout {
-			incoming.net = nil
+	netChange := incoming.netChange
+	if !netChange.hasRecords() {
+		if netChange != nil && r.turn.Now-netChange.startTime >= restageTimeout {
+			incoming.netChange = nil
 		}
 		return false, nil
 	}
-	if net.received.RangeEnd.Offset <= r.ledger.History.GetReceiveCursor(origin).Offset {
-		r.logNetPhase("staged", net.source, origin, &net.received)
-		incoming.net = nil
-		for _, batch := range net.tail {
+	if netChange.received.RangeEnd.Offset <= r.ledger.History.GetReceiveCursor(origin).Offset {
+		r.logNetChangePhase("staged", netChange.source, origin, &netChange.received)
+		incoming.netChange = nil
+		for _, batch := range netChange.tail {
 			if err := r.receiveLiveBatch(origin, batch); errors.Is(err, stream.ErrFork) {
 				return false, err
 			}
 		}
 		return false, nil
 	}
-	if !r.links.IsDirect(net.source) || slices.Contains(r.links.GetStatus(net.source).GetOutgoingNetIds(), net.id) {
-		net.batchTime = r.turn.Now
-	} else if !net.received.IsComplete && r.turn.Now-net.batchTime >= transferTimeout {
-		incoming.net = nil
+	if !r.links.IsDirect(netChange.source) || slices.Contains(r.links.GetStatus(netChange.source).GetOutgoingNetChangeIds(), netChange.id) {
+		netChange.batchTime = r.turn.Now
+	} else if !netChange.received.IsComplete && r.turn.Now-netChange.batchTime >= transferTimeout {
+		incoming.netChange = nil
 		return false, nil
 	}
 	if _, isStaged := r.ledger.History.GetStagedNetChange(origin); isStaged {
-		net.proposed = stream.Cursor{}
+		netChange.proposed = stream.Cursor{}
 		return false, nil
 	}
-	end, exact := r.ledger.History.GetStreamEnd(origin), &net.received
-	if net.encoder != nil {
-		exact = &net.encoder.NetChange
+	end, exact := r.ledger.History.GetStreamEnd(origin), &netChange.received
+	if netChange.encoder != nil {
+		exact = &netChange.encoder.NetChange
 	}
 	switch {
-	case exact.RangeStart == end && net.encoder != nil && !exact.IsComplete:
-		net.encoder.RunStep(new(r.turn.Tuning.NetBatchSize))
+	case exact.RangeStart == end && netChange.encoder != nil && !exact.IsComplete:
+		netChange.encoder.RunStep(new(r.turn.Tuning.NetChangeBatchSize))
 		return true, nil
 	case exact.RangeStart == end:
-		return r.proposeNetBatch(origin, net, exact)
+		return r.proposeNetChangeBatch(origin, netChange, exact)
 	case exact.RangeStart.Offset >= end.Offset:
 		return false, stream.ErrFork
-	case !net.received.IsComplete:
+	case !netChange.received.IsComplete:
 		return false, nil
 	default:
-		return true, r.subtractOverlap(origin, net, end.Offset)
+		return true, r.subtractOverlap(origin, netChange, end.Offset)
 	}
 }
 
 // subtractOverlap does one step of removing the records before offset from net.
-func (r *Replicator) subtractOverlap(origin int, net *incomingNet, offset uint64) error {
-	net.encoder, net.proposed = nil, stream.Cursor{}
-	if net.builder == nil {
-		builder, err := r.ledger.NetChanges.NewBuilderFrom(origin, &net.received, r.sums.getNetBufferLength())
+func (r *Replicator) subtractOverlap(origin int, netChange *incomingNetChange, offset uint64) error {
+	netChange.encoder, netChange.proposed = nil, stream.Cursor{}
+	if netChange.builder == nil {
+		builder, err := r.ledger.NetChanges.NewBuilderFrom(origin, &netChange.received, r.sums.getNetChangeBufferLength())
 		if err != nil {
 			return err
 		}
-		net.builder = builder
+		netChange.builder = builder
 		r.turn.Counters["nets_with_overlap"]++
 	}
-	if err := net.builder.MoveStart(offset); err != nil {
+	if err := netChange.builder.MoveStart(offset); err != nil {
 		return err
 	}
-	err := net.builder.RunStep(new(r.turn.Tuning.NetBatchSize))
-	if err == nil && net.builder.IsIdle() {
-		net.encoder = net.builder.NewEncoder(0)
+	err := netChange.builder.RunStep(new(r.turn.Tuning.NetChangeBatchSize))
+	if err == nil && netChange.builder.IsIdle() {
+		netChange.encoder = netChange.builder.NewEncoder(0)
 	}
 	return err
 }
 
-func (r *Replicator) proposeNetBatch(origin int, net *incomingNet, exact *netchange.NetChange) (bool, error) {
-	if net.proposed == exact.GetEnd() {
+func (r *Replicator) proposeNetChangeBatch(origin int, netChange *incomingNetChange, exact *netchange.NetChange) (bool, error) {
+	if netChange.proposed == exact.GetEnd() {
 		// The ledger ignores the batches that reach it while another net change is staged.
-		if exact.IsComplete && r.turn.Now-net.proposeTime >= restageTimeout {
-			net.proposed = stream.Cursor{}
+		if exact.IsComplete && r.turn.Now-netChange.proposeTime >= restageTimeout {
+			netChange.proposed = stream.Cursor{}
 		}
 		return false, nil
 	}
-	records, err := stream.ReadRecords(exact, net.proposed.Offset, r.turn.Tuning.NetBatchSize)
+	records, err := stream.ReadRecords(exact, netChange.proposed.Offset, r.turn.Tuning.NetChangeBatchSize)
 	if err != nil {
 		return false, err
 	}
 	open := r.proposer.OpenCommand()
-	open.Entry = ledger.AppendNetChange(open.Entry, origin, net.source, stream.Batch{Start: net.proposed, Records: records})
-	net.proposed, net.proposeTime = net.proposed.Advance(records), r.turn.Now
-	r.turn.Recovery.ChargeDeferredWork(time.Duration(len(records)) * netBatchCost / time.Duration(r.turn.Tuning.NetBatchSize))
+	open.Entry = ledger.AppendNetChange(open.Entry, origin, netChange.source, stream.Batch{Start: netChange.proposed, Records: records})
+	netChange.proposed, netChange.proposeTime = netChange.proposed.Advance(records), r.turn.Now
+	r.turn.Recovery.ChargeDeferredWork(time.Duration(len(records)) * netChangeBatchCost / time.Duration(r.turn.Tuning.NetChangeBatchSize))
 	return true, nil
 }
 
@@ -247,10 +247,10 @@ func (r *Replicator) requestsDiscard(origin int, staged *history.StagedNetChange
 	if !r.links.IsDirect(staged.Source) && r.turn.Cluster.Regions[origin].Restore.IsBeforeRestore(staged.Floor) {
 		return true
 	}
-	if net := incoming.net; net != nil && net.received.IsComplete && net.received.RangeEnd.Offset > incoming.committed {
+	if netChange := incoming.netChange; netChange != nil && netChange.received.IsComplete && netChange.received.RangeEnd.Offset > incoming.committed {
 		// During an election at the origin, a relay or the new leader may send a second net change. That leader sends the
 		// tail once it hears of the staged one.
-		expectsTail := r.links.IsDirect(origin) && isShortTail(incoming.committed, net.received.RangeEnd.Offset)
+		expectsTail := r.links.IsDirect(origin) && isShortTail(incoming.committed, netChange.received.RangeEnd.Offset)
 		if !expectsTail || r.turn.Now-incoming.jumpTime >= transferTimeout {
 			return true
 		}
@@ -266,13 +266,13 @@ func (r *Replicator) requestsDiscard(origin int, staged *history.StagedNetChange
 
 // FillReport adds the staged net changes to a report.
 func (r *Replicator) FillReport(report *wire.ShardReport) {
-	report.NetEpoch = r.ledger.History.GetCut().NetEpoch
+	report.NetChangeEpoch = r.ledger.History.GetCut().NetChangeEpoch
 	report.Latest[r.turn.Region] = max(report.Latest[r.turn.Region], r.markerTimestamp)
 	for origin := range r.incoming {
 		if staged, found := r.ledger.History.GetStagedNetChange(origin); found {
 			report.Latest[origin] = staged.Latest
 			report.RequestsDiscard = report.RequestsDiscard || r.requestsDiscard(origin, &staged)
-			report.StagedNets = append(report.StagedNets, &wire.StagedNetReport{
+			report.StagedNetChanges = append(report.StagedNetChanges, &wire.StagedNetChangeReport{
 				Origin: uint32(origin), Floor: staged.Floor, Marker: staged.Marker.Encode(r.turn.RegionCount),
 			})
 		}
@@ -283,7 +283,7 @@ func (r *Replicator) FillReport(report *wire.ShardReport) {
 func (r *Replicator) IsCatchingUp() bool {
 	for origin := range r.incoming {
 		staged, isStaged := r.ledger.History.GetStagedNetChange(origin)
-		if net := r.incoming[origin].net; (net.hasRecords() && r.links.IsDirect(net.source)) ||
+		if netChange := r.incoming[origin].netChange; (netChange.hasRecords() && r.links.IsDirect(netChange.source)) ||
 			(isStaged && r.links.IsDirect(staged.Source)) {
 			return true
 		}
@@ -292,7 +292,7 @@ func (r *Replicator) IsCatchingUp() bool {
 }
 
 // estimateSecondsLeft extrapolates the progress of the transfer so far. It returns 0 if there is none.
-func (n *incomingNet) estimateSecondsLeft(now time.Duration) float64 {
+func (n *incomingNetChange) estimateSecondsLeft(now time.Duration) float64 {
 	if n == nil || n.proposed.Offset == 0 || n.received.EstimatedSize <= n.proposed.Offset {
 		return 0
 	}

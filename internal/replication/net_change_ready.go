@@ -13,28 +13,28 @@ import (
 )
 
 const (
-	// readyLagFactor times Tuning.NetThreshold is the lag from which a net change is kept ready. The stored offset of a
+	// readyLagFactor times Tuning.NetChangeThreshold is the lag from which a net change is kept ready. The stored offset of a
 	// connected peer lags by up to one threshold, and a few more are quickly summed on demand.
 	readyLagFactor = 3
-	// storedLagFactor times Tuning.NetThreshold is the lag from which the sums are stored too.
+	// storedLagFactor times Tuning.NetChangeThreshold is the lag from which the sums are stored too.
 	storedLagFactor = 8
 )
 
-// netStallPeriod is how long after the first batch of a net change the replicas expect their leader to be slow.
-const netStallPeriod = 6 * time.Second
+// netChangeStallPeriod is how long after the first batch of a net change the replicas expect their leader to be slow.
+const netChangeStallPeriod = 6 * time.Second
 
 // ReadySums holds the net changes that a replica keeps ready for the peers that lag. It outlives the terms of leaders.
 type ReadySums struct {
 	turn   Environment
 	ledger *ledger.Ledger
-	// readyNets is indexed by peer and origin.
-	readyNets [config.MaxRegions][config.MaxRegions]summedRange
-	// netFreeTime is when the ledger was last absorbing no net change.
-	netFreeTime time.Duration
-	// files is indexed like readyNets, and filled on demand.
+	// readyNetChanges is indexed by peer and origin.
+	readyNetChanges [config.MaxRegions][config.MaxRegions]summedRange
+	// netChangeFreeTime is when the ledger was last absorbing no net change.
+	netChangeFreeTime time.Duration
+	// files is indexed like readyNetChanges, and filled on demand.
 	files        [config.MaxRegions][config.MaxRegions]*netchange.SumFile
 	isRebuilding bool
-	// backlogStarts is indexed like readyNets. It saves a read at each tick, which would go to the archive in a long partition.
+	// backlogStarts is indexed like readyNetChanges. It saves a read at each tick, which would go to the archive in a long partition.
 	backlogStarts [config.MaxRegions][config.MaxRegions]recordTime
 }
 
@@ -44,14 +44,14 @@ func NewReadySums(environment Environment, state *ledger.Ledger) *ReadySums {
 }
 
 // Reset drops the sums, which a snapshot makes invalid.
-func (s *ReadySums) Reset() { clear(s.readyNets[:]) }
+func (s *ReadySums) Reset() { clear(s.readyNetChanges[:]) }
 
 // IsRebuilding reports whether some sums have not yet reached the end of their stream, as after a restart.
 func (s *ReadySums) IsRebuilding() bool { return s.isRebuilding }
 
-// IsBusyWithNets reports whether the shard has recently begun to absorb a net change.
-func (s *ReadySums) IsBusyWithNets() bool {
-	return s.netFreeTime < s.turn.Now && s.turn.Now < s.netFreeTime+netStallPeriod
+// IsBusyWithNetChanges reports whether the shard has recently begun to absorb a net change.
+func (s *ReadySums) IsBusyWithNetChanges() bool {
+	return s.netChangeFreeTime < s.turn.Now && s.turn.Now < s.netChangeFreeTime+netChangeStallPeriod
 }
 
 // summedRange is the sums of a range of one origin's stream.
@@ -85,7 +85,7 @@ func (r *summedRange) isReusable(start, limit uint64) bool {
 // One step per tick keeps up with the payments and merges the runs. A backlog gets further steps from the recovery budget.
 func (s *ReadySums) Tick() {
 	if !s.ledger.History.IsAbsorbingNetChanges() {
-		s.netFreeTime = s.turn.Now
+		s.netChangeFreeTime = s.turn.Now
 	}
 	if s.runStep() {
 		s.turn.Recovery.OfferStep(s.runStep)
@@ -103,7 +103,7 @@ func (s *ReadySums) runStep() (hasMore bool) {
 		s.Reset()
 		return false
 	}
-	budget := s.turn.Tuning.NetBatchSize
+	budget := s.turn.Tuning.NetChangeBatchSize
 	for distance := range s.turn.RegionCount {
 		origin := (s.turn.Region + distance) % s.turn.RegionCount
 		for peer := range s.turn.RegionCount {
@@ -114,14 +114,14 @@ func (s *ReadySums) runStep() (hasMore bool) {
 				s.turn.RecordFailure(archive.IgnoreMiss(err))
 				return false
 			}
-			if ready := &s.readyNets[peer][origin]; ready.builder != nil {
+			if ready := &s.readyNetChanges[peer][origin]; ready.builder != nil {
 				s.isRebuilding = s.isRebuilding || !ready.hasCaughtUp
 			}
 		}
 	}
 	hasMore = budget <= 0
-	for index := 0; index < s.turn.RegionCount*s.turn.RegionCount && !s.IsBusyWithNets(); index++ {
-		if builder := s.readyNets[index/s.turn.RegionCount][index%s.turn.RegionCount].builder; builder != nil {
+	for index := 0; index < s.turn.RegionCount*s.turn.RegionCount && !s.IsBusyWithNetChanges(); index++ {
+		if builder := s.readyNetChanges[index/s.turn.RegionCount][index%s.turn.RegionCount].builder; builder != nil {
 			builder.MergeRuns(&budget)
 		}
 	}
@@ -130,21 +130,21 @@ func (s *ReadySums) runStep() (hasMore bool) {
 
 // keepRangeReady does one step of summing what peer lacks of the stream of origin, or drops the sums if that is little.
 func (s *ReadySums) keepRangeReady(peer, origin int, budget *int) error {
-	ready, start := &s.readyNets[peer][origin], s.ledger.History.GetPeerOffset(peer, origin)
+	ready, start := &s.readyNetChanges[peer][origin], s.ledger.History.GetPeerOffset(peer, origin)
 	if s.files[peer][origin] == nil {
 		s.files[peer][origin] = s.ledger.NetChanges.NewSumFile(peer, origin)
 	}
 	file := s.files[peer][origin]
 	switch {
-	case s.ledger.History.GetNetChangeLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetThreshold || !s.isOld(peer, origin, start):
+	case s.ledger.History.GetNetChangeLimit(origin) < start+readyLagFactor*s.turn.Tuning.NetChangeThreshold || !s.isOld(peer, origin, start):
 		*ready = summedRange{}
 		file.Remove()
 	case origin != s.turn.Region && start == 0:
 		// No bound is known, and the sums of the whole history would not be reusable.
-	case origin != s.turn.Region && (s.IsBusyWithNets() || !s.isCutOff(peer)):
+	case origin != s.turn.Region && (s.IsBusyWithNetChanges() || !s.isCutOff(peer)):
 		// At a heal, every peer seems to lack the net changes that have just arrived. Summing those would delay the others.
 	case !ready.isAbandoned:
-		stored := summedRange{builder: file.TakeBuilder(s.getNetBufferLength())}
+		stored := summedRange{builder: file.TakeBuilder(s.getNetChangeBufferLength())}
 		if !ready.hasCaughtUp && stored.isReusable(start, s.ledger.History.GetNetChangeLimit(origin)) {
 			s.turn.Counters["sums_loaded"]++
 			*ready = stored
@@ -161,7 +161,7 @@ func (s *ReadySums) offerFileStep(peer, origin int) {
 	if s.hasFileStep(peer, origin) {
 		s.turn.Background.OfferStep(func() bool {
 			if s.hasFileStep(peer, origin) { // The recovery budget has run meanwhile.
-				s.files[peer][origin].RunStep(s.readyNets[peer][origin].builder)
+				s.files[peer][origin].RunStep(s.readyNetChanges[peer][origin].builder)
 			}
 			return false
 		})
@@ -169,12 +169,12 @@ func (s *ReadySums) offerFileStep(peer, origin int) {
 }
 
 func (s *ReadySums) hasFileStep(peer, origin int) bool {
-	builder := s.readyNets[peer][origin].builder
-	return builder != nil && s.files[peer][origin].HasStep(builder, storedLagFactor*s.turn.Tuning.NetThreshold)
+	builder := s.readyNetChanges[peer][origin].builder
+	return builder != nil && s.files[peer][origin].HasStep(builder, storedLagFactor*s.turn.Tuning.NetChangeThreshold)
 }
 
 func (s *ReadySums) isCutOff(peer int) bool {
-	return s.ledger.GetClock() >= s.ledger.History.GetMarker(peer).Vector[peer]+uint64(s.turn.Tuning.NetAge)
+	return s.ledger.GetClock() >= s.ledger.History.GetMarker(peer).Vector[peer]+uint64(s.turn.Tuning.NetChangeAge)
 }
 
 // isOld tells a peer that was cut off at offset from one that only has a window in flight.
@@ -183,7 +183,7 @@ func (s *ReadySums) isOld(peer, origin int, offset uint64) bool {
 	if start.offset != offset || start.timestamp == 0 {
 		*start = recordTime{offset, s.readTimestamp(origin, offset)}
 	}
-	return s.ledger.GetClock() >= start.timestamp+uint64(s.turn.Tuning.NetAge)
+	return s.ledger.GetClock() >= start.timestamp+uint64(s.turn.Tuning.NetChangeAge)
 }
 
 // readTimestamp returns the timestamp of the record at offset, or 0 if it cannot be read.
@@ -196,36 +196,36 @@ func (s *ReadySums) readTimestamp(origin int, offset uint64) cut.Timestamp {
 	return 0 // Building the net change reports the fork or the read error.
 }
 
-// getNetBufferLength returns the number of additions that are sorted at a time. The default takes under 1 ms.
-func (s *ReadySums) getNetBufferLength() int { return s.turn.Tuning.NetBatchSize / 16 }
+// getNetChangeBufferLength returns the number of additions that are sorted at a time. The default takes under 1 ms.
+func (s *ReadySums) getNetChangeBufferLength() int { return s.turn.Tuning.NetChangeBatchSize / 16 }
 
 // moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
-func (s *ReadySums) moveRange(net *summedRange, origin int, start uint64, budget *int) error {
+func (s *ReadySums) moveRange(netChange *summedRange, origin int, start uint64, budget *int) error {
 	limit := s.ledger.History.GetNetChangeLimit(origin)
-	if !net.isReusable(start, limit) {
-		builder, err := s.ledger.NetChanges.NewBuilder(origin, start, s.getNetBufferLength())
+	if !netChange.isReusable(start, limit) {
+		builder, err := s.ledger.NetChanges.NewBuilder(origin, start, s.getNetChangeBufferLength())
 		if err != nil {
 			return err
 		}
-		net.builder = builder
+		netChange.builder = builder
 	}
-	if err := net.builder.RunStep(budget); err != nil {
+	if err := netChange.builder.RunStep(budget); err != nil {
 		return err
 	}
-	if span := s.ledger.History.GetSpan(origin, start); net.builder.CountVerbatimPostings() > s.turn.Tuning.NetBatchSize &&
+	if span := s.ledger.History.GetSpan(origin, start); netChange.builder.CountVerbatimPostings() > s.turn.Tuning.NetChangeBatchSize &&
 		span.GetEnd().Offset >= limit {
 		s.turn.Counters["nets_abandoned"]++
-		*net = summedRange{isAbandoned: true}
+		*netChange = summedRange{isAbandoned: true}
 		return nil
 	}
-	if !net.builder.IsIdle() {
+	if !netChange.builder.IsIdle() {
 		return nil
 	}
-	if err := net.builder.MoveEnd(limit); err != nil {
+	if err := netChange.builder.MoveEnd(limit); err != nil {
 		return err
 	}
-	if err := net.builder.MoveStart(start); err != nil {
+	if err := netChange.builder.MoveStart(start); err != nil {
 		return err
 	}
-	return net.builder.RunStep(budget)
+	return netChange.builder.RunStep(budget)
 }

@@ -10,15 +10,15 @@ type netChange struct {
 	changes shares
 }
 
-// stagedNet is a net change that no cut covers yet, with the records that follow it.
-type stagedNet struct {
+// stagedNetChange is a net change that no cut covers yet, with the records that follow it.
+type stagedNetChange struct {
 	netChange
 	source int
 	tail   []*record
 }
 
 func (l *originLog) isNetted(offset int) bool {
-	return slices.ContainsFunc(l.applied, func(net netChange) bool { return net.start <= offset && offset < net.end })
+	return slices.ContainsFunc(l.applied, func(change netChange) bool { return change.start <= offset && offset < change.end })
 }
 
 // getHistoryEnd returns the offset before which the log has every record.
@@ -32,21 +32,21 @@ func (l *originLog) getHistoryEnd() int {
 // canSumFrom reports whether sumRange can start at offset.
 func (l *originLog) canSumFrom(offset int) bool {
 	return offset <= l.getHistoryEnd() ||
-		!slices.ContainsFunc(l.applied, func(net netChange) bool { return net.start < offset && offset < net.end })
+		!slices.ContainsFunc(l.applied, func(change netChange) bool { return change.start < offset && offset < change.end })
 }
 
 // sumRange uses records where the log has them, and otherwise an applied net change less its records before start.
 func (l *originLog) sumRange(start, end int) netChange {
 	sum := netChange{start: start, end: end}
 	for offset := start; offset < end; {
-		index := slices.IndexFunc(l.applied, func(net netChange) bool { return net.start <= offset && offset < net.end })
+		index := slices.IndexFunc(l.applied, func(change netChange) bool { return change.start <= offset && offset < change.end })
 		if index >= 0 && l.records[l.applied[index].end-1] == nil {
-			net := &l.applied[index]
-			sum.changes.add(&net.changes, 1)
-			for _, posting := range l.records[net.start:offset] {
+			change := &l.applied[index]
+			sum.changes.add(&change.changes, 1)
+			for _, posting := range l.records[change.start:offset] {
 				sum.changes.add(&posting.changes, -1)
 			}
-			sum.floor, offset = max(sum.floor, net.floor), net.end
+			sum.floor, offset = max(sum.floor, change.floor), change.end
 			continue
 		}
 		if posting := l.records[offset]; posting.marker == nil {
@@ -58,11 +58,11 @@ func (l *originLog) sumRange(start, end int) netChange {
 	return sum
 }
 
-// getNetEnd returns the offset up to which the shard offers net changes. A relay stops at its first record that no cut
+// getNetChangeEnd returns the offset up to which the shard offers net changes. A relay stops at its first record that no cut
 // has covered, since its own cuts may never go further.
-func (s *shard) getNetEnd(origin int) int {
+func (s *shard) getNetChangeEnd(origin int) int {
 	log := &s.logs[origin]
-	if origin == s.region.index || s.mutation == NetStagedPostings {
+	if origin == s.region.index || s.mutation == NetChangeStagedPostings {
 		return len(log.records)
 	}
 	for offset, next := range log.records {
@@ -74,12 +74,12 @@ func (s *shard) getNetEnd(origin int) int {
 	return len(log.records)
 }
 
-// receiveNet stages a net change from peer.
-func (s *shard) receiveNet(peer *shard, origin int) {
+// receiveNetChange stages a net change from peer.
+func (s *shard) receiveNetChange(peer *shard, origin int) {
 	log, source := &s.logs[origin], &peer.logs[origin]
-	start, end := len(log.records), peer.getNetEnd(origin)
+	start, end := len(log.records), peer.getNetChangeEnd(origin)
 	if !s.canReceive(peer, origin) || log.staged != nil || end <= start ||
-		(s.mutation == NoNetRelay && source.getHistoryEnd() < end) {
+		(s.mutation == NoNetChangeRelay && source.getHistoryEnd() < end) {
 		return
 	}
 	from := start
@@ -87,12 +87,12 @@ func (s *shard) receiveNet(peer *shard, origin int) {
 		from = min(log.getHistoryEnd(), source.getHistoryEnd())
 		s.counters["nets_with_overlap"]++
 	}
-	net := source.sumRange(from, end)
+	change := source.sumRange(from, end)
 	if overlap := log.sumRange(from, start); s.mutation != NoOverlapSubtraction {
-		net.changes.add(&overlap.changes, -1)
+		change.changes.add(&overlap.changes, -1)
 	}
-	net.start, net.floor = start, max(net.floor, log.latest)
-	log.staged = &stagedNet{netChange: net, source: peer.region.index}
+	change.start, change.floor = start, max(change.floor, log.latest)
+	log.staged = &stagedNetChange{netChange: change, source: peer.region.index}
 }
 
 // isStuck reports whether the shard asks to discard its staged net change, given what it knows of peer. Either the
@@ -103,11 +103,11 @@ func (s *shard) isStuck(peer *shard, origin int) bool {
 		(log.getCursor() < len(source) && source[log.getCursor()] == nil))
 }
 
-func (s *shard) applyNet(origin int) {
+func (s *shard) applyNetChange(origin int) {
 	log := &s.logs[origin]
 	staged := log.staged
 	s.shares.add(&staged.changes, 1)
-	s.netFloors[origin] = staged.floor
+	s.netChangeFloors[origin] = staged.floor
 	log.records = append(log.records, make([]*record, staged.end-staged.start)...)
 	log.applied, log.latest, log.staged = append(log.applied, staged.netChange), staged.floor, nil
 	for _, next := range staged.tail {

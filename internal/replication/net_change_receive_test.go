@@ -34,13 +34,13 @@ func receiveRecord(t *testing.T, l *Replicator, number byte) {
 	require.NoError(t, l.ledger.Apply(ledger.AppendReplicate(nil, 1, stream.Batch{Start: start, Records: records})))
 }
 
-func newNetHeader(start stream.Cursor) (net stream.Backlog) {
+func newNetChangeHeader(start stream.Cursor) (netChange stream.Backlog) {
 	header := []byte{1}
 	for _, field := range []uint64{start.Offset, uint64(start.Hash), 100 << 20, 0, 9, 100} {
 		header = binary.AppendUvarint(header, field)
 	}
-	net.Append(header)
-	return net
+	netChange.Append(header)
+	return netChange
 }
 
 func TestForkedOverlapRaisesOneAlarmPerTick(t *testing.T) {
@@ -49,24 +49,24 @@ func TestForkedOverlapRaisesOneAlarmPerTick(t *testing.T) {
 	start := l.ledger.History.GetStreamEnd(1)
 	receiveRecord(t, l, 2)
 	start.Hash++
-	net := newNetHeader(start)
-	net.Append([]byte{5, 0, 0, 0, 0, 0, 0, 0, 0, 0})
-	require.NoError(t, l.receiveNetBatch(1, 1, &wire.StreamBatch{NetId: 9}, net.Batch))
-	l.stageNets()
+	netChange := newNetChangeHeader(start)
+	netChange.Append([]byte{5, 0, 0, 0, 0, 0, 0, 0, 0, 0})
+	require.NoError(t, l.receiveNetChangeBatch(1, 1, &wire.StreamBatch{NetChangeId: 9}, netChange.Batch))
+	l.stageNetChanges()
 	require.EqualValues(t, 1, l.turn.Counters["stream_forks"])
 }
 
 func TestTransferThatItsSourceAbandonedExpires(t *testing.T) {
 	l := newTestLeader(t)
 	receiveRecord(t, l, 1)
-	net := newNetHeader(l.ledger.History.GetStreamEnd(1))
-	require.NoError(t, l.ledger.Apply(ledger.AppendNetChange(nil, 1, 1, net.Batch)))
+	netChange := newNetChangeHeader(l.ledger.History.GetStreamEnd(1))
+	require.NoError(t, l.ledger.Apply(ledger.AppendNetChange(nil, 1, 1, netChange.Batch)))
 	l = New(l.sums, l.backfill, l.group, l.links, l.proposer)
 	for number := range byte(100) {
 		receiveRecord(t, l, number+2)
 		l.turn.Now += time.Minute
 		l.links = link.NewTable(link.Environment{Clock: l.turn.Clock, Topology: l.turn.Topology}, nil, 0, 1)
-		l.stageNets()
+		l.stageNetChanges()
 	}
 	require.False(t, l.ledger.History.IsAbsorbingNetChanges())
 	require.False(t, l.IsCatchingUp(), "IsCatchingUp after 100 minutes of plain records")
@@ -77,18 +77,18 @@ func TestLateBatchStartsNoCatchUp(t *testing.T) {
 	const origin = 1
 	r := newTestLeader(t)
 	late := stream.Batch{Start: stream.Cursor{Offset: 100}, Records: stream.Cursor{}.AppendRecord(nil, []byte{3, 0})}
-	require.ErrorIs(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 7}, late), stream.ErrGap)
-	require.False(t, r.incoming[origin].net.hasRecords())
+	require.ErrorIs(t, r.receiveNetChangeBatch(origin, origin, &wire.StreamBatch{NetChangeId: 7}, late), stream.ErrGap)
+	require.False(t, r.incoming[origin].netChange.hasRecords())
 
 	r.turn.Now += restageTimeout
-	_, err := r.stageNet(origin)
+	_, err := r.stageNetChange(origin)
 	require.NoError(t, err)
-	require.Nil(t, r.incoming[origin].net)
+	require.Nil(t, r.incoming[origin].netChange)
 
 	header := stream.Batch{Records: stream.Cursor{}.AppendRecord(nil, []byte{1, 0, 0, 9, 0, 9, 50})}
-	require.NoError(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 9}, header))
-	require.ErrorIs(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 7}, late), stream.ErrGap)
-	require.EqualValues(t, 9, r.incoming[origin].net.id)
+	require.NoError(t, r.receiveNetChangeBatch(origin, origin, &wire.StreamBatch{NetChangeId: 9}, header))
+	require.ErrorIs(t, r.receiveNetChangeBatch(origin, origin, &wire.StreamBatch{NetChangeId: 7}, late), stream.ErrGap)
+	require.EqualValues(t, 9, r.incoming[origin].netChange.id)
 }
 
 func TestPeersUnknownKindIsNotReportedAsFork(t *testing.T) {
@@ -103,7 +103,7 @@ func TestPeersUnknownKindIsNotReportedAsFork(t *testing.T) {
 }
 
 // Without the report, the sender repeats the lost records only as probes, at 256 bytes per second.
-func TestGapInTheTailOfAStagedNetIsReportedDespiteASecondNet(t *testing.T) {
+func TestGapInTheTailOfAStagedNetChangeIsReportedDespiteASecondNetChange(t *testing.T) {
 	const origin = 1
 	r, trailer := newTestLeader(t), []byte{5, 0, 0, 0, 0, 0, 0, 0, 0, 0}
 	var first stream.Backlog
@@ -111,10 +111,10 @@ func TestGapInTheTailOfAStagedNetIsReportedDespiteASecondNet(t *testing.T) {
 	first.Append(trailer)
 	require.NoError(t, r.ledger.Apply(ledger.AppendNetChange(nil, origin, origin, first.Batch)))
 	r.followLedger(origin)
-	second := newNetHeader(stream.Cursor{})
+	second := newNetChangeHeader(stream.Cursor{})
 	second.Append(trailer)
-	require.NoError(t, r.receiveNetBatch(origin, origin, &wire.StreamBatch{NetId: 9}, second.Batch))
+	require.NoError(t, r.receiveNetChangeBatch(origin, origin, &wire.StreamBatch{NetChangeId: 9}, second.Batch))
 
-	r.ReceiveBatch(origin, &wire.StreamBatch{Origin: origin, Start: r.incoming[origin].net.received.RangeEnd.Encode(), Pass: 1})
+	r.ReceiveBatch(origin, &wire.StreamBatch{Origin: origin, Start: r.incoming[origin].netChange.received.RangeEnd.Encode(), Pass: 1})
 	require.Len(t, r.flows[origin].gaps, 1)
 }

@@ -14,7 +14,7 @@ import (
 func TestStartOfBacklogIsReadOnce(t *testing.T) {
 	const peer, origin = 1, 0
 	scenario := &shardtest.Scenario{T: t, Fixture: shardtest.NewFixture(t, 2, 1)}
-	scenario.Turn.Tuning.NetAge = time.Minute
+	scenario.Turn.Tuning.NetChangeAge = time.Minute
 	state, sums := scenario.Ledger, NewReadySums(NewEnvironment(scenario.Turn), scenario.Ledger)
 	scenario.OpenAccount(state, "us.first", []int64{1, 0})
 	secondOffset := state.History.GetStreamEnd(origin).Offset
