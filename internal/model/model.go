@@ -43,7 +43,7 @@ const (
 	NoEpochCheck            Mutation = "plan with a report of a discarded net change"
 	NoNetChangeRelay        Mutation = "relay only the history"
 	NoOverlapSubtraction    Mutation = "stage a relayed net change without subtracting its overlap"
-	NetChangeStagedPostings Mutation = "net postings that the relay has not applied"
+	SumStagedPostings       Mutation = "net postings that the relay has not applied"
 	BackfillChangesShares   Mutation = "apply a backfilled posting to the shares"
 	SnapshotAcrossNetChange Mutation = "undo a snapshot across a net change"
 	LimitOneOrigin          Mutation = "limit the advance of only one of a cut's components"
@@ -52,7 +52,7 @@ const (
 // Mutations lists every Mutation.
 var Mutations = []Mutation{
 	NoDependencyCheck, ReceiptByOneShard, NoCreditWait, NoRelay, NoClockCatchUp, NoSnapshotWait, NoSnapshotUndo,
-	NoBarrierWait, NoForwarding, NoFloor, NoDiscard, NoEpochCheck, NoNetChangeRelay, NoOverlapSubtraction, NetChangeStagedPostings,
+	NoBarrierWait, NoForwarding, NoFloor, NoDiscard, NoEpochCheck, NoNetChangeRelay, NoOverlapSubtraction, SumStagedPostings,
 	BackfillChangesShares, SnapshotAcrossNetChange, LimitOneOrigin,
 }
 

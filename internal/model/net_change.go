@@ -62,7 +62,7 @@ func (l *originLog) sumRange(start, end int) netChange {
 // has covered, since its own cuts may never go further.
 func (s *shard) getNetChangeEnd(origin int) int {
 	log := &s.logs[origin]
-	if origin == s.region.index || s.mutation == NetChangeStagedPostings {
+	if origin == s.region.index || s.mutation == SumStagedPostings {
 		return len(log.records)
 	}
 	for offset, next := range log.records {
