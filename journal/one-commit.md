@@ -76,6 +76,56 @@ include the first seconds, and no run had a violation. Each row adds to the one 
 | | [Raw system calls](driver-wake-ups.md) | 0.836 | 72 | 139 |
 | `934f732` | [The payee table](payee-table.md), and other changes that landed with it | 0.957 | 56 | 145 |
 
+### Each step alone, and its cost
+
+**These figures are simulated**, with the [one-core CPU model](client-pace.md#a-cpu-model). A temporary patch on `f4bb638` switched off one step at a time, and added the last three columns.
+
+```sh
+escrowsim --workload peak --single-core --charge-cpu --clients 1 --route-to-leaders --nodes 12 \
+  --accounts 300000 --rate 60000 --duration 4s --warm-up 2s --faults= --seeds 3
+```
+
+"Borrowing" is the latency of the confirmed payments with `cross_region`, about 1,600 of a run's 120,000. "Lag" is the mean `lag_seconds` of every shard leader behind every
+other region, sampled every 37 ms. Cells list seeds 1 to 3, and times are in ms. No run in the table had a violation or a false refusal.
+
+| Switched off | `on_time_share` | Local p99 | Read p99 | Borrowing, mean | Borrowing, p99 | Lag |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Nothing** | 0.986, 0.987, 0.987 | 18, 17, 17 | 74, 74, 72 | 410, 400, 403 | 815, 625, 708 | 293, 291, 290 |
+| The lean leader: proxies and the heartbeat filter | 0.683, 0.686, 0.692 | 65, 58, 58 | 151, 123, 134 | 449, 438, 435 | 848, 763, 749 | 327, 328, 329 |
+| Only the proxies | 0.924, 0.932, 0.848 | 53, 50, 57 | 85, 82, 89 | 377, 360, 389 | 711, 551, 667 | 258, 260, 277 |
+| The barrier: a transfer waits for its credit | 0.319, 0.319, 0.319 | 59, 59, 59 | 17, 17, 17 | 431, 418, 426 | 740, 570, 725 | 289, 292, 289 |
+| The longer intervals: the next three together | 0.984, 0.977, 0.987 | 27, 30, 23 | 66, 67, 64 | 348, 335, 337 | 626, 515, 531 | 241, 236, 235 |
+| Rounds of 3 ms, not 6 | 0.981, 0.977, 0.974 | 27, 30, 31 | 65, 78, 69 | 386, 376, 378 | 718, 575, 614 | 273, 274, 273 |
+| Spacing of 12 ms in the region and 5 ms between regions, not 30 | 0.986, 0.987, 0.987 | 17, 17, 17 | 72, 71, 71 | 407, 396, 402 | 802, 598, 697 | 288, 289, 290 |
+| Cuts every 30 ms, not 50 | 0.986, 0.987, 0.987 | 17, 17, 17 | 72, 73, 73 | 378, 367, 368 | 685, 518, 619 | 264, 262, 262 |
+| The payee table | 0.799, 0.800, 0.802 | 48, 48, 48 | 75, 74, 76 | 417, 406, 413 | 801, 687, 704 | 294, 290, 293 |
+| Client pacing: a batch per 1 ms, each result at once, no redirects | 0.986, 0.987, 0.987 | 18, 16, 17 | 71, 70, 68 | 411, 397, 401 | 751, 617, 701 | 291, 287, 293 |
+| Nothing, with 4 clients | 0.986, 0.987, 0.987 | 26, 26, 26 | 83, 83, 83 | 421, 409, 412 | 785, 624, 692 | 292, 293, 292 |
+| Nothing, with 16 clients | 0.950, 0.961, 0.960 | 33, 32, 32 | 98, 96, 95 | 439, 424, 431 | 813, 669, 748 | 304, 300, 303 |
+
+A step's effect is the first row minus its own, as a mean over the seeds. A positive time is a cost.
+
+| Step | `on_time_share` | Read p50 | Read p99 | Borrowing, mean | Lag |
+| --- | --- | --- | --- | --- | --- |
+| The lean leader | +0.300 | -20 | -63 | -36 | -37 |
+| Its proxies alone | +0.085 | +13 | -12 | +29 | +26 |
+| The barrier | +0.668 | +46 | +56 | -21 | +1 |
+| The longer intervals | +0.004 | +13 | +8 | +64 | +54 |
+| 6 ms rounds alone | +0.009 | +12 | +3 | +25 | +18 |
+| The spacing alone | 0.000 | +1 | +2 | +3 | +2 |
+| The cut interval alone | 0.000 | 0 | +1 | +33 | +29 |
+| The payee table | +0.187 | -1 | -1 | -8 | -1 |
+| Client pacing, with one client | 0.000 | +4 | +4 | +1 | +1 |
+
+- Reads pay for the barrier, and borrowing does not: a payment that borrows no longer waits for its credit either.
+- Borrowing and lag pay for the proxies and the longer intervals. Without both parts of the lean leader, a leader exchanges 2,600 messages a second instead of 820, and saturates, so everything is slower.
+- The longer cut interval is the largest cost to borrowing, and gains nothing in the model. On real machines, the prototype had 0.982 and a local p99 of 27 ms without it and the spacing, within
+  the range of the three runs with them. All three intervals together gained 0.07 at `de2a2fe`, before the payee table. The cut interval has not been measured alone on real machines.
+- Without client pacing, 4 clients had 0.05 to 0.10 on time and 16 had 0.01 to 0.02. All six runs ended early because a saturated node missed a request's deadline, so they give no cost.
+
+The model has no system calls, so raw system calls have no row. The lean leader's background budget and cheaper requests stayed on. With 300,000 accounts the cache of 65,536 payees
+still answers many lookups, so the table gains more at full size. A p99 of borrowing rests on 16 payments.
+
 ## What went wrong
 
 **Overload did not end.** With the barrier, `TestOverloadKeepsThroughputAndEnds` had a local p99 of 5,086 ms three seconds after the overload.

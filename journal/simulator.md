@@ -161,4 +161,4 @@ All 32 planted bugs were caught at `27fb387` and at `1ce37a6`: `answer_after_fai
 A model that did not write them read the changes to the convergence rule and to long partitions. The rule is milder only for the history, and only
 while timestamps are ahead. Balances keep their 5 s. The long partition has less load after a nested suspension.
 
-At `997c5a4` and at `4e38cc5`, seeds 1 to 10,000 pass. With other timing, five of them fail: see [lean-leader.md](lean-leader.md#why-it-is-reverted).
+At `997c5a4` and at `4e38cc5`, seeds 1 to 10,000 pass. With other timing, five of them fail: see [lean-leader.md](lean-leader.md#why-it-was-reverted).
