@@ -191,7 +191,7 @@ func (s *simulation) runPhases() {
 	s.setProcessors(false)
 	s.verifyCluster()
 	injector.verifyRepairs()
-	if injector.losesRegion && !s.options.ChangeMembership && s.recreationDelay == 0 {
+	if injector.losesRegion && !s.options.ChangeMembership {
 		s.undoObjectDamage()
 		s.loseAndRestoreRegion()
 	}
