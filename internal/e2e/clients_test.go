@@ -30,11 +30,15 @@ func runProgram(t *testing.T, directory string, environment []string, name strin
 }
 
 // generateNodeClient returns the path of a module that it generates from the OpenAPI document of the node at url.
+// The tests share that module.
 func generateNodeClient(t *testing.T, url string) string {
-	directory := t.TempDir()
+	directory := filepath.Join(workDirectory, "node-client")
+	clientPath := filepath.Join(directory, "api.mjs")
+	if _, err := os.Stat(clientPath); err == nil {
+		return clientPath
+	}
 	runProgram(t, externalDirectory, nil, "node_modules/.bin/swagger-typescript-api", "generate",
 		"--path", url+"/openapi.json", "--output", directory, "--js", "--name", "api")
-	clientPath := filepath.Join(directory, "api.mjs")
 	require.NoError(t, os.Rename(filepath.Join(directory, "api.js"), clientPath))
 	return clientPath
 }
