@@ -224,7 +224,7 @@ var plantedBugs = []plantedBug{
 		{"ledger/checkpoint/files.go", "	if f.accounts.IsFolding() {\n", "	if f.accounts.IsFolding() {\n		if f.canContinueImage() { _ = f.continueImage() }\n"},
 	}},
 	{"cut_splits_net_change", "catch_up", []substitution{
-		{"cut/planner.go", "adopted[origin] >= netChange.GetFloor()", "net.GetFloor() >= 0"},
+		{"cut/planner.go", "adopted[origin] >= netChange.GetFloor()", "netChange.GetFloor() >= 0"},
 		{"ledger/history/net_change.go", "if limit < floor {", "if false {"},
 	}},
 	{"one_region_sets_time", "clock_partition", []substitution{
