@@ -314,6 +314,7 @@ func (c *Cluster) SummarizeWrites(writes ...ledger.Write) []ledger.Write {
 	return answered
 }
 
+// NewOpenedCluster returns a cluster in which us has confirmed ListOpenings.
 func NewOpenedCluster(t *testing.T) *Cluster {
 	c := NewCluster(t)
 	c.RequireConfirmed(US, ListOpenings()...)
