@@ -621,3 +621,40 @@ A further review, independent of the changes:
 | `bit_flips` | Flips no bit in a block of zeros | As strict: a block of history has a checksum, so only a hole is all zeros. |
 | `bit_flips` | Takes a block of zeros as repaired | **Weaker, and fixed.** A repair that zeroed a live block passed. The run must now have an archive, and the zeros must reach back to the file's start. |
 | `unfreeze_skips_barrier`, `use_copy_without_credit`, `image_before_fold`, `keep_net_overlap` | Substitutions that follow refactorings | As strict: each removes the same condition or step as before. |
+
+## The check of cards, rights regions, freezes and the books
+
+A model that wrote none of these features used them through JSON and the CLI at `f4bb638`, with invalid input, retries and conflicts, and then under faults.
+The machine's load average was 14 to 66 on 32 cores. **No run had a wrong balance or outcome.** Every run is listed, and none was repeated.
+
+`record.py` cannot predict a hold's state, since its clients share accounts. So the new writes got their own script, `cards.py`, whose 100 clients
+each send one write at a time. Its model accepts `rights_unavailable` for any debit, and it has no concurrent writes on one hold: only the simulator checks those.
+
+| Commit | Seed | Run | Result |
+| --- | --- | --- | --- |
+| `f4bb638` | 1 | `cards.py`, 30 s | No violation in 4,699 writes and 59 final audits |
+| With `excess_after_void` | 1 | `cards.py`, 6 s | 13 violations, as expected |
+| `895d114` | 170002 | `cards.py`, 60 s | No violation in 9,872 writes and 128 final audits |
+| `895d114` | 170003 | `record.py`, `mixed`, 40 s | No violation in 44,364 calls |
+| `895d114` | 170004 | `features.py` | No violation in 7,170 calls |
+
+With af isolated, a payroll with `rights_regions` `["us"]` paid 2,000 of 2,000. A freeze in af outlasted a concurrent unfreeze in us, and a hint
+outlasted a crash of all nodes. With 40 debits in ap after 14 at home, ap's share rose twice, from 9% to 77%, and fell once, to 61%.
+
+Two limits were undocumented, and are unchanged. A hold's `captured` and `excess` stop at 2^63-1, while balances stay exact. A void of an
+expired hold is refused, so a later capture with `allow_excess` is confirmed.
+
+### Review of the tests changed between `fe186d3` and `35b7cf2`
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The simulator's `restore` fault | Skipped in the seeds that re-create replicas | **Weaker, and fixed.** With the restore, 140 such seeds passed, 22 of which restored a region. So did 40 with only `node_loss` and `restore`, with 28 restores. |
+| `TestBackfillRunsAtThePaceOfItsBudgetAndInIdleTime` | Required 2.6 MB/s instead of 4 with a slow disk, on a saturated node | **Weaker, and fixed.** An idle node with a slow disk must again reach 4 MB/s. The saturated rate follows the documented budget. |
+| `TestRestartedPreferredLeaderLeadsOnceItHasItsSums` | Twice the backlog, smaller batches, and stored or damaged sums | As strict: with damaged sums there is still no handover for 6 s, and then exactly one. It also runs the checker now. |
+| Expiries after a restore (`60250f5`) | Allows a late expiry without a majority of right clocks, or by the date's lead | Milder, but equal to the guarantee, and stricter for a hold that is overdue at the restore |
+| `rights_unavailable` (`328ceac`), `check.py` (`48761ae`) | A refusal comes 1.5 s later, and the second of tolerance after a heal is gone | Stricter about refusals. A blocked debit now waits 1.5 s, as documented. |
+| The deadline of the payees' reactions (`ff73f23`) | 2.5 s instead of 2 s in unary runs | As strict: they use the SDK, and have its limit. Unary calls keep 2 s. |
+| `features.py` | Requires `admin` for `writes:replay`, and `read` for `configuration/changes` | As strict: both are the documented scopes. |
+| The console's tests | A disabled button instead of a hidden one, a note instead of a warning, and the text of a retry | As strict: each still asserts one exact state. |
+| The checker's follow-ups | Ranges for a hold's total and deadline | As strict without adjustments and options |
+| Planted bugs | Substitutions that follow the division of `ledger` | As strict. The four about net changes that were run again were caught. |
